@@ -20,12 +20,14 @@ const RULE_COLUMNS: [TableColumn; 5] =
     [CONTIG, &["from", "start", "begin"], &["to", "end", "stop"], SEX, &["ploidy"]];
 const RULES: TableShape<'static> = TableShape {
     columns: &RULE_COLUMNS,
+    remarks: &[&[], &["bp"], &["bp"]],
     has_samples: false,
     explains_itself: |cells| matches!(cells, [_, _, _, "M" | "F" | ANY, "0" | "1" | "2"]),
     may_be_at: |title, place| is_in_order(&RULE_COLUMNS, title, place),
 };
 const SEXES: TableShape<'static> = TableShape {
     columns: &[&["sample", "sampleid", "samplename", "iid", "name", "id"], SEX, &["ploidy"], PLINK],
+    remarks: &[],
     has_samples: true,
     explains_itself: |cells| match cells {
         [_, "M" | "F"] => true,

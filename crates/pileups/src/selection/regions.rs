@@ -15,6 +15,7 @@ const FIRST: Column = &["start", "chromstart", "begin"];
 const LAST: Column = &["end", "chromend", "stop"];
 const BED: Shape<'static> = Shape {
     columns: &[CONTIG, FIRST, LAST],
+    remarks: &[&[], &["bp", "0based", "inclusive"], &["bp", "exclusive"]],
     has_samples: false,
     explains_itself: super::table::has_two_positions,
     may_be_at: |title, place| {

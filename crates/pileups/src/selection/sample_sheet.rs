@@ -26,6 +26,7 @@ impl SampleSheet {
     pub fn read(path: &Path) -> Result<SampleSheet> {
         let shape = Shape {
             columns: &COLUMNS,
+            remarks: &[],
             has_samples: true,
             may_be_at: |_, _| true,
             explains_itself: |_| false,

@@ -25,6 +25,8 @@ pub type Column = &'static [&'static str];
 pub struct Shape<'a> {
     /// A line of titles is one that names the first of these and some other.
     pub columns: &'a [&'a [&'a str]],
+    /// For the first few of them, the remarks in brackets that leave a title's meaning as it is.
+    pub remarks: &'a [&'a [&'a str]],
     /// Whether the first column has samples. Unlike contigs, their names may have spaces or begin with `#`.
     pub has_samples: bool,
     /// Whether a column that has this title may be at this place of a [plain](Row::Plain) row.
@@ -286,8 +288,9 @@ impl Shape<'_> {
             candidates.find_map(|line| Some((line, self.places(&line.cells())?)))
         {
             let cells = line.cells();
-            let is_repeated =
-                |at: usize| cells[at + 1..].iter().any(|cell| letters(cell) == letters(cells[at]));
+            let is_repeated = |at: usize| {
+                cells[at + 1..].iter().any(|cell| self.title(cell) == self.title(cells[at]))
+            };
             if let Some(&at) = places.iter().flatten().find(|at| is_repeated(**at)) {
                 let why = format!("two columns have the title {:?}; rename one", cells[at]);
                 return Err((line.number, why));
@@ -327,21 +330,24 @@ impl Shape<'_> {
             !fits && (self.explains_itself)(&cells)
         };
         // A position that has no known title may be meant otherwise, as a length is.
-        let is_in_doubt = !self.has_samples && (places.contains(&None) || comment.separator != ' ');
+        let is_in_doubt = comment.separator != ' ' || !self.has_samples && places.contains(&None);
         !is_in_doubt && !rows.is_empty() && rows.iter().all(belies)
+    }
+
+    /// A cell's [`letters`], without a remark that is known to change no meaning, as in `start (bp)`.
+    fn title(&self, cell: &str) -> String {
+        let Some((word, remark)) = cell.split_once('(') else { return letters(cell) };
+        let (word, remark) = (letters(word), letters(remark));
+        let mut columns = self.columns.iter().zip(self.remarks);
+        let is_idle =
+            columns.any(|(names, idle)| names.contains(&&*word) && idle.contains(&&*remark));
+        if is_idle { word } else { letters(cell) }
     }
 
     /// Where each column is, if these cells are titles. A column's first name wins over its others, but a
     /// table of places that begins in the plain order is read so.
     fn places(&self, cells: &[&str]) -> Option<Vec<Option<usize>>> {
-        // A position's title may have a remark, such as `start (bp)`.
-        let title = |cell: &&str| match cell.split_once('(') {
-            Some((word, remark)) if !self.has_samples && !letters(remark).contains("1based") => {
-                letters(word)
-            }
-            _ => letters(cell),
-        };
-        let titles = Vec::from_iter(cells.iter().map(title));
+        let titles = Vec::from_iter(cells.iter().map(|cell| self.title(cell)));
         let place = |column: &&[&str]| {
             column.iter().find_map(|name| titles.iter().position(|title| title == name))
         };

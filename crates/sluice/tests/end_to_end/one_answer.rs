@@ -141,6 +141,59 @@ fn deleting(name: &str, before: usize, cigars: &[(usize, &str)]) -> String {
 const LEFT: &str = "4M1D6M";
 const RIGHT: &str = "7M1D3M";
 
+/// This is expected to fail: see the known issues.
+#[test]
+#[should_panic = "--alleles c:4:GT:G -o none"]
+fn an_indel_gets_no_zeros_though_its_other_position_has_no_row() {
+    let sandbox = Sandbox::with_cluster("--threads 1 --schedulers 1 --workers 2");
+    sandbox.write("cohort/reference.fa", format!(">c\n{REFERENCE}\n"));
+    for (name, reads, cigar) in [("left", 3, "4M1D6M"), ("right", 2, "7M1D3M")] {
+        let read =
+            |number| format!("{name}{number}\t0\tc\t1\t60\t{cigar}\t*\t0\t0\tGACGTTTGGA\t*\n");
+        let reads = String::from_iter((0..reads).map(read));
+        sandbox.write(&format!("cohort/{name}.sam"), format!("@SQ\tSN:c\tLN:24\n{reads}"));
+    }
+    let job = &sandbox.ok(&format!("run {VARIANTS} cohort/*.sam"))["job"];
+    sandbox.fails(&format!("fetch {job} --alleles c:4:GT:G -o none"), "that has no row");
+    // A carrier would have earned a row.
+    assert_eq!(carriers(&sandbox, &format!("{job} --alleles c:4:GT:G")), "4\tleft\n");
+}
+
+#[test]
+fn a_store_adds_up_the_reads_that_are_spread_over_a_repeat() {
+    let sandbox = Sandbox::with_cluster("--threads 1 --schedulers 1 --workers 2");
+    sandbox.write("cohort/reference.fa", format!(">c\n{REFERENCE}\n"));
+    sandbox.write("sites.vcf", "c\t4\t.\tGT\tG\n");
+    sandbox.write("left.sam", deleting("left", 0, &[(20, LEFT)]));
+    for own in [0, 3] {
+        let spread = [(own, LEFT), (2, "5M1D5M"), (2, "6M1D4M"), (2, RIGHT)];
+        sandbox.write("spread.sam", deleting("spread", 0, &spread));
+        sandbox.ok(&format!("data put reads{own} left.sam spread.sam"));
+        for options in ["", "--sites sites.vcf --only-sites"] {
+            let night = format!("--genotypes {options} --deliver changes --since none");
+            let job = &sandbox.ok(&format!("run {VARIANTS} {night} data:reads{own}"))["job"];
+            for question in ["", "--carriers"] {
+                let fetch = format!("fetch {job} --alleles c:4:GT:G {question} -o none");
+                sandbox.fails(&fetch, "reads show this indel at another position");
+            }
+        }
+    }
+}
+
+#[test]
+fn reads_further_right_are_refused_if_a_corrected_sex_would_make_them_matter() {
+    let sandbox = Sandbox::with_cluster("--threads 1 --schedulers 1 --workers 2");
+    sandbox.write("cohort/reference.fa", format!(">c\n{REFERENCE}\n"));
+    sandbox.write("sites.vcf", "c\t4\t.\tGT\tG\n");
+    sandbox.write("mix.sam", deleting("mix", 0, &[(18, LEFT), (12, "10M"), (10, RIGHT)]));
+    sandbox.ok("data put reads mix.sam");
+    for sex in ["F", "M"] {
+        sandbox.write("sexes", format!("mix {sex}\n"));
+        let options = "--genotypes --sites sites.vcf --ploidy X --sexes sexes --deliver changes";
+        sandbox.fails(&format!("run {VARIANTS} {options} data:reads"), "further right");
+    }
+}
+
 #[test]
 fn the_row_of_an_indel_in_a_repeat_is_given_with_and_without_a_store() {
     let sandbox = Sandbox::with_cluster("--threads 1 --schedulers 1 --workers 2");

@@ -205,8 +205,13 @@ fn read_rows(path: &Path, titles: &[&str]) -> Result<UsersTable<SampleLine>> {
     columns.extend(spelt.iter().map(|title| &title[..]).chain(titles.is_empty().then_some(GROUP)));
     let is_title = |cell: &str| SAMPLE.contains(&&*title_letters(cell));
     let may_be_at = |title: &str, place| is_in_order(&[SAMPLE, GROUP], title, place);
-    let shape =
-        TableShape { columns: &columns, has_samples: true, may_be_at, explains_itself: |_| false };
+    let shape = TableShape {
+        columns: &columns,
+        remarks: &[],
+        has_samples: true,
+        may_be_at,
+        explains_itself: |_| false,
+    };
     let table = read_table(path, &shape, |row| match row {
         TableRow::Plain([first, _]) if titles.is_empty() && is_title(first) => Ok(None),
         TableRow::Plain(_) if !titles.is_empty() => {

@@ -5,10 +5,11 @@ use super::alleles::{AlleleKey, Findings, NamedAllele};
 use super::client::{for_each_row, options_of};
 use super::plan::Plan;
 use super::{Query, Question};
+use crate::Variants;
 use crate::output::Row;
 use rustc_hash::{FxHashMap, FxHashSet};
 use sluice_mapreduce::{Failure, Holders, Reach, Result, disk};
-use sluice_pileups::pileup::Change;
+use sluice_pileups::pileup::{Change, Counts};
 use sluice_pileups::reference::Reference;
 use sluice_pileups::selection::{Region, Regions};
 use sluice_pileups::window::{WIDTH, Window};
@@ -67,7 +68,7 @@ impl IfPartial {
     /// In a repeat, one indel can be anchored at several positions, and a read counts only where its aligner has
     /// put it. So this looks at each such position that the list lacks.
     ///
-    /// An allele that has a row is a cut of the output, and is judged by the rows, with or without a store. For any
+    /// An allele that has a row is judged by the rows, and on a store also by what is [`misleading`]. For any
     /// other, and where the job gives no rows, each read counts.
     pub(super) fn check_spellings(
         self,
@@ -107,6 +108,7 @@ impl IfPartial {
         };
         let (mut others, mut unseen) = (FxHashMap::default(), None);
         let (mut in_rows, mut in_sums, mut crossing) = (Vec::new(), Vec::new(), Vec::new());
+        let mut faint = Vec::new();
         for (place, asked) in alleles.iter().enumerate() {
             let (all, has_row) =
                 (asked.other_spellings(&reference)?, findings.with_rows.contains(&place));
@@ -115,13 +117,15 @@ impl IfPartial {
                 let (window, offset) = locate(other);
                 if has_row && options.finds_alleles_at(window, offset) {
                     in_rows.push(other.clone());
+                    faint.push((other.clone(), asked));
                 } else if has_row
                     && options.only_sites
                     && options.refuses_unshifted_reads()
                     && !wants_carriers
+                    && (reach == Reach::Rows || is_summed(other))
                 {
-                    // The job has seen that such reads change no genotype.
-                    continue;
+                    // The job has seen that such reads change no genotype, if they meet the thresholds.
+                    faint.push((other.clone(), asked));
                 } else if reach == Reach::Rows {
                     unseen = unseen.or(Some(asked));
                 } else if is_summed(other) {
@@ -135,6 +139,9 @@ impl IfPartial {
         }
         let mut shown = with_reads(holders, Reach::Rows, &in_rows)?;
         shown.extend(with_reads(holders, Reach::Records, &in_sums)?);
+        if reach == Reach::Records {
+            shown.extend(misleading(holders, &options, faint)?);
+        }
         let all = Vec::from_iter(crossing.iter().flat_map(|(_, all)| all).cloned());
         let mut covered = FxHashMap::default();
         // A store has no sums beyond the job's regions, but has the pileups of the reads that reach out of them.
@@ -176,6 +183,38 @@ impl IfPartial {
         };
         self.apply(holders, &format!("--alleles {lack}"))
     }
+}
+
+/// Takes other spellings, each with the allele that was asked for. Keeps those whose reads in a store lie behind
+/// a sample's zero, or together meet her thresholds.
+fn misleading(
+    holders: &mut dyn Holders,
+    options: &Variants,
+    mut pairs: Vec<(NamedAllele, &NamedAllele)>,
+) -> Result<Vec<AlleleKey>> {
+    let mut wanted =
+        FxHashMap::from_iter(pairs.iter().map(|(other, _)| (other.key(), other.clone())));
+    let shown = with_reads(holders, Reach::Records, &Vec::from_iter(wanted.values().cloned()))?;
+    wanted.retain(|key, _| shown.contains(key));
+    pairs.retain(|(other, _)| shown.contains(&other.key()));
+    wanted.extend(pairs.iter().map(|&(_, asked)| (asked.key(), asked.clone())));
+    let (wanted, mut rows) = (Vec::from_iter(wanted.into_values()), FxHashMap::default());
+    for_each_row_of(holders, Reach::Records, Question::Rows, &wanted, |key, row| {
+        rows.insert(key, row.counts.to_vec());
+    })?;
+    let misleads = |pairs: &&[(NamedAllele, &NamedAllele)]| {
+        let others = Vec::from_iter(pairs.iter().filter_map(|(other, _)| rows.get(&other.key())));
+        let is_misled = |(sample, hers): (usize, &Counts)| {
+            let own = hers.allele_reads();
+            let strays: u64 = others.iter().map(|row| row[sample].allele_reads()).sum();
+            let meet =
+                |reads| options.thresholds.are_met_alone(&Counts { allele: [reads, 0], ..*hers });
+            strays > 0 && (own == 0 || meet(strays) || meet(own + strays) != meet(own))
+        };
+        rows.get(&pairs[0].1.key()).is_none_or(|row| row.iter().enumerate().any(is_misled))
+    };
+    let by_allele = pairs.chunk_by(|a, b| a.1.key() == b.1.key());
+    Ok(by_allele.filter(misleads).flatten().map(|(other, _)| other.key()).collect())
 }
 
 /// Those of some alleles that any sample has a read of.

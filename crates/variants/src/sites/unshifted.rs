@@ -70,7 +70,9 @@ impl OpenRepeats {
         samples: &[String],
         counts: &[Counts],
     ) -> Result<()> {
-        let Some(ploidy) = &options.style.0.genotypes else { return Ok(()) };
+        if options.style.0.genotypes.is_none() {
+            return Ok(());
+        }
         let sum = |of: fn(&Counts) -> u64| counts.iter().map(of).sum();
         // A night on a store has only the sums of the earlier samples.
         if options.thresholds.are_met_together(sum(Counts::allele_reads), sum(|of| of.site.depth)) {
@@ -79,8 +81,10 @@ impl OpenRepeats {
         let mut open = self.0.iter_mut().find(|open| open.site == *in_window);
         let all = counts.iter().enumerate();
         for (column, strays) in all.filter(|(_, hers)| options.thresholds.are_met_alone(hers)) {
-            let ploidy = ploidy.at(&site.contig, site.position, ploidy.sex_of(&samples[column]));
-            let call = |counts: &Counts| Caller::of(&site.change).call(counts, ploidy).name;
+            // A later night may give her any ploidy with `--sexes`, and does not check her reads again.
+            let call = |counts: &Counts| {
+                [1, 2].map(|ploidy| Caller::of(&site.change).call(counts, ploidy).name)
+            };
             let is_harmless = open.as_mut().is_some_and(|open| {
                 let hers = &mut open.counts[column];
                 let without = call(hers);

@@ -298,3 +298,30 @@ fn a_comment_that_speaks_of_the_columns_changes_nothing() {
     bench.write("table", "#chrom start (1-based) end\none 5 9\n");
     bench.refuses("--regions @table", &["lane.sam"], &["table: line"]);
 }
+
+#[test]
+fn remarks_and_empty_notes_move_no_column() {
+    let bench = bench!();
+    write_lane(&bench);
+    let sexes = "--genotypes --ploidy X --sexes";
+    let pedigree = "#FID,IID,PAT,MAT,PHENO,SEX,NOTE\nf,man,0,0,2,1,\nf,woman,0,0,1,2,\n";
+    for (option, table, plain) in [
+        ("--regions", "chrom,start (hg19),end (hg19),start,end\none,0,1,5,9\n", "one 5 9\n"),
+        ("--regions", "chrom,start (bp),end (exclusive)\none,5,9\n", "one 5 9\n"),
+        (sexes, pedigree, "man M\nwoman F\n"),
+    ] {
+        let [found, expected] = [&table.replace(',', "\t"), plain].map(|table| {
+            bench.write("table", table);
+            let output = bench.run(&format!("{option} @table"), &["lane.sam"]);
+            output.unwrap_or_else(|failure| panic!("{table:?}: {failure}"));
+            bench.shell("gzip -dc out/variants.vcf.gz")
+        });
+        assert_eq!(found, expected, "{table}");
+    }
+    for start in ["start (1-indexed)", "start (one-based)", "start (from 1)", "start (kb)"] {
+        bench.write("table", format!("chrom\t{start}\tend\none\t5\t9\n"));
+        bench.refuses("--regions @table", &["lane.sam"], &["table: line"]);
+    }
+    bench.write("table", "chrom\tstart (bp)\tend\tstart\none\t5\t9\t1\n");
+    bench.refuses("--regions @table", &["lane.sam"], &["two columns"]);
+}
