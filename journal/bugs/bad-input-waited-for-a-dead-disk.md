@@ -6,8 +6,8 @@
 
 **Cause.** A complaint may be about one copy, so the job asked every holder. One of them was up, and could run no task.
 
-**Fix.** The job fails once three copies are bad, the last two with the same complaint. Two are enough if all other holders are up and failing.
+**Fix.** The job fails once two copies have had the same complaint, if all other holders are up and failing.
 
 **Test.** `a_file_that_all_sound_holders_find_bad_is_not_kept_for_one_whose_disks_are_dead`.
 
-**Cost.** A job fails if three copies have the same damage, though a fourth may be sound.
+The first fix also gave up after any three. A review found that a sound copy was then left untried, since every changed copy gives the same complaint.

@@ -230,8 +230,7 @@ impl MapStage {
         }
     }
 
-    /// Whether so many copies are bad, the last two in the same way, that the rest are not worth waiting for. A third
-    /// is tried unless its worker is up and failing.
+    /// Whether the last two copies were bad in the same way, and the workers of all others are up and failing.
     fn is_confirmed(&self, cx: &Context, file: u32, reason: &str) -> bool {
         let (untried, bad_copies) = self.locality.untried_holders(file);
         let is_failing = |id: &NodeId| {
@@ -239,7 +238,8 @@ impl MapStage {
             worker.up && (!worker.can_work(cx.now()) || cx.job.faults.is_suspect(*id))
         };
         self.readers.complaints_by_file.get(&file).is_some_and(|earlier| earlier == reason)
-            && bad_copies >= if untried.iter().all(is_failing) { 2 } else { 3 }
+            && bad_copies >= 2
+            && untried.iter().all(is_failing)
     }
 
     pub(super) fn bad_input(&mut self, cx: &mut Context, file: u32, worker: NodeId, reason: &str) {
