@@ -140,6 +140,8 @@ These ten, in this order, explain most of the design. They use today's names and
 - [Tests that were made strict again](strict-tests.md)
 
 **Correctness in version 7**
+- [Checking the later fixes of version 7](checking-the-later-fixes.md)
+- [Years of a cohort](years-of-a-cohort.md)
 - [Checking the first fixes of version 7](checking-the-first-fixes.md)
 - [Rights fail closed](rights-fail-closed.md)
 - [Two limits of the rights that stay](rights-that-cannot-be-taken-back.md)

@@ -15,13 +15,17 @@ Each page is as it was written. [Rules](../README.md#all-entries) have since rep
 - [A `stream` script's sum over a value that is no number was committed](arithmetic-errors-gave-short-sums.md)
 - [A `touch` of an adopted file failed its job](touched-adopted-file-fails-its-job.md)
 - [A background command that failed at once now and then went unseen](quick-background-failure-went-unseen.md)
+- [A background job failed unseen after its script had ended](job-outlasts-its-script.md)
+- [A backup from the middle of a lazy adoption brought a withdrawn person's file back](backup-of-a-first-night-brought-her-back.md)
 - [A backup of an empty cluster replaced the real one](backup-of-nothing-replaces-the-real-one.md)
 - [A backup replaced a link or a device](backup-to-a-pipe-is-not-a-backup.md)
 - [A base kept the counts of a changed copy](base-forgets-a-changed-copy.md)
 - [A base outlived a mended index](base-outlives-a-mended-index.md)
 - [A borrower could use held slots against other users](borrower-abuses-held-slots.md)
+- [A builtin of a `sh` script had the status and the words of bash](sh-builtins-have-the-status-of-bash.md)
 - [A cancelled job's part stays in the trash](a-cancelled-jobs-part-stays-in-the-trash.md)
 - [A change of leader left a store unfilled](leader-change-ends-a-fill.md)
+- [A check with `--reuse none` emptied the cohort store](check-emptied-the-store.md)
 - [A clean sample beside a thinner one was called contaminated](clean-sample-beside-a-thinner-one.md)
 - [A clean sample that was counted alone was called contaminated](lone-sample-is-called-contaminated.md)
 - [A client on a slow link lost every transfer while others waited](slow-client-on-a-busy-cluster.md)
@@ -33,6 +37,7 @@ Each page is as it was written. [Rules](../README.md#all-entries) have since rep
 - [A cold start left a withdrawn name in the trash](cold-start-left-a-withdrawn-name-in-the-trash.md)
 - [A command was refused for what its own first try had done](lost-answer-then-refused.md)
 - [A comment in other words made a sound table fail](comment-in-other-words-refuses-a-table.md)
+- [A comment was taken for a table's titles](comment-is-taken-for-titles.md)
 - [A copy that could not be read once was never compared](unread-copy-is-never-compared.md)
 - [A copy that could not be read was counted for ever](unreadable-copy-counts-as-good.md)
 - [A copy that is rewritten while its worker restarts becomes the file](copy-rewritten-while-its-worker-restarts.md)
@@ -57,8 +62,10 @@ Each page is as it was written. [Rules](../README.md#all-entries) have since rep
 - [A delivery from slow disks takes another round](delivery-from-slow-disks-takes-another-round.md)
 - [A delivery to S3 that failed deleted the old output and its own](failed-s3-delivery-deletes-both-outputs.md)
 - [A disk that died under a flush was waited for](disk-dies-under-a-flush.md)
+- [A disk that refused writes for a while kept a withdrawn person's data](failed-unlinks-were-forgotten.md)
 - [A disk that was never mounted passed for an empty subfolder](empty-subfolder-passes-for-no-input.md)
 - [A download waited 120 s for each transfer that it had asked of a dead disk](download-waits-for-a-dead-disk.md)
+- [A download waited in silence for a lost block](download-waits-in-silence.md)
 - [A draft outlived its disk's absence](a-draft-outlived-its-disks-absence.md)
 - [A drain did not end if the workers had tens of thousands of adopted files](drain-never-ends-with-many-files.md)
 - [A drain fails the running job whose file only that worker can read](drain-fails-the-job-that-needs-its-root.md)
@@ -73,6 +80,7 @@ Each page is as it was written. [Rules](../README.md#all-entries) have since rep
 - [A failed join left a file behind](failed-join-leaves-a-file.md)
 - [A failure in a background pipeline committed a short answer](failure-in-a-background-pipeline-commits.md)
 - [A false hash poisoned another user's base](false-hash-poisons-anothers-base.md)
+- [A few unshifted reads stopped a night](a-few-unshifted-reads-stop-a-night.md)
 - [A file from a killed bgzip was taken for whole](killed-bgzip-is-taken-whole.md)
 - [A file of which only stand-ins were left could not be got back](file-with-only-stand-ins-cannot-be-got.md)
 - [A file that all workers had in place of the client's was counted](no-worker-has-the-clients-file.md)
@@ -88,6 +96,7 @@ Each page is as it was written. [Rules](../README.md#all-entries) have since rep
 - [A file's last copy stayed in the trash](last-stand-in-stays-in-the-trash.md)
 - [A file's name forged lines of the log](forged-lines-in-log-and-listing.md)
 - [A finished wave could be lost with the leader](finished-wave-was-not-yet-logged.md)
+- [A first delivery could not be completed on a store without conditions](first-s3-delivery-is-not-completed.md)
 - [A first night committed before its copies were compared](first-night-commits-before-copies-are-compared.md)
 - [A flood erased its author's own read from the audit log](flood-erases-own-read-from-audit.md)
 - [A folder's name could forge a line of `data ls`](forged-line-in-the-list-of-data-sets.md)
@@ -97,8 +106,11 @@ Each page is as it was written. [Rules](../README.md#all-entries) have since rep
 - [A full audit log of different entries slowed every scheduler](full-audit-log-slows-every-scheduler.md)
 - [A header with exchanged contigs gave false rows with regions](reordered-header-with-regions.md)
 - [A header with its contigs in another order gave false rows](header-with-its-contigs-in-another-order.md)
+- [A held slot did not count against a new uplink](held-slot-ignores-a-new-uplink.md)
 - [A holder that returned empty counted for three more seconds](emptied-holder-counts-for-three-seconds.md)
+- [A hung disk kept a withdrawn person's pileups on the sound ones](hung-disk-kept-pileups-on-the-others.md)
 - [A hung disk was taken for sound again while the other disks stalled](stall-of-sound-disks-clears-a-hung-one.md)
+- [A hung mount delays every later delivery](hung-mount-delays-later-deliveries.md)
 - [A job committed while its large options were on one machine](commit-with-one-copy-of-the-options.md)
 - [A job could keep repair from ever getting a slot](a-job-starved-repair-of-ports.md)
 - [A job counted a half-published output on S3 as its input](half-published-output-as-input.md)
@@ -117,6 +129,7 @@ Each page is as it was written. [Rules](../README.md#all-entries) have since rep
 - [A job waited for ever if no worker reached all the others](partial-partition-waits-for-ever.md)
 - [A job waited for its base's last holder, which hung](base-with-one-hung-holder.md)
 - [A job was refused when an upgraded client repeated it](upgraded-client-cannot-repeat-a-job.md)
+- [A job with bad input waited for a worker whose disks were dead](bad-input-waited-for-a-dead-disk.md)
 - [A job with regions reported the read counters of whole files](regions-reuse-wrong-read-counters.md)
 - [A job without a cluster counted a mixture if its input folder was replaced and put back](local-run-reads-a-folder-that-is-put-back.md)
 - [A job without a cluster counted a part of a folder that was replaced as it began](local-run-counts-part-of-a-replaced-folder.md)
@@ -151,9 +164,12 @@ Each page is as it was written. [Rules](../README.md#all-entries) have since rep
 - [A mount that was over a minute late failed a job](very-late-mounts.md)
 - [A new leader called a worker drained that had the last stand-in](drained-with-the-last-stand-in.md)
 - [A new leader dropped the answers of its candidates for referee](new-leader-drops-a-witness.md)
+- [A new leader forgot a disk that was away](new-leader-forgot-a-disk-that-is-away.md)
 - [A new leader held no slot for a paused client](paused-client-is-unknown-to-a-new-leader.md)
 - [A new leader showed a worker as drained without knowing what it held](new-leader-drains-an-unknown-worker.md)
 - [A new worker counted as up, but did nothing until its membership was synced](worker-is-idle-until-its-membership-is-synced.md)
+- [A night advised removing an output that was removed](lost-output-is-to-be-removed-again.md)
+- [A night after a drop failed while disks were late](night-after-a-drop-fails-while-disks-are-late.md)
 - [A night committed while an old batch had too few copies](night-commits-on-a-single-copy.md)
 - [A night counted the old content of a rewritten file](night-counts-the-old-content-of-a-rewritten-file.md)
 - [A night counted the old target of a link](night-counts-the-old-target-of-a-link.md)
@@ -176,14 +192,17 @@ Each page is as it was written. [Rules](../README.md#all-entries) have since rep
 - [A paused sender made one late write](late-write-after-a-pause.md)
 - [A phenotype was read as a sex](phenotype-is-read-as-a-sex.md)
 - [A plan could invent workers](plan-invents-workers.md)
+- [A plot beside a BAM file had its folder refused](plot-beside-a-bam-refuses-the-folder.md)
 - [A pooled output outlives a withdrawal](pooled-output-outlives-a-withdrawal.md)
 - [A power cut emptied a worker's memory of mounts](memory-of-mounts-is-not-synced.md)
 - [A power cut emptied the settings of a new cluster](power-cut-empties-settings.md)
 - [A purge after a restore deleted a file's last stand-ins](purge-deletes-the-last-stand-ins.md)
 - [A purge deleted the stand-ins of a lazily adopted file](a-purge-deleted-the-stand-ins-of-a-lazy-file.md)
+- [A purge kept every stand-in for the sake of one file](a-purge-kept-every-stand-in.md)
 - [A question misses an indel that reads show beyond a store's regions](unshifted-indel-beyond-a-stores-regions.md)
 - [A quotation mark in a sample sheet swallowed the next line](quotation-mark-swallows-a-line.md)
 - [A reader's job failed because one holder lacked its disk](a-readers-job-failed-for-a-late-mount.md)
+- [A reader's night fails after a withdrawal from a shared file](readers-night-fails-after-a-withdrawal.md)
 - [A readmission after the upgrade leaves a file out](readmission-after-the-upgrade-leaves-a-file-out.md)
 - [A readmission and a withdrawal erased a third person's pileups](readmission-and-withdrawal-erase-a-relatives-pileups.md)
 - [A readmission passed for a change](readmission-passed-for-a-change.md)
@@ -205,16 +224,19 @@ Each page is as it was written. [Rules](../README.md#all-entries) have since rep
 - [A repeated upload was confirmed though its blocks were lost](repeated-upload-after-restore-stores-nothing.md)
 - [A repeated upload was refused after one of its files was dropped](repeated-upload-after-a-drop-is-refused.md)
 - [A repeated withdrawal erased her relatives' pileups](a-repeated-withdrawal-erased-the-relatives.md)
+- [A repeated withdrawal of version 6 is not remembered](repeated-withdrawal-of-version-6-is-not-remembered.md)
 - [A replaced scheduler voted again](replaced-scheduler-votes-again.md)
 - [A replacement was shown as up before it had caught up](replaced-scheduler-was-shown-as-up.md)
 - [A report of a refused write passed for a quotation](stream-refusal-passes-for-a-quotation.md)
 - [A request over the limit on memory was not refused](heavy-request-ends-its-session.md)
+- [A restart failed a night with an archived file](restart-fails-a-night-with-an-archived-file.md)
 - [A restart made a rotten adopted copy count again](restart-forgot-rot.md)
 - [A restore brings back a withdrawn person's replaced file](restore-brings-back-her-replaced-file.md)
 - [A restore can delete the stand-ins of a newer data set](restore-deletes-a-newer-data-sets-stand-ins.md)
 - [A restore deleted the options of a newer output](restore-deletes-options-of-newer-output.md)
 - [A restore deleted the stand-ins of a file that had been adopted again](a-restore-deleted-the-stand-ins-of-a-file-adopted-again.md)
 - [A restore deleted the stand-ins that were newer than its backup](a-restore-deleted-stand-ins.md)
+- [A restore drops another's file after two have swapped names](restore-drops-anothers-file-after-swapped-names.md)
 - [A restore drops the former owner of her file's name](restore-drops-the-former-owner-of-her-files-name.md)
 - [A restore forgets racks, and a worker that has come back](restore-forgets-racks.md)
 - [A restore forgot a check with `--reuse none`](restore-forgets-a-reread.md)
@@ -223,6 +245,7 @@ Each page is as it was written. [Rules](../README.md#all-entries) have since rep
 - [A restore let a revoked credential back in](restore-readmits-revoked-credential.md)
 - [A restore lost the pileups of a withdrawn person's relatives](a-restore-lost-carved-pileups.md)
 - [A restore retired a worker again](restore-retires-a-worker-again.md)
+- [A restore undid a withdrawal from a data set that had been made anew](withdrawal-from-a-remade-data-set.md)
 - [A restore undoes a withdrawal](restore-undoes-a-withdrawal.md)
 - [A restored version had no copies after its batch was rewritten](restore-loses-an-output-that-nobody-removed.md)
 - [A resumed upload committed blobs that counted as removed](resumed-upload-commits-removed-blobs.md)
@@ -234,12 +257,15 @@ Each page is as it was written. [Rules](../README.md#all-entries) have since rep
 - [A revoked analyst is served after a rollback](revoked-analyst-is-served-after-a-rollback.md)
 - [A revoked credential was served just after a restore](revoked-credential-just-after-a-restore.md)
 - [A revoked operator can end the wait after a restore](a-revoked-operator-ends-the-wait.md)
+- [A revoked operator ends the wait for the workers](revoked-operator-ends-the-wait.md)
 - [A revoked operator's jobs run on](revoked-operators-jobs-run-on.md)
 - [A revoked user's jobs run on](revoked-users-jobs-run-on.md)
 - [A right that was withdrawn after a restore from version 4 returns with a later restore](withdrawal-under-another-secret-is-lost.md)
 - [A rollback deleted the stand-ins of a file that had been adopted again](rollback-deletes-stand-ins-of-a-file-adopted-again.md)
 - [A rollback expired outputs that were to be kept](rollback-expires-outputs.md)
+- [A rollback into a night that was never delivered cost its output](rollback-into-an-undelivered-night.md)
 - [A rollback kept a withdrawn person's stand-in](a-rollback-kept-a-withdrawn-persons-stand-in.md)
+- [A rollback lets a revoked user's job commit](rollback-lets-a-revoked-users-job-commit.md)
 - [A row that was commented out was applied](commented-out-row-is-applied.md)
 - [A row was taken for a comment](row-is-taken-for-a-comment.md)
 - [A running job lost its reference](reference-replaced-under-a-job.md)
@@ -252,6 +278,7 @@ Each page is as it was written. [Rules](../README.md#all-entries) have since rep
 - [A second damaged log replaced the first](second-damaged-log-replaces-the-first.md)
 - [A second overwrite deleted input that had been read through FUSE](overwrite-deletes-input-behind-fuse.md)
 - [A second restart counts an empty worker](second-restart-counts-an-empty-worker.md)
+- [A second store loses the relatives' pileups](second-store-loses-the-relatives.md)
 - [A shared amplicon counted twice once its reads had errors](amplicon-with-errors-counts-twice.md)
 - [A shared folder was called empty while the workers restarted](shared-folder-was-called-empty.md)
 - [A shared job's status names its input files](shared-job-names-its-input.md)
@@ -273,6 +300,7 @@ Each page is as it was written. [Rules](../README.md#all-entries) have since rep
 - [A stand-in outlived a removal after a restore](a-stand-in-outlived-a-removal-after-a-restore.md)
 - [A stand-in was sent to its own sender](stand-in-was-sent-to-its-sender.md)
 - [A store gave up its files while the disks were away](late-disks-erase-the-cohort-store.md)
+- [A store stays at two copies behind a cut](store-stays-at-two-copies-behind-a-cut.md)
 - [A stream program could fill its disk unseen](stream-write-refused-unseen.md)
 - [A stream program filled the disks](stream-fills-the-disks.md)
 - [A stream program filled the table of processes](stream-fills-the-process-table.md)
@@ -284,6 +312,7 @@ Each page is as it was written. [Rules](../README.md#all-entries) have since rep
 - [A subfolder that could not be looked at was left out](folder-hides-input-behind-an-error.md)
 - [A survivor that had lagged deleted confirmed blobs](lagging-survivor-sweeps-confirmed-blobs.md)
 - [A table of GATK was read as BED](gatk-table-is-read-as-bed.md)
+- [A table of groups that was a night old was refused](old-table-of-groups-is-refused.md)
 - [A table with a bad row was read with another separator](table-is-read-with-another-separator.md)
 - [A table's lines for a sex that no sample had were dropped](table-spells-a-sex-otherwise.md)
 - [A task that had never been measured was said to make progress](late-tick-reports-progress.md)
@@ -292,9 +321,12 @@ Each page is as it was written. [Rules](../README.md#all-entries) have since rep
 - [A test of resuming failed by chance](test-of-resuming-fails-by-chance.md)
 - [A test of reuse after a first night needed a quiet machine](test-of-reuse-needs-a-quiet-machine.md)
 - [A test stopped its client too early](a-test-stopped-its-client-too-early.md)
+- [A tested loop after an empty `grep` failed its job](tested-loop-after-an-empty-grep.md)
 - [A thin cohort was called `0/0` beside its unshifted row](low-pass-cohort-called-reference.md)
 - [A token ignored `--reuse none`](token-ignores-reuse-none.md)
+- [A touched copy cannot be told from a written one before it is hashed](touched-lazy-copy-cannot-be-told-from-a-written-one.md)
 - [A transfer could start over for ever](transfer-starts-over-for-ever.md)
+- [A trimmed copy counted twice](trimmed-copy-counts-twice.md)
 - [A truncated file was adopted when a worker left](a-truncated-file-was-adopted-when-a-worker-left.md)
 - [A version is not fetched from full disks](version-is-not-fetched-from-full-disks.md)
 - [A wait on another machine failed a sound job](wait-elsewhere-fails-the-job.md)
@@ -304,12 +336,17 @@ Each page is as it was written. [Rules](../README.md#all-entries) have since rep
 - [A withdrawal across the upgrade erased a relative's pileups](a-withdrawal-across-the-upgrade-erased-a-relative.md)
 - [A withdrawal could take her relatives' pileups from three copies to two](carved-batch-lacks-its-third-copy.md)
 - [A withdrawal deletes another person's file](withdrawal-deletes-another-persons-file.md)
+- [A withdrawal did not name pooled outputs of a copy of her file](pooled-outputs-of-other-input.md)
 - [A withdrawal drops an adopted file with another's reads that the filters had hidden](withdrawal-drops-reads-that-the-filters-hid.md)
+- [A withdrawal during a night erases a relative's pileups](withdrawal-during-a-night-erases-a-relative.md)
 - [A withdrawal during a night passed for a change](later-withdrawal-passed-for-a-change.md)
 - [A withdrawal erased the last pileups of the others in her file](withdrawal-erases-a-relatives-last-pileups.md)
+- [A withdrawal failed when only stand-ins were left](withdrawal-cannot-read-a-stand-in.md)
+- [A withdrawal hangs just after a restore](withdrawal-hangs-just-after-a-restore.md)
 - [A withdrawal is made, and the command says that nothing has changed](withdrawal-is-made-but-called-unchanged.md)
 - [A withdrawal just after the upgrade stops the nights](withdrawal-after-the-upgrade-stops-the-nights.md)
 - [A withdrawal keeps a file that is all hers](withdrawal-keeps-a-file-that-is-all-hers.md)
+- [A withdrawal left the outputs of version 4](outputs-of-version-4-were-not-traced.md)
 - [A withdrawal misses the sheet of a running job, or of one that a restore has lost](withdrawal-misses-a-running-or-lost-sheet.md)
 - [A withdrawal on full disks is never saved](withdrawal-on-full-disks-is-never-saved.md)
 - [A withdrawal that a restore repeated destroyed a newer output](a-repeated-withdrawal-destroyed-a-newer-output.md)
@@ -354,19 +391,27 @@ Each page is as it was written. [Rules](../README.md#all-entries) have since rep
 - [An earlier job by path keeps her pileups](earlier-job-by-path-keeps-her-pileups.md)
 - [An edit ended the comparison of lazily adopted copies](edit-ended-the-comparison-of-copies.md)
 - [An empty cluster overwrote the real logs](empty-cluster-overwrites-real-log.md)
+- [An empty receipt kept an old `DIR.previous` for good](empty-receipt-keeps-an-old-folder.md)
+- [An erasure after a restore destroyed a readmitted person's night](erasure-after-a-restore-destroys-a-readmitted-night.md)
 - [An erasure after a restore destroyed the newer nights](an-erasure-after-a-restore-destroyed-newer-nights.md)
 - [An erasure after a restore skipped the trash](an-erasure-after-a-restore-skipped-the-trash.md)
+- [An erasure is never seen to end after a readmission](erasure-never-ends-after-a-readmission.md)
+- [An erasure took others' pileups out of the trash](erasure-takes-others-pileups-from-the-trash.md)
+- [An erasure waited for a batch that was gone](erasure-waits-for-a-batch-that-is-gone.md)
 - [An erasure was called done while a disk was out](erasure-is-called-done-while-a-disk-is-out.md)
 - [An error in reading a folder's permissions opened the output that replaced it](unread-permissions-of-an-output-folder.md)
+- [An expired output keeps a withdrawn person in the trash](expired-output-keeps-her-in-the-trash.md)
 - [An expiry, a recount or a restore had a store unlink its batches](expired-version-is-deleted-for-good.md)
 - [An indel that reads showed further right got zeros](unshifted-reads-give-zeros.md)
 - [An index of a file's first, unplaced reads hid all the others](index-of-leading-unplaced-reads.md)
 - [An index of other reads was believed](index-of-other-reads.md)
 - [An index was believed of a file on which it had not been proved](index-of-the-clients-copy.md)
+- [An interrupted part stays in the trash](interrupted-part-stays-in-the-trash.md)
 - [An old disk overruled a restored cluster](old-disk-overrules-restored-cluster.md)
 - [An older `--since` with new options swallowed a withdrawal](since-with-other-options-swallows-a-withdrawal.md)
 - [An older copy under a vanished mount was adopted in its place](older-copy-under-a-mount.md)
 - [An open quotation swallowed the rows after it](open-quotation-swallows-short-rows.md)
+- [An operator could not withdraw from a folder that the owner had lost](operator-could-not-withdraw-from-an-unshared-folder.md)
 - [An output folder lost its private mode and its group](replaced-output-folder-loses-its-mode.md)
 - [An output's copies were counted without its options](copies-of-an-output-leave-out-its-options.md)
 - [An overwrite deleted a file that was open for writing](overwrite-deletes-a-file-that-is-open.md)
@@ -374,7 +419,9 @@ Each page is as it was written. [Rules](../README.md#all-entries) have since rep
 - [An overwrite that was undone deleted another command's output](undone-overwrite-deletes-a-later-output.md)
 - [An unshared folder is called private, and is read](unshared-folder-is-read-below.md)
 - [An upload asked a dead disk for a block's second copy, for ever](upload-waits-for-a-dead-disk.md)
+- [An upload beside an adopted file could not be read back](upload-beside-an-adopted-file.md)
 - [An upload hung behind a rack that was cut off](upload-hung-behind-a-cut-off-rack.md)
+- [An upload insisted on a dead route](upload-insists-on-a-dead-route.md)
 - [An upload insists on its holder's neighbour](an-upload-insists-on-its-holders-neighbour.md)
 - [An upload that version 4 had edited is refused when it is repeated](old-upload-is-not-repeated.md)
 - [An upload waited 120 s for one worker's syncs](upload-waits-for-slow-disk.md)
@@ -396,6 +443,7 @@ Each page is as it was written. [Rules](../README.md#all-entries) have since rep
 - [Contigs with odd names lost their rows](odd-contig-names.md)
 - [Copies across a known cut starved repair](a-known-cut-starved-repair.md)
 - [Copies of two schedulers' folders made a second quorum](copied-schedulers-made-a-second-quorum.md)
+- [Copies on an absent disk were never sought](copies-on-an-absent-disk-were-never-sought.md)
 - [Copies that were damaged in different chunks were not joined](copies-damaged-in-different-chunks.md)
 - [Copies were all sent to the same room](copies-were-all-sent-to-the-same-room.md)
 - [Counting mates once refused CRAM 3.1](mates-need-the-codec-for-names.md)
@@ -412,6 +460,7 @@ Each page is as it was written. [Rules](../README.md#all-entries) have since rep
 - [Failed jobs were forgotten at once when 10,000 outputs were kept](new-jobs-forgotten-once-outputs-fill-the-table.md)
 - [Four adoptions blocked all others](four-adoptions-block-all-others.md)
 - [Four more kinds of copy counted twice](four-more-copies-count-twice.md)
+- [Four more places hid a failure from `stream`](last-pipeline-goes-unseen.md)
 - [Four of five schedulers waited for ever for the one that was gone](five-schedulers-wait-for-the-one-that-is-gone.md)
 - [HTTP requests were not slowed down](http-requests-are-not-paced.md)
 - [In Python a job stood for another cluster's](python-job-of-another-cluster.md)
@@ -449,6 +498,7 @@ Each page is as it was written. [Rules](../README.md#all-entries) have since rep
 - [One file put every worker out of the cluster](one-file-locks-every-worker-out.md)
 - [One flipped bit in a packed reference failed a job](one-flipped-bit-in-the-reference-cache.md)
 - [One full disk blocked an erasure](full-disk-blocks-an-erasure.md)
+- [One hung disk stopped every adoption](one-hung-disk-stopped-every-adoption.md)
 - [One job had every worker quarantined](one-job-quarantines-every-worker.md)
 - [One job that expanded its input had all large jobs of its kind refused](one-odd-job-has-others-refused.md)
 - [One job with an older `--since` swallowed a withdrawal](one-off-since-swallows-a-withdrawal.md)
@@ -481,8 +531,10 @@ Each page is as it was written. [Rules](../README.md#all-entries) have since rep
 - [Retired workers counted towards --expect-workers](lazy-adoption-counts-retired-workers.md)
 - [SIGHUP left the hidden folder behind](hangup-leaves-hidden-folder.md)
 - [Samples whose files are the same are listed as changed](unchanged-samples-are-listed-as-changed.md)
+- [Second tries, only holders and whole files were raced too late](second-tries-are-raced-too-late.md)
 - [Several analysts together filled the log](several-analysts-fill-the-log.md)
 - [Sexes that named no sample were dropped](sexes-that-name-no-sample.md)
+- [Six ways in which an adopted file stayed at one copy](missed-copies-that-were-given-up.md)
 - [Slow disks missed their limit](slow-disks-miss-their-limit.md)
 - [Slow syncs prevented every election](no-election-with-slow-syncs.md)
 - [Slow syncs stopped repair and uploads](slow-syncs-stop-repair.md)
@@ -527,6 +579,7 @@ Each page is as it was written. [Rules](../README.md#all-entries) have since rep
 - [The repeat of an upload was told too soon that its file was lost](upload-called-lost-too-soon.md)
 - [The report did not name a disk that the job had gone round](report-names-no-disk-that-was-gone-round.md)
 - [The report gave an all-clear for a check that was not made](report-gives-an-all-clear-for-a-check-not-made.md)
+- [The row of an indel in a repeat was refused](row-of-an-indel-is-refused.md)
 - [The same reads counted twice unless two files agreed in all of them](the-same-reads-count-twice-in-part.md)
 - [The share of positions with a depth of at least 0 was below 1](share-at-depth-zero.md)
 - [The signals of batch systems and limits left the hidden folder behind](other-signals-leave-the-hidden-folder.md)
@@ -539,7 +592,9 @@ Each page is as it was written. [Rules](../README.md#all-entries) have since rep
 - [The tracer of stream programs gave wrong answers of its own](tracer-gave-wrong-answers.md)
 - [The trash was emptied before the kept pileups](trash-went-before-kept-pileups.md)
 - [The upload of a reference was given up for good](reference-upload-is-given-up.md)
+- [The upload of a rescued file deleted its stand-ins](upload-of-a-rescued-file-deleted-its-stand-ins.md)
 - [There was no reserve below eight places](no-reserve-below-eight-places.md)
+- [Third copies kept a blob in one rack](third-copies-kept-a-blob-in-one-rack.md)
 - [Third copies leave no room for a stand-in](third-copies-leave-no-room-for-a-stand-in.md)
 - [Third copies left no room for second ones](third-copies-left-no-room-for-second-ones.md)
 - [Titles after a `#` were ignored](titles-after-a-hash-are-ignored.md)
@@ -555,6 +610,8 @@ Each page is as it was written. [Rules](../README.md#all-entries) have since rep
 - [Under the shipped unit, an unmounted `/home` passed for mounted](folder-bound-to-itself-passes-for-mounted.md)
 - [Upkeep took a batch from three copies to two](rewritten-batch-loses-its-third-copy.md)
 - [Waiting loans wedged the leader](waiting-loans-wedge-the-leader.md)
+- [What absent holders still hide](what-absent-holders-still-hide.md)
+- [What the last review of withdrawals has left](left-by-the-last-review-of-withdrawals.md)
 - [With both ends paused, a slow link outlasted the margin](both-ends-paused-on-a-slow-link.md)
 - [Withdrawing a share deleted the last copies of a file](unsharing-deleted-stand-ins.md)
 - [Without `_SUCCESS`, an edited object passed for Sluice's own](s3-edited-leftover-is-overwritten.md)
@@ -587,5 +644,6 @@ Each page is as it was written. [Rules](../README.md#all-entries) have since rep
 - [`run` refused an `--adopt-list` from a pipe](adopt-list-is-read-twice.md)
 - [`wait --overwrite` gave up in an outage](wait-with-overwrite-gives-up.md)
 - [`wait` and `fetch` with `--overwrite` deleted the job's input](overwrite-by-wait-deletes-input.md)
+- [`wait` gave up on an S3 that was down when it started](wait-gave-up-on-s3.md)
 - [`wait` with `--overwrite` deleted the job's reference on S3](overwrite-deletes-an-options-object.md)
 - [htsjdk's CRAM shortened reads without `SEQ`](htsjdk-shortens-reads-without-seq.md)
