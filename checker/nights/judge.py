@@ -312,7 +312,7 @@ def may_have_a_file_of(case: Case, night: Night, withdrawal: Withdrawal) -> bool
     files = [lanes for held in holdings for lanes in held.files.values() if chosen & lanes.keys()]
     hers = {pair for lanes in files for pair in lanes.items() if pair[0] in chosen or night.start < first}
     counted = {pair for held in case.possible[night.job] for lanes in held.files.values() for pair in lanes.items()}
-    return bool(hers & counted)
+    return night.cohort == withdrawal.cohort and bool(hers & counted)
 
 
 @promise
