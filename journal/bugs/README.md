@@ -606,6 +606,7 @@ Each page is as it was written. [Rules](../README.md#all-entries) have since rep
 - [Two quorums confirmed changes after `--presume-lost`](two-quorums-after-presume-lost.md)
 - [Two short outages counted as one long one](two-short-outages-count-as-one-long.md)
 - [Two short outages during one long split counted as one](two-outages-during-one-long-split.md)
+- [Two simulated runs take longer than their tests allow](two-seeds-over-their-time.md)
 - [Two ways in which a failed delivery lost a sample](failed-delivery-loses-a-sample.md)
 - [Under the shipped unit, an unmounted `/home` passed for mounted](folder-bound-to-itself-passes-for-mounted.md)
 - [Upkeep took a batch from three copies to two](rewritten-batch-loses-its-third-copy.md)

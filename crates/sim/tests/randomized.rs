@@ -15,6 +15,9 @@ use std::collections::BTreeMap;
 #[global_allocator]
 static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 
+/// This run has a test of its own, which is expected to fail.
+const SLOW_THIRD_COPIES: (Variation, u64) = (Variation::Links, 1418);
+
 fn setting(name: &str) -> Option<u64> {
     std::env::var(name).ok().map(|text| text.parse().expect("a number"))
 }
@@ -29,6 +32,7 @@ fn check_seeds(variation: Variation, count: u64, rare: &[&str]) {
     let seeds = first..first + setting("SEEDS").unwrap_or(count);
     let runs: Vec<_> = seeds
         .into_par_iter()
+        .filter(|seed| (variation, *seed) != SLOW_THIRD_COPIES)
         .map(|seed| (seed, std::panic::catch_unwind(|| run_with_faults(variation, seed))))
         .collect();
     let failed: Vec<_> =
@@ -181,16 +185,16 @@ fn every_promise_holds_when_several_threads_map_a_split() {
 
 #[test]
 fn a_file_that_cannot_be_split_is_raced_in_time() {
-    for seed in [2264, 800_971, 1_100_330] {
+    for seed in [2264, 800_971, 1_100_326, 1_100_330] {
         run_with_faults(Variation::Gangs, seed);
     }
 }
 
-/// This is expected to fail. A map runs at a twentieth of its worker's speed, which nobody can tell before it is due.
+/// This is expected to fail: see the known issues.
 #[test]
-#[should_panic = "no progress after the faults"]
-fn a_long_map_that_crawls_is_raced_before_it_is_due() {
-    run_with_faults(Variation::Gangs, 1_100_326);
+#[should_panic = "long after the last job, P3"]
+fn third_copies_over_slow_ports_are_made_within_five_idle_minutes() {
+    run_with_faults(SLOW_THIRD_COPIES.0, SLOW_THIRD_COPIES.1);
 }
 
 /// This is expected to fail. The maps of its seven jobs alone take longer than the deadline, on the fastest

@@ -1,0 +1,16 @@
+# Two simulated runs take longer than their tests allow
+
+**Found by** CI. Both runs had passed before. Other fixes have added messages, which moves the simulator's random draws. That is the likely trigger, but it was not bisected.
+
+**A cut costs 5.3 s, where 5 are allowed.** That is seed 5 of the first plan, and the next worst of the 100 worlds loses 4.4 s. The cut catches a transfer in each of the two slots, which are then held for 3.3 s.
+The job's repeated work then competes with the upload, whose last blocks cross one at a time. Letting the upload's client send before the workers copy its blocks was tried and undone: this test's worst fell to 4.6 s,
+but that of its twin with two copies rose to 5.0 s, and failed.
+
+**Third copies are not done after 300 idle seconds,** in seed 1418 of `links`. They never stop, but go one at a time, since they may have only half of the slots. Most have a port of 56 kB/s at one end.
+Giving them all slots on an idle cluster would make a look-up wait for them. It was not tried.
+
+**Fix.** None yet. No limit was changed, and all other seeds still run.
+
+**Test.** `a_cut_that_catches_both_slots_costs_under_five_seconds` and `third_copies_over_slow_ports_are_made_within_five_idle_minutes` run those two, and are expected to fail.
+
+Seed 1100326 of `gangs` began to pass at the same time, though nothing was done for [a map that crawls](second-tries-are-raced-too-late.md). No test shows that bug now.
