@@ -38,9 +38,15 @@ A program that exists and fails can go unseen in these places. The output is the
 
 - Before `&&`, in text that the script does not contain: a script on standard input, or what `eval` puts together. No trap is told that text.
 - In [the last pipeline of `eval` or of a piped loop](bugs/last-pipeline-goes-unseen.md), if `grep` or `head` is in it or just before it, or its text has a condition or comes from a substitution, or the script tests that `eval`, its function or any block.
+  Even `grep -v` next to last is enough, as in `zcat $f | grep -v '^#' | cut -f1`. "Just before" means a `head`, `cmp`, `grep -q`, `sed q` or `awk` with `exit` among the latest seven commands, in any pipeline.
+- In such a pipeline whose last command is also written before a pipe elsewhere, as in `do tool | sort; done | sort | uniq`.
 - `$(<absent)` among arguments, and anything under `bash --posix`, which reads no `BASH_ENV`.
 - [A job that is never waited for](bugs/job-outlasts-its-script.md), if it fails in the moment before an `exec` or during an EXIT trap that calls `exit`, or if the script has such a trap and uses `kill`.
   The same goes for the start of a background pipeline that has failed before an `exec`, or whose rest outlasts a subshell by over a second.
+- Such a job that is ended by HUP, INT or TERM, or by KILL once any script of the try has used `kill`, or has that word and an EXIT trap.
+- An untested `grep` that finds nothing in the last pipeline of a block, if a later line has the like of `x=$(...) || true`.
+
+Watching those last pipelines has a cost. A review measured a piped `while read` loop over 3,000 lines at 3.0 s, where it had taken 0.66 s.
 
 A script for `sh` gets the words of bash's complaints. [Other differences](bugs/sh-script-gets-the-result-of-bash.md) that we know of are matched or refused.
 

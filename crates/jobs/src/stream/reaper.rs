@@ -3,6 +3,7 @@
 //!
 //! It inherits the background jobs of a script that ends without waiting for them, and so learns their
 //! statuses. A watched shell lists those jobs in `/proc/2/fd/9`: a process id and a text on each line.
+//! It adds the line `kill` before its script sends a signal.
 //! Other orphans are not judged, since nothing tells whether their failure was expected.
 
 use std::collections::HashMap;
@@ -22,8 +23,10 @@ const WNOHANG: c_int = 1;
 const LIST_FD: c_int = 9;
 /// Process 1 takes the end of this pipe for ours, so the command must not inherit it.
 const RUNNING_FD: c_int = 7;
-/// The signals by which a job is told to stop, or that its reader has enough: HUP, INT, KILL, PIPE and TERM.
-const DISMISSALS: [c_int; 5] = [1, 2, 9, 13, 15];
+/// The signals by which a job is told to stop, or that its reader has enough: HUP, INT, PIPE and TERM.
+const DISMISSALS: [c_int; 4] = [1, 2, 13, 15];
+/// The kernel sends this one too, when memory is short.
+const SIGKILL: c_int = 9;
 /// Many programs close their output just before they end.
 const LAST_WORDS: Duration = Duration::from_secs(5);
 
@@ -40,6 +43,7 @@ struct Jobs {
     list: BufReader<File>,
     line: Vec<u8>,
     running: HashMap<u32, String>,
+    has_script_killed: bool,
 }
 
 impl Jobs {
@@ -55,7 +59,12 @@ impl Jobs {
         } {
             return Err(io::Error::last_os_error());
         }
-        Ok(Jobs { list: BufReader::new(list), line: Vec::new(), running: HashMap::new() })
+        Ok(Jobs {
+            list: BufReader::new(list),
+            line: Vec::new(),
+            running: HashMap::new(),
+            has_script_killed: false,
+        })
     }
 
     /// Takes a child that has ended, with its status as a shell gives it. A failed job ends this program.
@@ -66,12 +75,16 @@ impl Jobs {
             if let Some((job, text)) = String::from_utf8_lossy(&self.line).split_once(' ') {
                 self.running.extend(job.parse().map(|job| (job, text.trim().to_owned())));
             }
+            self.has_script_killed |= self.line == b"kill\n";
             self.line.clear();
         }
         let Ok(child @ 1..) = u32::try_from(child) else { return Ok(None) };
         let status = ExitStatus::from_raw(status);
         let status = status.code().unwrap_or_else(|| 128 + status.signal().unwrap_or(0));
-        let has_failed = status != 0 && !DISMISSALS.contains(&(status - 128));
+        let signal = status - 128;
+        let is_dismissed =
+            DISMISSALS.contains(&signal) || (signal == SIGKILL && self.has_script_killed);
+        let has_failed = status != 0 && !is_dismissed;
         if let Some(text) = self.running.remove(&child).filter(|_| has_failed) {
             fs::write("/proc/1/fd/8", format!("failed with status {status} in `{text}`\n"))?;
             std::process::exit(1);

@@ -409,6 +409,44 @@ set +e; old=$(set +o); eval "$old"; cat absent; echo end"#;
 }
 
 #[test]
+fn an_eval_of_a_long_text_ends() {
+    let lines = r#"x=$(seq 5000); eval "y=\$x"; echo ${#y}
+g() { eval 'echo $#'; }; g $(seq 5000)
+x=$(seq -s ' ' 5000); eval "echo $x | wc -w""#;
+    check(lines, &[IN_SH[0], IN_BASH[1]], is_same);
+    check(r#"x=$(seq -s ' ' 800); eval "cat $x | sort""#, &IN_BASH[1..], has_failed);
+}
+
+#[test]
+fn a_job_that_outlasts_its_script_may_be_killed_only_by_a_script() {
+    let killed = "perl -e 'sleep 1 while -e qq(/proc/@ARGV); kill KILL, $$' $$ & echo end";
+    check(killed, &[IN_SH[0], IN_BASH[1]], has_failed);
+    let dismissed = r#"START; kill -9 $p; while [ -e /proc/$p ]; do :; done; echo end
+START; g() { kill -9 $p; while [ -e /proc/$p ]; do :; done; }; trap g EXIT; echo end"#;
+    let start = "p=$(sh -c 'sleep 60 >/dev/null & echo $!')";
+    check(&dismissed.replace("START", start), &[IN_SH[0], IN_BASH[1]], is_same);
+}
+
+#[test]
+fn a_piped_loop_is_watched_beside_what_only_looks_like_a_test_or_an_early_end() {
+    let careless = r#"for n in 1; do cat absent | sed 's/.fastq//'; done | sort
+t=$(echo a) || exit 1; for n in 1; do cat absent | cut -f1; done | sort
+d=.; cd "${d}" || exit 1; for n in 1; do cat absent | cut -f1; done | sort"#;
+    check(careless, &[IN_SH[0], IN_BASH[1]], has_failed);
+    let in_bash = "if (( 1 > 0 )); then :; fi; for n in 1; do cat absent | cut -f1; done | sort";
+    check(in_bash, &IN_BASH, has_failed);
+    let sound = r#"for n in 1; do cat f | sed "${n}q"; done | sort
+for n in 1; do cat f | sed q; done | sort
+x=$(echo a | while read -r n; do yes | true; done) || echo no; echo end
+echo a | while read -r n; do :; done; x="$(cd .; yes | true)" && echo yes; echo end
+echo a | while read -r n; do :; done; x=$(cd .; yes | true) 2>g && echo yes; echo end
+g() { echo a | while read -r n; do yes | true; done; }; x=$(g) && echo yes; echo end
+x=$(eval 'yes | true') && echo yes; y=$(eval 'yes | :') || echo no; echo end
+(echo a | while read -r n; do yes | true; done) || echo no; echo end"#;
+    check(sound, &[IN_SH[0], IN_BASH[1]], is_same);
+}
+
+#[test]
 fn a_check_or_a_tested_list_may_fail() {
     let lines = r#"gzip -t f && echo packed; sort -C f && echo sorted; echo end
 gzip -qt <f 2>/dev/null && echo packed; echo end

@@ -300,11 +300,13 @@ __sluice_may_end_unseen() {
     # Any of the latest commands may be a stage that breaks the pipe.
     local __back __stage=$BASH_COMMAND
     for ((__back = 0; __back < 7; __back++)); do
-        [[ "$__stage " != @(@(head|cmp)' '*|*grep*' -'*([[:alpha:]])[qlm]*|sed*q*) ]] || return 1
+        [[ "$__stage " != @(@(head|cmp)' '*|*grep*' -'*([[:alpha:]])[qlm]*|sed*[![:alpha:]]q[![:alpha:]]*) ]] || return 1
         [[ $__stage != *awk*exit*([ 0])[\;\}\'$'\n']* ]] || return 1
         __stage=${__sluice_recent[(__sluice_steps - __back) & 31]-}
     done
-    local __depth __text __tested='@( &&|; then|; do)' __end=$'(done|fi|esac|[})]"?)( [0-9&]?[<>][^;|\n]*)?'
+    # Bash prints a space before the end of a block. The end of a substitution counts only after a block or our command.
+    local __depth __text __tested='*([\ \)\"])@( &&|; then|; do|[\)\"] ?([0-9&])[<>])'
+    local __end=$'((done|fi|esac|[[:space:]][}])[ )"]*| [)])( [0-9&]?[<>][^;|\n]*)?'
     __sluice_find "$BASH_COMMAND"
     __text=${__sluice_texts[/$__sluice_file]}
     if [[ $__sluice_eval && ! $__sluice_where ]]; then
@@ -330,11 +332,15 @@ __sluice_may_end_unseen() {
 __sluice_may_branch() {
     local - __text="${BASH_COMMAND#eval} ${__sluice_arguments-if} " __name
     set -f
-    [[ $BASH_COMMAND != *@('$('|'`'|'${'[![:word:]]|'${'*'[')* ]] || return 0
+    # These texts may be long, and `*@(...)*` takes cubic time.
+    case $BASH_COMMAND in *'$('* | *'`'* | *'${'[![:word:]]* | *'${'*'['*) return 0 ;; esac
     for __name in ${BASH_COMMAND//[![:word:]]/ }; do
         [[ $__name == @([0-9]*|RANDOM) || -R $__name ]] || __text+="${!__name-} "
     done
-    [[ $__text == *@('&&'|'! '|[![:word:]]@(if|while|until|eval)[![:word:]])* ]]
+    for __name in if while until eval; do
+        [[ $__text != *[![:word:]]$__name[![:word:]]* ]] || return 0
+    done
+    [[ $__text == *'&&'* || $__text == *'! '* ]]
 }
 
 # What is seldom needed before a command. It takes the depth of calls, and PIPESTATUS.
@@ -389,6 +395,8 @@ __sluice_look() {
             [[ ${3:--} != - ]] || set --
             [[ $__name$# != ERR4 ]] || __sluice_lax+=t
             [[ $__name$# != EXIT4 ]] || __sluice_lax+=x
+            # BASH_COMMAND does not name the commands of a trap.
+            [[ $__name$# != EXIT4 || $__sluice_script != *kill* ]] || builtin echo kill >>/proc/2/fd/9
             trap -- "${__sluice_traps[$__name]}"$'\n'"${3-}"$'\n'"${__sluice_traps[after $__name]-}" "$__name"
         done
     fi
@@ -412,7 +420,7 @@ __sluice_look() {
         builtin kill -KILL 0
         ;;
     'exec '[![:digit:]\<\>\&\{]*) __sluice_leave_jobs ;;
-    'kill '*) __sluice_lax=${__sluice_lax//k/}k ;;
+    'kill '*) [[ $__sluice_lax == *k* ]] || { __sluice_lax+=k && builtin echo kill >>/proc/2/fd/9; } ;;
     'set '*)
         [[ ! ${__sluice_is_dash-} || $BASH_COMMAND != *' -'@(*([a-z])x*|*([a-z])'o xtrace'*) ]] || __sluice_hide_from_trace
         [[ $BASH_COMMAND != *' +'@(*([a-z])e*|'o errexit'*) ]] || __sluice_lax+=e
