@@ -109,7 +109,7 @@ one has at most 4,096 runs, and one of over about 200 whole files no longer fits
 
 A read of the copy lies within its namesake, on the same strand, since a mate may lie within the other too. Lanes whose reads are numbered in the order of their places have such namesakes by chance, so they must be cut alike, and have no qualities that tell them apart.
 The first rule asked only for a like cut at one end. The plain model's lanes, whose reads have many lengths and few starts, were refused by it.
-In a test with three depths, at least 198 of 200 cropped copies are found at each, and none of 200 such lanes is refused. A renamed read keeps its *core*, the run of 16 qualities with the least hash, unless that is cut off.
+In a test with three depths, at least 198 of 200 cropped copies are found at each, and none of 200 such lanes is refused. A read keeps its *core*, the run of 16 qualities with the least hash, unless that is cut off. Cores first counted without the names, which [refused unrelated samples](bugs/unrelated-samples-taken-for-trimmed-copies.md).
 
 **Other names and unrelated qualities.** This was excused as a second reading of the same molecules. But two readings have errors of their own, so they never agree in all reads. One sample's files that do are now refused.
 A simulated lane with the same places and no errors is refused too, since it is byte for byte such a copy.
@@ -122,7 +122,7 @@ A simulated lane with the same places and no errors is refused too, since it is 
 
 A smaller overlap is counted twice, and so are the reads that cross the border of touching regions. So is a copy that was aligned to other places, and a part of a FASTA file.
 
-A copy in which every read is trimmed is missed if it lacks the file's first stretch. It is also missed if its reads are renamed too, unless the cores of three of its first reads agree.
+A copy in which every read is trimmed is missed if it lacks the file's first stretch. It is also missed if its reads are renamed too, or if they are merely numbered and trimming moves all the first ones into the next stretch.
 
 No program can tell a copy with flat qualities and numbered reads under another sample's name from a simulated twin. `lanes_and_twins_pass_at_any_depth` makes such a twin, whose reads equal the other's in every field.
 

@@ -191,6 +191,20 @@ fn the_same_reads_are_refused_in_any_form_and_other_reads_are_not() {
 }
 
 #[test]
+fn two_samples_of_one_genome_pass_though_their_reads_have_many_lengths() {
+    let fixture = Fixture::new();
+    let mut reads = Reads::new();
+    reads.genome = (0..30_000).map(|_| b"ACGT"[reads.rng.random_range(0..4)]).collect();
+    for name in ["one", "other"] {
+        let lengths = reads.lengths(1000, 150);
+        fixture.write("draft", reads.fastq(&lengths, UNWRAPPED));
+        let rename = format!("NR % 4 == 1 {{ $0 = \"@M1:7:{name}:1:\" NR }} 1");
+        fixture.shell(&format!("awk '{rename}' draft > {name}"));
+    }
+    fixture.run(&["kmers", "-k21"], &["one", "other"], WHOLE).unwrap();
+}
+
+#[test]
 fn bgzf_is_split_wherever_its_blocks_fall() {
     let fixture = Fixture::new();
     let mut reads = Reads::new();

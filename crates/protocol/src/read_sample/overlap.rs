@@ -76,13 +76,14 @@ fn neighbours(
     })
 }
 
-/// A hash of each sampled read's mark and stretch, which trimming seldom changes.
+/// A hash of each sampled read's mark and stretch, which trimming seldom changes. A unique name needs no stretch.
 fn marks_by_stretch(
     file: &ReadSample,
     mark: impl Fn(u64, &SampledRead) -> Option<u64>,
 ) -> Vec<u64> {
     let entry = |(owner, read): Owned| {
         let (contig, stretch, _) = name_key(read.place, 0);
+        let stretch = if read.has_unique_name { 0 } else { stretch };
         Some(xxh3_64_with_seed(
             [contig, stretch].map(u32::to_le_bytes).as_flattened(),
             mark(owner, &read)?,

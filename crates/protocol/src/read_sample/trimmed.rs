@@ -1,6 +1,6 @@
 //! Tells a copy in which the reads were trimmed or clipped, so that no content is left as it was.
 //!
-//! A trimmed read lies within its original. It keeps its name, unless it is renamed too, and as a rule its *core*: the
+//! A trimmed read lies within its original. It keeps its name, and as a rule its *core*: the
 //! run of its qualities that has the least hash.
 
 use super::{ABSENT, Owned, SampledRead};
@@ -8,7 +8,7 @@ use std::collections::BTreeMap;
 
 /// A core has so many letters, and they change at least half as often.
 const CORE_LETTERS: usize = 16;
-/// So many cores must agree. Those whose names agree too count twice.
+/// So many reads must agree in both their cores and their names.
 const MIN_CORES: usize = 3;
 /// So many names must agree if no cores do.
 const MIN_NAMES: usize = 6;
@@ -53,18 +53,20 @@ fn pairs(
 
 /// Whether the second file has trimmed reads of the first, whoever they are said to be of.
 pub fn same_by_cores(files @ [original, copy]: [&[Owned]; 2]) -> bool {
-    // A core that a file repeats is a simulator's.
-    let weigh = |pairs: Vec<[&Owned; 2]>| match pairs[..] {
-        [[(_, whole), (_, part)]] => cuts(whole, part)
-            .map(|_| 1 + usize::from(whole.name == part.name && part.name != ABSENT)),
-        _ => None,
+    // A core that a file repeats is a simulator's. One without the name proves nothing: binned qualities have few
+    // patterns, and a core of bases is in every sample of that genome.
+    let agrees = |pairs: &Vec<[&Owned; 2]>| match pairs[..] {
+        [[(_, whole), (_, part)]] => {
+            whole.name == part.name && part.name != ABSENT && cuts(whole, part).is_some()
+        }
+        _ => false,
     };
-    let agreeing: usize = pairs(files, |read| read.core).into_values().filter_map(weigh).sum();
+    let agreeing = pairs(files, |read| read.core).into_values().filter(agrees).count();
     // Some draw their qualities from a few, so a small share of the first reads may agree by chance.
     let is_cut = |(_, part): &&Owned| {
         original.iter().any(|(_, whole)| whole.name == part.name && cuts(whole, part).is_some())
     };
-    agreeing >= MIN_CORES && 4 * agreeing >= copy.iter().filter(is_cut).count()
+    agreeing >= MIN_CORES && 8 * agreeing >= copy.iter().filter(is_cut).count()
 }
 
 /// The same by their names, for owners that may be one. Nearly all namesakes must lie within the first file's.

@@ -198,7 +198,7 @@ fn a_trimmed_copy_is_refused() {
     let clip_primers = r#"awk -v OFS='\t' '!/^@/ { $4 += 22; $6 = "22S78M" } 1'"#;
     for starts in [4, 19_900] {
         simulate(&bench, "all", &["s"], starts, [0, 0]);
-        let mut recipes = vec![
+        let recipes = [
             crop(0, 5),
             crop(10, 20),
             clip_primers.into(),
@@ -207,7 +207,6 @@ fn a_trimmed_copy_is_refused() {
             format!("{} | {UNGROUP}", crop(0, 50)),
             format!("{} | sed s/SM:s/SM:other/", crop(5, 5)),
         ];
-        recipes.extend((starts > 4).then(|| format!("{} | {RENAME}", crop(0, 5))));
         for recipe in recipes {
             bench.shell(&format!("cat all.sam | {recipe} > copy"));
             assert_verdict(
@@ -228,6 +227,76 @@ fn a_trimmed_copy_without_the_start_of_its_file_is_refused() {
     simulate(&bench, "all", &["s"], 19_900, [0, 0]);
     bench.shell(&format!("samtools view -h -e 'pos > 12000' all.sam | {} > copy", crop(10, 20)));
     assert_verdict(&mut bench, &["all.sam", "copy"], false, "its last two fifths");
+}
+
+/// Asserts that the two files are refused which these commands make of one lane.
+#[track_caller]
+fn assert_both_refused(bench: &mut Bench, starts: usize, [one, other]: [&str; 2]) {
+    simulate(bench, "all", &["s"], starts, [0, 0]);
+    bench.shell(&format!("cat all.sam | {one} > one.sam; cat all.sam | {other} > other.sam"));
+    assert_verdict(bench, &["one.sam", "other.sam"], false, other);
+}
+
+/// An expected failure can be skipped only by a panic.
+fn bench_or_panic() -> Bench {
+    Bench::new().expect("without the tools, nothing shows if it was counted twice")
+}
+
+/// This is expected to fail: see the known issues.
+#[test]
+#[should_panic = "it was counted twice"]
+fn files_that_share_a_hundredth_of_their_reads_are_refused() {
+    let halves = ["awk '/^@/ || NR % 200 <= 100'", "awk '/^@/ || NR % 200 >= 100'"];
+    assert_both_refused(&mut bench_or_panic(), 19_900, halves);
+}
+
+/// This is expected to fail: see the known issues.
+#[test]
+#[should_panic = "it was counted twice"]
+fn a_trimmed_copy_with_other_names_is_refused() {
+    let copy = format!("{} | {RENAME}", crop(0, 5));
+    assert_both_refused(&mut bench_or_panic(), 19_900, ["cat", &copy]);
+}
+
+/// Puts an amplicon where a crop moves it over position 512.
+const MOVE: &str = r"awk -v OFS='\t' '!/^@/ { $4 += 500 } $3 !~ /small/'";
+
+#[test]
+fn a_sequencers_names_show_a_copy_that_is_trimmed_into_the_next_stretch() {
+    let original = format!("{MOVE} | sed s/^r/SRR1234567./");
+    let mut bench = bench!();
+    assert_both_refused(&mut bench, 4, [&original, &format!("{original} | {}", crop(22, 0))]);
+}
+
+/// This is expected to fail: see the known issues.
+#[test]
+#[should_panic = "it was counted twice"]
+fn numbered_reads_that_are_trimmed_into_the_next_stretch_are_refused() {
+    assert_both_refused(&mut bench_or_panic(), 4, [MOVE, &format!("{MOVE} | {}", crop(22, 0))]);
+}
+
+#[test]
+fn a_plate_passes_though_runs_of_its_binned_qualities_agree() {
+    let mut bench = bench!();
+    let genome = "ACGGT".repeat(30);
+    bench.write("ref.fa", format!(">c\n{genome}\n"));
+    let mut rng = SmallRng::seed_from_u64(0);
+    let files = Vec::from_iter((0..96).map(|sample| format!("s{sample}.sam")));
+    for file in &files {
+        let mut sam = format!("@SQ\tSN:c\tLN:150\n@RG\tID:g\tSM:{file}\n");
+        for number in 0..200 {
+            let length = rng.random_range(75..=150);
+            let mut bases = genome[..length].to_owned();
+            let error = rng.random_range(0..length);
+            bases.replace_range(error..=error, "T");
+            let quality = |_| if rng.random_bool(0.9) { 'F' } else { ':' };
+            let qualities = String::from_iter((0..length).map(quality));
+            let place = format!("0\tc\t1\t60\t{length}M\t*\t0\t0");
+            writeln!(sam, "A1:7:F:{file}:{number}\t{place}\t{bases}\t{qualities}\tRG:Z:g").unwrap();
+        }
+        bench.write(file, sam);
+    }
+    assert_verdict(&mut bench, &Vec::from_iter(files.iter().map(String::as_str)), true, "a plate");
 }
 
 #[test]
