@@ -16,6 +16,7 @@ Each page is as it was written. [Rules](../README.md#all-entries) have since rep
 - [A `touch` of an adopted file failed its job](touched-adopted-file-fails-its-job.md)
 - [A background command that failed at once now and then went unseen](quick-background-failure-went-unseen.md)
 - [A background job failed unseen after its script had ended](job-outlasts-its-script.md)
+- [A background job under `set -e` stayed stopped](background-job-under-set-e-stays-stopped.md)
 - [A backup from the middle of a lazy adoption brought a withdrawn person's file back](backup-of-a-first-night-brought-her-back.md)
 - [A backup of an empty cluster replaced the real one](backup-of-nothing-replaces-the-real-one.md)
 - [A backup replaced a link or a device](backup-to-a-pipe-is-not-a-backup.md)
@@ -309,6 +310,7 @@ Each page is as it was written. [Rules](../README.md#all-entries) have since rep
 - [A stream program read the worker's keyring](stream-program-reads-workers-keyring.md)
 - [A stream program was refused a process unseen](stream-program-refused-a-process-unseen.md)
 - [A stream program's memory had no limit](stream-memory-has-no-limit.md)
+- [A struck batch that returns is shown as erased](struck-batch-that-returns.md)
 - [A subfolder that could not be looked at was left out](folder-hides-input-behind-an-error.md)
 - [A survivor that had lagged deleted confirmed blobs](lagging-survivor-sweeps-confirmed-blobs.md)
 - [A table of GATK was read as BED](gatk-table-is-read-as-bed.md)
@@ -472,6 +474,7 @@ Each page is as it was written. [Rules](../README.md#all-entries) have since rep
 - [Late mounts failed a job after the whole cluster had restarted](late-mounts-after-a-full-restart.md)
 - [Lazy adoptions escaped the quota](lazy-adoptions-escape-the-quota.md)
 - [Listing the data sets stopped the leader](listing-data-sets-stops-the-leader.md)
+- [Looser refusals let wrong answers through](looser-refusals-let-wrong-answers-through.md)
 - [Many kept runs made the leader drop healthy workers](many-kept-runs-drop-all-workers.md)
 - [Many reducers dropped every worker](many-reducers-drop-every-worker.md)
 - [Mates that did not overlap lost bases](mates-that-do-not-overlap-lose-bases.md)
@@ -593,6 +596,7 @@ Each page is as it was written. [Rules](../README.md#all-entries) have since rep
 - [The trash was emptied before the kept pileups](trash-went-before-kept-pileups.md)
 - [The upload of a reference was given up for good](reference-upload-is-given-up.md)
 - [The upload of a rescued file deleted its stand-ins](upload-of-a-rescued-file-deleted-its-stand-ins.md)
+- [The watch over `stream` scripts hung on a long `eval`, and missed two kinds of failure](watch-hangs-or-looks-away.md)
 - [There was no reserve below eight places](no-reserve-below-eight-places.md)
 - [Third copies kept a blob in one rack](third-copies-kept-a-blob-in-one-rack.md)
 - [Third copies leave no room for a stand-in](third-copies-leave-no-room-for-a-stand-in.md)
@@ -609,6 +613,7 @@ Each page is as it was written. [Rules](../README.md#all-entries) have since rep
 - [Two simulated runs take longer than their tests allow](two-seeds-over-their-time.md)
 - [Two ways in which a failed delivery lost a sample](failed-delivery-loses-a-sample.md)
 - [Under the shipped unit, an unmounted `/home` passed for mounted](folder-bound-to-itself-passes-for-mounted.md)
+- [Unrelated samples were taken for trimmed copies](unrelated-samples-taken-for-trimmed-copies.md)
 - [Upkeep took a batch from three copies to two](rewritten-batch-loses-its-third-copy.md)
 - [Waiting loans wedged the leader](waiting-loans-wedge-the-leader.md)
 - [What absent holders still hide](what-absent-holders-still-hide.md)

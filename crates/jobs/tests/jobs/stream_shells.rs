@@ -306,6 +306,7 @@ for n in $(seq 20); do sh -c 'yes | head -n 1 &'; done
 for n in $(seq 20); do sh -c "echo $n | cat &"; done
 sh -c 'sort f >/dev/null & exit 3' || echo $?
 set -m; tail --pid=$$ -f /dev/null & echo end
+set -e; sleep 1 & echo end
 trap 'echo $?; [ -e absent ]' EXIT; tail --pid=$$ -f /dev/null & echo end
 perl -e 'fork or exec "false"; sleep 1'; echo end"#;
     check(lines, &[IN_SH[1], IN_BASH[1]], is_same);

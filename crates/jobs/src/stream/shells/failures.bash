@@ -234,7 +234,7 @@ __sluice_leave_jobs() {
         [[ ! -e /proc/$__job ]] || __left[__job]=${__line##*'  '}
     done <<<"$(builtin jobs -l)"
     if [[ ${1-} == exit && ${#__left[@]} != 0 && ! -o monitor ]]; then
-        exec {__gone}> >(trap '' HUP INT TERM; read -r; builtin kill -CONT "${!__left[@]}")
+        exec {__gone}> >(trap '' HUP INT TERM; builtin read -r || :; builtin kill -CONT "${!__left[@]}")
         # Only with job control does bash notice, and then tell the status of each program in a pipeline.
         set -m
         builtin kill -STOP "${!__left[@]}"
