@@ -53,13 +53,13 @@ fn pairs(
 
 /// Whether the second file has trimmed reads of the first, whoever they are said to be of.
 pub fn same_by_cores(files @ [original, copy]: [&[Owned]; 2]) -> bool {
-    // A core that a file repeats is a simulator's. One without the name proves nothing: binned qualities have few
-    // patterns, and a core of bases is in every sample of that genome.
-    let agrees = |pairs: &Vec<[&Owned; 2]>| match pairs[..] {
-        [[(_, whole), (_, part)]] => {
-            whole.name == part.name && part.name != ABSENT && cuts(whole, part).is_some()
-        }
-        _ => false,
+    // A core without the name proves nothing: binned qualities have few patterns, and a core of bases is in every
+    // sample of that genome. One that a file repeats needs a unique name.
+    let agrees = |pairs: &Vec<[&Owned; 2]>| {
+        pairs.iter().any(|[(_, whole), (_, part)]| {
+            let is_namesake = whole.name == part.name && part.name != ABSENT;
+            is_namesake && (pairs.len() == 1 || part.has_unique_name) && cuts(whole, part).is_some()
+        })
     };
     let agreeing = pairs(files, |read| read.core).into_values().filter(agrees).count();
     // Some draw their qualities from a few, so a small share of the first reads may agree by chance.

@@ -225,8 +225,8 @@ fn a_trimmed_copy_is_refused() {
 fn a_trimmed_copy_without_the_start_of_its_file_is_refused() {
     let mut bench = bench!();
     simulate(&bench, "all", &["s"], 19_900, [0, 0]);
-    bench.shell(&format!("samtools view -h -e 'pos > 12000' all.sam | {} > copy", crop(10, 20)));
-    assert_verdict(&mut bench, &["all.sam", "copy"], false, "its last two fifths");
+    bench.shell(&format!("samtools view -h -e 'pos > 19800' all.sam | {} > copy", crop(10, 20)));
+    assert_verdict(&mut bench, &["all.sam", "copy"], false, "its last few reads");
 }
 
 /// Asserts that the two files are refused which these commands make of one lane.
