@@ -214,6 +214,7 @@ Each page is as it was written. [Rules](../README.md#all-entries) have since rep
 - [A reference whose uploaded copies were lost was never sent again](reference-whose-copies-are-lost-is-not-sent-again.md)
 - [A refused first night left its data set](first-night-leaves-its-data-set.md)
 - [A region beyond its contig had no carriers](region-beyond-its-contig-is-answered.md)
+- [A remark in titles after a `#` is ignored](remark-in-titles-after-a-hash.md)
 - [A removal after a restore erased a file that had come back](a-removal-after-a-restore-erased-a-file-that-came-back.md)
 - [A removed output left its options after a restart](removed-options-stay-after-a-restart.md)
 - [A removed whole output stops all later nights](removed-whole-output-stops-all-nights.md)
@@ -651,5 +652,6 @@ Each page is as it was written. [Rules](../README.md#all-entries) have since rep
 - [`wait --overwrite` gave up in an outage](wait-with-overwrite-gives-up.md)
 - [`wait` and `fetch` with `--overwrite` deleted the job's input](overwrite-by-wait-deletes-input.md)
 - [`wait` gave up on an S3 that was down when it started](wait-gave-up-on-s3.md)
+- [`wait` takes an untrusted certificate for an outage of S3](wait-takes-a-bad-certificate-for-an-outage.md)
 - [`wait` with `--overwrite` deleted the job's reference on S3](overwrite-deletes-an-options-object.md)
 - [htsjdk's CRAM shortened reads without `SEQ`](htsjdk-shortens-reads-without-seq.md)

@@ -32,6 +32,8 @@ pub struct Shells {
 impl Shells {
     pub fn unpack(parent: &Path) -> Result<Shells> {
         let folder = TempFolder::create("shipped-", parent)?;
+        fs::set_permissions(folder.path(), Permissions::from_mode(0o700))
+            .map_err(disk(folder.path()))?;
         for (name, text) in SCRIPTS {
             let path = folder.path().join(name);
             fs::write(&path, text)
