@@ -20,6 +20,8 @@ class OldCohort(MorningCohort):
         # A backup is taken between edits, so that its files are known.
         self.editing = threading.Lock()
         self.expired: set[int] = set()
+        # The jobs that have or name one who was withdrawn after a mix-up.
+        self.mixed_up: set[int | None] = set()
 
     def kept(self) -> list[Night]:
         return [night for night in super().kept() if night.job not in self.expired]
@@ -104,16 +106,16 @@ class OldCohort(MorningCohort):
         new = self.new_files([him], [her])
         hers, his = new
         self.change(random, new, [])
-        flags = [f"--names-of={self.plain_night(True, {hers: her, his: him}).job}"]
+        with_her = self.plain_night(True, {hers: her, his: him}).job
         with lab.acting_as(self.owner):
             call = lab.insist("data", "withdraw", self.name, her)
             if "--names-of" in call.get("error", ""):
-                call = lab.insist("data", "withdraw", self.name, her, *flags)
+                call = lab.insist("data", "withdraw", self.name, her, f"--names-of={with_her}")
         lab.note(Edit(str(call), True, call.status, call.get("error")))
         self.files = {file: lanes for file, lanes in self.files.items() if file != hers}
         lab.note(Holding(self.name, call.start, call.end, self.counted()))
         self.note_withdrawal([her], call)
-        self.plain_night(True, {his: him})
+        self.mixed_up |= {with_her, self.plain_night(True, {his: him}).job}
         self.put(random, {his: {him: self.files[his][her]}}, [])
         self.plain_night(True)
 

@@ -251,6 +251,8 @@ class Years:
         # The expiry of a withdrawn person's last output erases her, and so is final.
         for cohort in self.cohorts:
             cohort.remove_outputs_of(cohort.withdrawn)
+            for job in [night.job for night in cohort.kept() if night.job in cohort.mixed_up]:
+                cohort.remove(job)
         with self.steady_load(Cohort.edit):
             time.sleep(self.random.uniform(3, 8))
         lab, before, backup = self.lab, set(self.outputs()), self.back_up()
