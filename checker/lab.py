@@ -30,8 +30,6 @@ class Lab:
         self.racks = {}
         self.had_total_outage = False
         self.has_gone_back = False
-        # When schedulers have suffered faults, by the clock of the files' times.
-        self.scheduler_faults = []
         self.is_on_detour = False
         self.credentials = self.node_folder("cluster")
         self.scheduler_flags = []
@@ -84,8 +82,6 @@ class Lab:
         return done
 
     def fault(self, *words):
-        if words[0] in ("kill", "pause", "partition", "wipe") and words[1] in self.schedulers:
-            self.scheduler_faults.append(time.time())
         done = self.command("fault", *words, check=False)
         self.note(Fault(list(words), self.now(), hit=done.returncode == 0))
 

@@ -336,6 +336,24 @@ class Erasure:
 
 
 @dataclass
+class TrashedPart:
+    """A worker's trash has a part of a job without a cohort store, and no worker has it elsewhere."""
+
+    id: str
+    worker: str
+    written: float
+    seen: float
+
+
+@dataclass
+class Election:
+    """When a scheduler began to lead, by its log, and when each worker first joined it."""
+
+    time: float
+    joined: dict[str, float]
+
+
+@dataclass
 class Panic:
     node: str
     line: str
@@ -348,6 +366,11 @@ def encode(event) -> str:
     return json.dumps({"kind": type(event).__name__} | asdict(event)) + "\n"
 
 
+def read_events(folder: Path) -> list:
+    lines = map(json.loads, (folder / "events.jsonl").read_text().splitlines())
+    return [KINDS[line.pop("kind")](**line) for line in lines]
+
+
 @dataclass
 class Record:
     events: list
@@ -355,9 +378,7 @@ class Record:
 
     @classmethod
     def load(cls, folder: Path):
-        lines = map(json.loads, (folder / "events.jsonl").read_text().splitlines())
-        events = [KINDS[line.pop("kind")](**line) for line in lines]
-        return cls(events, capture.read(folder / "capture.pcap"))
+        return cls(read_events(folder), capture.read(folder / "capture.pcap"))
 
     def all(self, kind):
         return [event for event in self.events if isinstance(event, kind)]

@@ -16,10 +16,10 @@ from random import Random
 from .. import faults, hardware
 from ..judge import ENDS
 from ..lab import Lab
-from ..record import Disks, Erasure, Setup
+from ..record import Disks, Erasure, Record, Setup, read_events
 from ..recorder import RACKS, collect, leader
 from ..stories import DOOMED_RACK
-from . import truth
+from . import interrupted, truth
 from .clients import GUEST, SAMPLE_NAME, Cohort, Step, datasets, fetch, pending_erasures, read_all
 from .mornings import MorningCohort
 from .old_cohort import OldCohort
@@ -32,8 +32,6 @@ DELETION_S = 45
 # The id of a read group, and then its sample or her pseudonym, as in a file's header.
 READ_GROUP = re.compile(rb"g(donor-\d+-z).(?:\1|\x01withdrawn \d)", re.DOTALL)
 BGZF_MAGIC = b"\x1f\x8b\x08\x04"
-# A part of a job without a store has this, and waits at most so long for its commit.
-PART_MAGIC, COMMIT_S = b"SluiceV1", 20
 
 
 def record(options: Namespace) -> None:
@@ -154,6 +152,7 @@ def lose_a_rack(lab: Lab, cohorts: list[Cohort]) -> None:
         cohort.adopt_again(list(cohort.own_copies()))
     # Three copies are in two racks at least. The count for a data set is no use, since some of its files are adopted.
     await_copies(lab, "the last fault", lacks_copies)
+    interrupted.note_trashed_parts(lab)
     lab.fault("destroy", "rack-1")
     read_all(lab, cohorts)
     lab.fault("restart", "rack-1")
@@ -196,7 +195,7 @@ def erase(lab: Lab, cohorts: list[Cohort], random: Random) -> None:
         samples = withdrawn()
 
         def left() -> list[str]:
-            return [trace for trace in traces(lab, samples, blobs, in_files) if id_of(Path(trace.split()[0])) not in orphans]
+            return interrupted.without(orphans, traces(lab, samples, blobs, in_files))
 
         before, away = len(left()), random.choice(lab.workers)
         lab.fault("kill", away)
@@ -216,9 +215,11 @@ def erase(lab: Lab, cohorts: list[Cohort], random: Random) -> None:
         limit = lab.now() + DELETION_S
         while left() and lab.now() < limit:
             time.sleep(2)
-        lab.note(Erasure(sorted(withdrawn()), left(), pending(), before))
+        lab.note(Erasure(sorted(withdrawn()), traces(lab, samples, blobs, in_files), pending(), before))
 
-    orphans = interrupted_parts(lab)
+    interrupted.note_trashed_parts(lab)
+    interrupted.note_elections(lab)
+    orphans = interrupted.excused(Record(read_events(lab.folder)))
     hers: set[str] = set()
     for one in with_mornings(cohorts):
         for sample in one.last_to_withdraw(random):
@@ -239,21 +240,6 @@ def erase(lab: Lab, cohorts: list[Cohort], random: Random) -> None:
     for cohort in cohorts:
         cohort.change(random, cohort.new_files([cohort.new_sample()]), list(cohort.files))
     remove_outputs(set(), blobs)
-
-
-def interrupted_parts(lab: Lab) -> set[str]:
-    """The parts in a trash that were written as a leader was lost, and that no output has. That they stay is a known issue."""
-    found, stored = set(), {blob for names in lab.blobs().values() for blob in names}
-    for file in (file for worker in lab.workers for file in lab.files(worker, "trash")):
-        with suppress(FileNotFoundError):
-            written = file.stat().st_mtime
-            if PART_MAGIC in file.read_bytes() and any(-COMMIT_S < written - fault < 5 for fault in lab.scheduler_faults):
-                found.add(id_of(file))
-    return found - stored
-
-
-def id_of(blob: Path) -> str:
-    return blob.name.split("-")[0]
 
 
 def traces(lab: Lab, samples: set[str], blobs: set[str], in_files: set[str]) -> list[str]:

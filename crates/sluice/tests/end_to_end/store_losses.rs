@@ -590,9 +590,8 @@ fn a_dropped_lane_is_erased_though_a_later_sheet_has_renamed_her() {
     until("her lane is erased", || files_with(&sandbox, "?", "lane.sam").is_empty());
 }
 
-#[test]
-#[should_panic = "a part is in the trash"]
-fn a_part_that_is_interrupted_with_its_worker_and_its_leader_goes_with_the_output() {
+/// Stops job 1 short of its commit, and demands that no part is left once it has been brought to its end.
+fn end_an_interrupted_job(end: fn(&Sandbox, [&str; 3])) {
     let sandbox = Sandbox::with_cluster("--threads 1");
     let parts = || files_with(&sandbox, "?", "SluiceV1");
     found(&sandbox, &["Ada", HER]);
@@ -603,13 +602,30 @@ fn a_part_that_is_interrupted_with_its_worker_and_its_leader_goes_with_the_outpu
             && parts().contains("/blobs/")
     });
     let nodes = [&sandbox.leader(), "worker-1", "worker-2"];
-    for signal in [Signal::STOP, Signal::KILL] {
-        nodes.iter().for_each(|node| sandbox.signal(node, signal));
-    }
-    sandbox.restart();
-    sandbox.shell("sluice wait 1 && sluice data rm job-1");
+    nodes.iter().for_each(|node| sandbox.signal(node, Signal::STOP));
+    end(&sandbox, nodes);
     until("no part is stored", || !parts().contains("/blobs/"));
     assert!(!parts().contains("/trash/"), "a part is in the trash");
+}
+
+#[test]
+#[should_panic = "a part is in the trash"]
+fn a_part_that_is_interrupted_with_its_worker_and_its_leader_goes_with_the_output() {
+    end_an_interrupted_job(|sandbox, paused| {
+        paused.iter().for_each(|node| sandbox.signal(node, Signal::KILL));
+        sandbox.restart();
+        sandbox.shell("sluice wait 1 && sluice data rm job-1");
+    });
+}
+
+#[test]
+#[should_panic = "a part is in the trash"]
+fn a_job_that_is_cancelled_before_its_workers_join_a_new_leader_leaves_no_part() {
+    end_an_interrupted_job(|sandbox, [leader, workers @ ..]| {
+        sandbox.signal(leader, Signal::KILL);
+        sandbox.shell("sluice cancel 1");
+        workers.iter().for_each(|worker| sandbox.signal(worker, Signal::CONT));
+    });
 }
 
 #[test]
