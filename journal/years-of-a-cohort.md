@@ -30,4 +30,4 @@ Each of these was a false alarm, and the check was changed.
 - The expiry of a withdrawn person's last output erases her, so no backup brings that output back.
 - After a restore, the pileups of a file that is merely dropped may stay in the trash.
 - Destroying a worker with one dead disk, just after a second worker, is a double loss for a new output.
-- One who is withdrawn after a mix-up is erased by an expiry too. So her outputs are removed before that chapter takes its backup.
+- An expiry also erases one who was withdrawn after a mix-up, and the old files of one who was readmitted. So every output that a withdrawal has named is removed before that chapter takes its backup.

@@ -5,7 +5,7 @@ from pathlib import Path
 from random import Random
 
 from .. import owners
-from ..record import Edit, Holding, Night
+from ..record import Call, Edit, Holding, Night
 from .clients import MAX_FILES
 from .mornings import MorningCohort
 from .truth import samples_of
@@ -20,8 +20,12 @@ class OldCohort(MorningCohort):
         # A backup is taken between edits, so that its files are known.
         self.editing = threading.Lock()
         self.expired: set[int] = set()
-        # The jobs that have or name one who was withdrawn after a mix-up.
-        self.mixed_up: set[int | None] = set()
+        # The outputs that a withdrawal has named. A readmission does not save her old files from the erasure.
+        self.with_withdrawn: set[int] = set()
+
+    def note_withdrawal(self, samples: list[str], call: Call) -> None:
+        super().note_withdrawal(samples, call)
+        self.with_withdrawn |= {output["job"] for output in call.get("outputs", [])}
 
     def kept(self) -> list[Night]:
         return [night for night in super().kept() if night.job not in self.expired]
@@ -106,16 +110,16 @@ class OldCohort(MorningCohort):
         new = self.new_files([him], [her])
         hers, his = new
         self.change(random, new, [])
-        with_her = self.plain_night(True, {hers: her, his: him}).job
+        self.plain_night(True, {hers: her, his: him})
         with lab.acting_as(self.owner):
             call = lab.insist("data", "withdraw", self.name, her)
             if "--names-of" in call.get("error", ""):
-                call = lab.insist("data", "withdraw", self.name, her, f"--names-of={with_her}")
+                call = lab.insist("data", "withdraw", self.name, her, f"--names-of={self.nights[-1].job}")
         lab.note(Edit(str(call), True, call.status, call.get("error")))
         self.files = {file: lanes for file, lanes in self.files.items() if file != hers}
         lab.note(Holding(self.name, call.start, call.end, self.counted()))
         self.note_withdrawal([her], call)
-        self.mixed_up |= {with_her, self.plain_night(True, {his: him}).job}
+        self.plain_night(True, {his: him})
         self.put(random, {his: {him: self.files[his][her]}}, [])
         self.plain_night(True)
 

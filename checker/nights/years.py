@@ -251,7 +251,7 @@ class Years:
         # The expiry of a withdrawn person's last output erases her, and so is final.
         for cohort in self.cohorts:
             cohort.remove_outputs_of(cohort.withdrawn)
-            for job in [night.job for night in cohort.kept() if night.job in cohort.mixed_up]:
+            for job in [night.job for night in cohort.kept() if night.job in cohort.with_withdrawn]:
                 cohort.remove(job)
         with self.steady_load(Cohort.edit):
             time.sleep(self.random.uniform(3, 8))
