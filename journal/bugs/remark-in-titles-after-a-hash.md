@@ -6,6 +6,7 @@
 
 **Cause.** Titles that are not all known are taken for a comment.
 
-**Fix.** None yet.
+**Fix.** A comment that names the columns of regions or ploidy is refused if it gives the positions another unit or origin, in brackets or not.
+To refuse every unknown remark would also refuse `start (hg19)`, and the names of assemblies cannot be listed. So a remark in words that Sluice does not know is still a comment.
 
-**Test.** None.
+**Test.** `titles_after_a_hash_are_refused_only_if_they_count_in_another_way`.

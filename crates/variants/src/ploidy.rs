@@ -21,6 +21,7 @@ const RULE_COLUMNS: [TableColumn; 5] =
 const RULES: TableShape<'static> = TableShape {
     columns: &RULE_COLUMNS,
     remarks: &[&[], &["bp"], &["bp"]],
+    counts_from: Some(1),
     has_samples: false,
     explains_itself: |cells| matches!(cells, [_, _, _, "M" | "F" | ANY, "0" | "1" | "2"]),
     may_be_at: |title, place| is_in_order(&RULE_COLUMNS, title, place),
@@ -28,6 +29,7 @@ const RULES: TableShape<'static> = TableShape {
 const SEXES: TableShape<'static> = TableShape {
     columns: &[&["sample", "sampleid", "samplename", "iid", "name", "id"], SEX, &["ploidy"], PLINK],
     remarks: &[],
+    counts_from: None,
     has_samples: true,
     explains_itself: |cells| match cells {
         [_, "M" | "F"] => true,

@@ -16,6 +16,7 @@ const LAST: Column = &["end", "chromend", "stop"];
 const BED: Shape<'static> = Shape {
     columns: &[CONTIG, FIRST, LAST],
     remarks: &[&[], &["bp", "0based", "inclusive"], &["bp", "exclusive"]],
+    counts_from: Some(0),
     has_samples: false,
     explains_itself: super::table::has_two_positions,
     may_be_at: |title, place| {

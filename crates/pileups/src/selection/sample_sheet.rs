@@ -27,6 +27,7 @@ impl SampleSheet {
         let shape = Shape {
             columns: &COLUMNS,
             remarks: &[],
+            counts_from: None,
             has_samples: true,
             may_be_at: |_, _| true,
             explains_itself: |_| false,

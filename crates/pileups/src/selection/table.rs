@@ -27,6 +27,8 @@ pub struct Shape<'a> {
     pub columns: &'a [&'a [&'a str]],
     /// For the first few of them, the remarks in brackets that leave a title's meaning as it is.
     pub remarks: &'a [&'a [&'a str]],
+    /// The number of a contig's first base, if the second and third columns have positions.
+    pub counts_from: Option<u8>,
     /// Whether the first column has samples. Unlike contigs, their names may have spaces or begin with `#`.
     pub has_samples: bool,
     /// Whether a column that has this title may be at this place of a [plain](Row::Plain) row.
@@ -123,6 +125,14 @@ pub fn read_table<T>(
             }
             _ if !is_sentence && shape.are_other_titles(&cells, titles.as_ref()) => {
                 return refuse("these titles do not fit the lines above; give all lines one order");
+            }
+            None if line.is_comment() && shape.is_counted_otherwise(&line) => {
+                let from = shape.counts_from.unwrap_or_default();
+                return refuse(&format!(
+                    "these titles may count in another way than in bases from {from}, {} the end; \
+                     convert the positions if so, and remove this line",
+                    if from == 0 { "without" } else { "with" }
+                ));
             }
             _ if line.is_remark() => {}
             _ if line.is_comment() => {
@@ -360,19 +370,53 @@ impl Shape<'_> {
         Some(places).filter(|places| places.iter().flatten().count() > 1)
     }
 
-    /// Whether these cells name all columns in their plain order, though some in other words, such as `end_pos`.
-    fn tell_the_plain_order(&self, cells: &[&str]) -> bool {
-        let is_named = |(at, column): (usize, &&[&str])| {
-            cells.get(at).is_some_and(|cell| column.iter().any(|name| letters(cell).contains(name)))
+    /// Whether a comment names the positions with another unit or origin than ours, as `start (kb)` and
+    /// `start_one_based` do. Any other remark, such as an assembly's name, changes nothing.
+    fn is_counted_otherwise(&self, comment: &Line) -> bool {
+        let Some(from) = self.counts_from else { return false };
+        // A comment may have spaces between its titles, whatever the rows have.
+        let text = Vec::from_iter(&comment.record).join(" ").replace('[', "(").replace(']', ")");
+        let spaced = Line { record: text.split(' ').collect(), separator: ' ', ..*comment };
+        let spaced = spaced.with_phrases_joined();
+        let has_cells = comment.separator != ' ' && comment.cells().len() > 2;
+        let cells = if has_cells { comment.cells() } else { spaced.cells() };
+        let [_, start, end, ..] = cells[..] else { return false };
+        let [start, end] = [start, end].map(Counting::told_by);
+        let differs = match from {
+            // The end of BED is also its last base, counted from 1.
+            0 if end.from_one => start.from_one || !(start.from_zero || end.from_zero),
+            0 => start.from_one || end.is_included,
+            _ => start.from_zero || end.from_zero || end.is_excluded,
         };
-        self.places(cells).is_some_and(|places| places.contains(&None))
-            && self.misplaced(cells).is_none()
-            && self.columns.iter().enumerate().all(is_named)
+        (0..3).filter(|place| self.is_named(&cells, *place)).count() > 1
+            && (differs || start.is_scaled || end.is_scaled)
     }
 
-    /// A title among these that contradicts the order of a plain row.
+    /// Whether the cell at the place of a plain row's column has a name of that column in it.
+    fn is_named(&self, cells: &[&str], place: usize) -> bool {
+        let title = cells.get(place).map(|cell| letters(cell));
+        title.is_some_and(|title| self.columns[place].iter().any(|name| title.contains(name)))
+    }
+
+    fn are_all_named(&self, cells: &[&str]) -> bool {
+        (0..self.columns.len()).all(|place| self.is_named(cells, place))
+    }
+
+    /// Whether these cells name all columns in their plain order, though some in other words, such as `end_pos`.
+    fn tell_the_plain_order(&self, cells: &[&str]) -> bool {
+        let has_other_words =
+            |places: Vec<_>| places.iter().zip(0..).any(|(place, own)| *place != Some(own));
+        self.places(cells).is_some_and(has_other_words)
+            && self.misplaced(cells).is_none()
+            && self.are_all_named(cells)
+    }
+
+    /// A title among these that contradicts the order of a plain row. What follows all columns of a table of
+    /// places is annotation, even if it is a gene's `start`.
     fn misplaced<'c>(&self, cells: &[&'c str]) -> Option<&'c str> {
-        let mut all = cells.iter().copied().enumerate();
+        let is_whole = !self.has_samples && self.are_all_named(cells);
+        let own = if is_whole { self.columns.len() } else { cells.len() };
+        let mut all = cells.iter().copied().enumerate().take(own);
         all.find(|(place, cell)| !(self.may_be_at)(&letters(cell), *place)).map(|(_, cell)| cell)
     }
 
@@ -382,6 +426,42 @@ impl Shape<'_> {
             Some(titles) => places != titles.places,
             None => self.misplaced(cells).is_some(),
         })
+    }
+}
+
+/// What the title of a column of positions says about how they count.
+struct Counting {
+    from_zero: bool,
+    from_one: bool,
+    is_included: bool,
+    is_excluded: bool,
+    /// Whether its unit is not the base.
+    is_scaled: bool,
+}
+
+impl Counting {
+    fn told_by(title: &str) -> Counting {
+        let (lower, joined) = (title.to_lowercase(), letters(title));
+        let has = |parts: &[&str]| parts.iter().any(|part| joined.contains(part));
+        let has_word = |words: &[&str]| {
+            lower.split(|sign: char| !sign.is_alphabetic()).any(|word| words.contains(&word))
+        };
+        let counts_from = |numbers: [&str; 2]| {
+            numbers.iter().any(|number| {
+                ["base", "index", "offset"].iter().any(|word| has(&[&format!("{number}{word}")]))
+                    || ["base", "from", "at"].iter().any(|word| has(&[&format!("{word}{number}")]))
+                    || lower.contains(&format!("({number})"))
+            })
+        };
+        let is_excluded = has(&["excl", "open", "notincl", "nonincl"]);
+        Counting {
+            from_zero: counts_from(["0", "zero"]) || has_word(&["bed"]),
+            from_one: counts_from(["1", "one"]) || has_word(&["gff", "gtf", "vcf"]),
+            is_included: has(&["incl", "closed"]) && !is_excluded,
+            is_excluded,
+            is_scaled: has_word(&["kb", "kbp", "mb", "mbp", "cm"])
+                || has(&["kilo", "mega", "thousand", "million", "x1000"]),
+        }
     }
 }
 

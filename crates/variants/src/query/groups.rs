@@ -208,6 +208,7 @@ fn read_rows(path: &Path, titles: &[&str]) -> Result<UsersTable<SampleLine>> {
     let shape = TableShape {
         columns: &columns,
         remarks: &[],
+        counts_from: None,
         has_samples: true,
         may_be_at,
         explains_itself: |_| false,

@@ -308,6 +308,8 @@ fn remarks_and_empty_notes_move_no_column() {
     for (option, table, plain) in [
         ("--regions", "chrom,start (hg19),end (hg19),start,end\none,0,1,5,9\n", "one 5 9\n"),
         ("--regions", "chrom,start (bp),end (exclusive)\none,5,9\n", "one 5 9\n"),
+        ("--regions", "#chr,target_start,target_end,gene,start,end\none,5,9,G,0,1\n", "one 5 9\n"),
+        ("--regions", "#chr,start,end_hg38,gene,end\none,0,1,G,0\n", "one 0 1\n"),
         (sexes, pedigree, "man M\nwoman F\n"),
     ] {
         let [found, expected] = [&table.replace(',', "\t"), plain].map(|table| {
@@ -324,4 +326,59 @@ fn remarks_and_empty_notes_move_no_column() {
     }
     bench.write("table", "chrom\tstart (bp)\tend\tstart\none\t5\t9\t1\n");
     bench.refuses("--regions @table", &["lane.sam"], &["two columns"]);
+}
+
+#[test]
+fn titles_after_a_hash_are_refused_only_if_they_count_in_another_way() {
+    let bench = bench!();
+    write_lane(&bench);
+    let forms = |titles: &str| {
+        let pairs = [("\t", "\t"), (" ", "\t"), (" ", " "), (";", ";")];
+        let form = |hash, (above, below)| {
+            format!("{hash}{}\n{}\n", titles.replace('|', above), "two|0|1".replace('|', below))
+        };
+        ["#", "# "].map(|hash| pairs.map(|pair| form(hash, pair))).concat()
+    };
+    for titles in [
+        "chrom|start (one-based)|end",
+        "chrom|start (1-indexed)|end",
+        "chrom|start (from 1)|end",
+        "chrom|start (kb)|end (kb)",
+        "seqname|start [Mb]|end [Mb]",
+        "chrom|start_kb|end_kb",
+        "chrom|start_one_based|end",
+        "chrom|start|end (inclusive)",
+        "chrom|start|end (1-based)",
+    ] {
+        for form in forms(titles) {
+            bench.write("table", &form);
+            let why = bench.run("--regions @table", &["lane.sam"]).err().expect(&form).to_string();
+            assert!(why.contains("table: line"), "{why}");
+        }
+    }
+    bench.write("table", "two 0 1\n");
+    let plain = bench.run("--regions @table", &["lane.sam"]).unwrap().rows();
+    for titles in [
+        "chrom|start (hg19)|end (hg19)",
+        "chrom|start (CanFam3.1)|end (CanFam3.1)",
+        "chrom|start (zero-based)|end (not included)",
+        "chrom|start (0-based)|end (1-based, inclusive)",
+        "chrom|start|end (0-based, half-open)",
+        "chrom1|start1|end1",
+        "chrom_1|start_1|end_1",
+        "chrom|txStart|txEnd",
+        "Windows|of|1 kb (one each)",
+    ] {
+        for form in forms(titles) {
+            bench.write("table", &form);
+            assert_eq!(bench.run("--regions @table", &["lane.sam"]).expect(&form).rows(), plain);
+        }
+    }
+    bench.write("sexes", "man M\nwoman F\n");
+    for (remark, is_sound) in [("0-based", false), ("kb", false), ("1-based", true)] {
+        bench
+            .write("table", format!("#chrom\tfrom ({remark})\tto\tsex\tploidy\none\t1\t5\tM\t1\n"));
+        let output = bench.run("--genotypes --sexes @sexes --ploidy-file @table", &["lane.sam"]);
+        assert_eq!(output.is_ok(), is_sound, "{remark}");
+    }
 }
