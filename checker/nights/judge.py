@@ -4,12 +4,13 @@ import itertools
 import math
 from collections import Counter
 from collections.abc import Callable, Iterator
+from fractions import Fraction
 
 from .. import capture, judge
 from ..record import Call, Delivery, Erasure, Expiry, Fault, Holding, LookUp, Night, Record, Recovery, Withdrawal
 from . import interrupted, questions
 from .questions import Question
-from .truth import OPTIONS, Allele, Samples, Truth, digest_of, files_of, is_within, samples_of
+from .truth import OPTIONS, Allele, Samples, Truth, digest_of, files_of, genotype, is_within, samples_of
 
 # The promises of every other run that apply here too.
 GENERAL = [
@@ -269,6 +270,7 @@ def no_look_up_fails_without_a_cause(case: Case) -> Iterator[str]:
         is_invalid = any(None in case.answers(asked, held) for held in case.possible[asked.job])
         has_pileups = asked.job in versions and asked.user != "guest" and not question.leaves(region)
         is_invalid |= any(is_shown_elsewhere(case, asked, held) for held in case.possible[asked.job])
+        is_invalid |= not has_pileups and any(may_hide_a_genotype(case, asked, held) for held in case.possible[asked.job])
         if not is_gone and not is_invalid and (has_pileups or not (is_in_repeat(case, asked) or any(case.needs_pileups(asked)))):
             yield f"{asked} failed"
 
@@ -379,6 +381,26 @@ def is_in_repeat(case: Case, asked: LookUp) -> bool:
     """Whether it was rightly refused since an indel's repeat leaves the region that its job has counted."""
     others, region = questions.parse(Question(**asked.question).spellings), OPTIONS[case.nights[asked.job].options].region
     return "another position that has no row" in (asked.error or "") and not all(is_within(one, region) for one in others)
+
+
+def may_hide_a_genotype(case: Case, asked: LookUp, held: Holding) -> bool:
+    """Whether it was rightly refused since reads that earn no row in the rest of a repeat could change a genotype."""
+    night, question = case.nights[asked.job], Question(**asked.question)
+    named, is_for_that, _ = (asked.error or "").partition(": enough reads to change a sample's genotype")
+    if not is_for_that or (question.kind == "sites" and not question.frequencies):
+        return False
+    samples, options = counted_by(night, held), OPTIONS[night.options]
+    for allele in questions.parse(named.split()[-1:]) & questions.parse(question.alleles):
+        shape = (allele[0], len(allele[2]), len(allele[3]))
+        others = sum((one[0], len(one[2]), len(one[3])) == shape for one in questions.parse(question.spellings))
+        for name in question.columns(samples) or []:
+            cell = case.truth.cell(samples[name], allele)
+            least = max(options.min_reads, math.ceil(Fraction(options.min_fraction) * cell[0]))
+            most = cell[2] + cell[4] + min(cell[1] + cell[3], (least - 1) * others)
+            is_told = question.kind != "carriers" or most >= least
+            if is_told and genotype(allele, (cell[0], 0, most, 0, 0)) != genotype(allele, cell):
+                return True
+    return False
 
 
 def is_shown_elsewhere(case: Case, asked: LookUp, held: Holding) -> bool:

@@ -13,5 +13,10 @@
 
 **Cost.** A job also fails if stray reads that meet the thresholds would change only a diploid sample's haploid call. A question to a store fetches every sample's counts for an indel that has stray reads, which was not timed.
 
-**Left.** Without a store, reads under the thresholds cannot be seen. Refusing every row that has a zero would again refuse nearly every indel in a repeat, which the checker of nights counts as a failure.
-So `an_indel_gets_no_zeros_though_its_other_position_has_no_row` is expected to fail. A job with `--sites --genotypes` still judges each spelling by itself, and no fix for that was tried.
+**Without a store**, reads under the thresholds cannot be seen. To refuse every row that has a zero would refuse nearly every indel in a repeat. But the thresholds bound the unseen reads at each other spelling.
+So the question is refused only if that many could change the diploid genotype of a sample that the answer tells of, and no store that has filled since can be asked. The checker of nights computes the same bound from samtools' counts, and allows no other such refusal.
+The tests are `an_indel_gets_no_zeros_though_its_other_position_has_no_row` and `without_a_store_an_indel_is_refused_just_if_unseen_reads_could_change_a_genotype`.
+
+That also refuses sound questions about thinly covered samples and long repeats, since their rows are the very same. Two older tests now accept this refusal, and then give `--allow-partial`. To be exact, a job would have to record its stray reads in its output.
+
+**Left.** A zero may still hide reads that change no genotype. A job with `--sites --genotypes` still judges each spelling by itself, and no fix for that was tried. Each has an expected failure in `one_answer.rs`.

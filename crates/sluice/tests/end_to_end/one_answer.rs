@@ -53,7 +53,13 @@ fn an_indel_that_reads_show_at_another_position_gets_no_zeros() {
         let sandbox = counted_twice(&samples, options);
         for job in jobs {
             sandbox.fails(&format!("fetch {job} --alleles c:4:GT:G -o none"), "for c:7:TT:T too");
-            let both = sandbox.shell(&format!("sluice fetch {job} --alleles c:4:GT:G,c:7:TT:T"));
+            let mut fetch = format!("fetch {job} --alleles c:4:GT:G,c:7:TT:T");
+            if *job == 1 {
+                // The rows are the same if the third sample's reads have it between those two.
+                sandbox.fails(&format!("{fetch} -o none"), "c:4:GT:G: enough reads");
+                fetch += " --allow-partial";
+            }
+            let both = sandbox.shell(&format!("sluice {fetch}"));
             assert_eq!(both.matches(":0,3:0,3:0,0").count(), 2, "{both}");
             sandbox.ok(&format!("fetch {job} --alleles c:4:GT:G --allow-partial -o part-{job}"));
         }
@@ -141,9 +147,58 @@ fn deleting(name: &str, before: usize, cigars: &[(usize, &str)]) -> String {
 const LEFT: &str = "4M1D6M";
 const RIGHT: &str = "7M1D3M";
 
+/// Job 1 has no store. `spread` is heterozygous by all of her reads, and `deep` has one stray read.
+fn with_reads_under_the_thresholds() -> Sandbox {
+    let sandbox = Sandbox::with_cluster("--threads 1 --schedulers 1 --workers 2");
+    sandbox.write("cohort/reference.fa", format!(">c\n{REFERENCE}\n"));
+    let spread = [(6, "10M"), (2, "5M1D5M"), (2, "6M1D4M"), (2, RIGHT)];
+    sandbox.write("spread.sam", deleting("spread", 0, &spread));
+    sandbox.write("left.sam", deleting("left", 0, &[(20, LEFT)]));
+    sandbox.write("deep.sam", deleting("deep", 0, &[(100, "10M"), (1, RIGHT)]));
+    sandbox.ok(&format!("run {VARIANTS} --genotypes left.sam spread.sam deep.sam"));
+    sandbox
+}
+
+#[test]
+fn without_a_store_an_indel_is_refused_just_if_unseen_reads_could_change_a_genotype() {
+    let sandbox = with_reads_under_the_thresholds();
+    for question in ["", "--carriers", "--no-samples --frequencies"] {
+        let fetch = format!("fetch 1 --alleles c:4:GT:G {question}");
+        sandbox.fails(&format!("{fetch} -o none"), "change a sample's genotype");
+        sandbox.shell(&format!(
+            "sluice {fetch} --samples left,deep && sluice {fetch} --allow-partial"
+        ));
+    }
+    sandbox.shell("sluice fetch 1 --alleles c:4:GT:G --no-samples");
+    // Under these thresholds no read is unseen.
+    sandbox.write("thin.sam", deleting("thin", 0, &[(2, "10M")]));
+    for option in ["--min-alt-reads 1", "--min-cohort-alt-reads 1"] {
+        let job = &sandbox.ok(&format!("run {VARIANTS} {option} left.sam thin.sam"))["job"];
+        sandbox.shell(&format!("sluice fetch {job} --alleles c:4:GT:G"));
+    }
+}
+
 /// This is expected to fail: see the known issues.
 #[test]
-#[should_panic = "--alleles c:4:GT:G -o none"]
+#[should_panic = "--samples deep -o none"]
+fn without_a_store_a_zero_hides_not_even_a_read_that_changes_no_genotype() {
+    let fetch = "fetch 1 --alleles c:4:GT:G --samples deep -o none";
+    with_reads_under_the_thresholds().fails(fetch, "another position");
+}
+
+/// This is expected to fail: see the known issues.
+#[test]
+#[should_panic = "--sites sites.vcf spread.sam"]
+fn a_listed_indel_is_not_denied_where_reads_are_spread_over_its_repeat() {
+    let sandbox = with_reads_under_the_thresholds();
+    sandbox.write("sites.vcf", "c\t4\t.\tGT\tG\n");
+    sandbox.fails(
+        &format!("run {VARIANTS} --genotypes --sites sites.vcf spread.sam"),
+        "further right",
+    );
+}
+
+#[test]
 fn an_indel_gets_no_zeros_though_its_other_position_has_no_row() {
     let sandbox = Sandbox::with_cluster("--threads 1 --schedulers 1 --workers 2");
     sandbox.write("cohort/reference.fa", format!(">c\n{REFERENCE}\n"));

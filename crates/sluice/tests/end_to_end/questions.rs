@@ -62,7 +62,11 @@ fn every_answer_is_what_bcftools_finds_in_the_whole_of_an_ordinary_output_or_of_
         bcftools query -f '[%CHROM %POS %REF %ALT %SAMPLE %DP %ADF{0} %ADR{0} %ADF{1} %ADR{1} %GT\n]' $all |
             awk '$9 + $10 >= 3 && 10 * ($9 + $10) >= $6' | tr ' ' '\t' > due; same counted due
 
-        ask --alleles $(bcftools query -f '%CHROM:%POS:%REF:%ALT\n' $all | tac | paste -sd,)
+        alleles=$(bcftools query -f '%CHROM:%POS:%REF:%ALT\n' $all | tac | paste -sd,)
+        if ! ask --alleles $alleles 2> said; then
+            [ $JOB = 1 ]; grep -q "change a sample's genotype" said
+            ask --alleles $alleles --allow-partial
+        fi
         zcat $all > due; same found due"#;
     for job in [1, 3] {
         script(&sandbox, &format!("JOB={job}{questions}"));

@@ -126,7 +126,7 @@ impl Asked {
             (Some(alleles), _) => {
                 let (answers, reach, findings) = ask_alleles(holders, &self.query, alleles)?;
                 self.if_partial
-                    .check_spellings(holders, reach, alleles, &findings)
+                    .check_spellings(holders, reach, &self.query, alleles, &findings)
                     .map(|()| answers)
             }
             (None, None) => self.ask_rows(holders, Reach::Rows, &self.query),

@@ -2,11 +2,11 @@
 //! an indel at another position. Either would pass for "nobody has it".
 
 use super::alleles::{AlleleKey, Findings, NamedAllele};
-use super::client::{for_each_row, options_of};
+use super::client::{ask_records, for_each_row, options_of};
 use super::plan::Plan;
 use super::{Query, Question};
 use crate::Variants;
-use crate::output::Row;
+use crate::output::{Caller, Row};
 use rustc_hash::{FxHashMap, FxHashSet};
 use sluice_mapreduce::{Failure, Holders, Reach, Result, disk};
 use sluice_pileups::pileup::{Change, Counts};
@@ -68,12 +68,13 @@ impl IfPartial {
     /// In a repeat, one indel can be anchored at several positions, and a read counts only where its aligner has
     /// put it. So this looks at each such position that the list lacks.
     ///
-    /// An allele that has a row is judged by the rows, and on a store also by what is [`misleading`]. For any
-    /// other, and where the job gives no rows, each read counts.
+    /// An allele that has a row is judged by the rows, on a store also by what is [`misleading`], and without
+    /// one by what is [`in_doubt`]. For any other, and where the job gives no rows, each read counts.
     pub(super) fn check_spellings(
         self,
         holders: &mut dyn Holders,
         reach: Reach,
+        query: &Query,
         alleles: &[NamedAllele],
         findings: &Findings,
     ) -> Result<()> {
@@ -139,8 +140,20 @@ impl IfPartial {
         }
         let mut shown = with_reads(holders, Reach::Rows, &in_rows)?;
         shown.extend(with_reads(holders, Reach::Records, &in_sums)?);
+        let mut doubt = None;
         if reach == Reach::Records {
             shown.extend(misleading(holders, &options, faint)?);
+        } else {
+            doubt = in_doubt(holders, &options, query, &faint)?;
+            // A store that was filled after the job settles it, if the user may read that.
+            let has_store = |asked: &mut NamedAllele| {
+                let alleles = Some(vec![asked.clone()]);
+                let query = Query { question: Question::Sites, alleles, ..Query::default() };
+                self == IfPartial::Refuse && ask_records(holders, &query, "").is_ok()
+            };
+            if doubt.take_if(has_store).is_some() {
+                shown.extend(misleading(holders, &options, faint)?);
+            }
         }
         let all = Vec::from_iter(crossing.iter().flat_map(|(_, all)| all).cloned());
         let mut covered = FxHashMap::default();
@@ -179,7 +192,13 @@ impl IfPartial {
                 "{asked}: reads may show this indel at another position that has no row; ask a job \
                  that has counted all of its repeat"
             ),
-            (None, None) => return Ok(()),
+            (None, None) => match doubt {
+                Some(asked) => format!(
+                    "{asked}: enough reads to change a sample's genotype may show this indel at another \
+                     position that has no row; ask a job that has a cohort store"
+                ),
+                None => return Ok(()),
+            },
         };
         self.apply(holders, &format!("--alleles {lack}"))
     }
@@ -215,6 +234,50 @@ fn misleading(
     };
     let by_allele = pairs.chunk_by(|a, b| a.1.key() == b.1.key());
     Ok(by_allele.filter(misleads).flatten().map(|(other, _)| other.key()).collect())
+}
+
+/// Takes the same pairs, where only rows can be asked. A spelling without a row may still have as many of a
+/// sample's reads as stay under the thresholds, and those have counted for the reference. Finds an allele at
+/// which they could change the genotype of a sample that the answer tells of.
+fn in_doubt(
+    holders: &mut dyn Holders,
+    options: &Variants,
+    query: &Query,
+    pairs: &[(NamedAllele, &NamedAllele)],
+) -> Result<Option<NamedAllele>> {
+    if pairs.is_empty() || query.question == Question::Sites && query.frequencies.is_none() {
+        return Ok(None);
+    }
+    let by_allele = pairs.chunk_by(|a, b| a.1.key() == b.1.key());
+    let alleles = by_allele.clone().map(|pairs| pairs[0].1.clone()).collect();
+    let by_allele = FxHashMap::from_iter(by_allele.map(|pairs| (pairs[0].1.key(), pairs)));
+    let of_rows = Query { question: Question::Rows, alleles: Some(alleles), ..query.clone() };
+    let mut answers = holders.ask(Reach::Rows, of_rows.selection())?;
+    Findings::take_from(&mut answers)?;
+    let (thresholds, mut found) = (&options.thresholds, None);
+    for_each_row(&answers, |row| {
+        let Some(pairs) = by_allele.get(&NamedAllele::of(row).key()) else { return };
+        let (asked, spellings, depth) =
+            (pairs[0].1, pairs.len() as u64, row.info().sums.site.depth);
+        let call = |counts: &Counts| Caller::of(&asked.change).call(counts, 2).name;
+        let may_differ = |hers: &Counts| {
+            let with = |reads| Counts { allele: [reads, 0], ..*hers };
+            let is_unseen = |reads: &u64| {
+                !thresholds.are_met_alone(&with(*reads))
+                    && !thresholds.are_met_together(*reads, depth)
+            };
+            let for_reference: u64 = hers.site.reference.iter().sum();
+            let at_each = (1..=for_reference).take_while(is_unseen).count() as u64;
+            let at_most = with(hers.allele_reads() + for_reference.min(at_each * spellings));
+            let is_told =
+                query.question != Question::Carriers || thresholds.are_met_alone(&at_most);
+            is_told && call(&at_most) != call(hers)
+        };
+        if found.is_none() && row.counts.iter().any(may_differ) {
+            found = Some(asked.clone());
+        }
+    })?;
+    Ok(found)
 }
 
 /// Those of some alleles that any sample has a read of.
