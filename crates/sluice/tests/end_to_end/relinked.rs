@@ -96,9 +96,41 @@ fn relink_while_the_holders_are_away_for(seconds: u64) {
     );
 }
 
+/// The job that is submitted after `before` and after the link has moved, while its only holder is down.
+fn without_the_links_holder(before: &str, job: &str) -> Sandbox {
+    let sandbox = crate::first_night::cluster_without(&[]);
+    for (folder, place) in [("v1", 1200), ("v2", 1400)] {
+        write_reads(&sandbox, &format!("root-1/{folder}/b.sam"), "", &[(place, "C", "")]);
+    }
+    sandbox.shell("ln -s v1 root-1/linked && sluice data adopt reads linked b.sam");
+    sandbox.shell(&format!("{before} && ln -sfn v2 root-1/linked"));
+    sandbox.signal("worker-1", sluice::local_cluster::Signal::KILL);
+    crate::sandbox::until("it has left", || sandbox.workers_up() == 2);
+    sandbox.ok(&format!("submit {job} data:reads"));
+    sandbox
+}
+
+#[test]
+fn a_job_names_the_file_whose_link_it_waits_for() {
+    let sandbox = without_the_links_holder("true", "wordcount");
+    crate::sandbox::until("it is named", || {
+        sandbox.shell("sluice status 1 2>&1").contains("b.sam")
+    });
+    sandbox.restart();
+    sandbox.fails("wait 1", "b.sam has changed");
+}
+
 /// This is expected to fail: see the known issues.
 #[test]
 #[should_panic = "the old target counts"]
+fn a_night_on_a_store_notices_a_link_whose_holders_are_away() {
+    let night = format!("{VARIANTS} --deliver changes --since none");
+    let sandbox = without_the_links_holder(&format!("sluice run {night} data:reads"), &night);
+    let status = sandbox.shell("timeout 150 sluice wait 2 >&2 && echo committed || true");
+    assert!(status.is_empty(), "the old target counts");
+}
+
+#[test]
 fn a_link_is_noticed_whose_holders_are_long_away() {
     relink_while_the_holders_are_away_for(40);
 }
@@ -106,6 +138,14 @@ fn a_link_is_noticed_whose_holders_are_long_away() {
 /// This is expected to fail: see the known issues.
 #[test]
 #[should_panic = "a.sam has changed"]
+fn an_equal_copy_behind_a_moved_link_fails_no_job_though_it_has_no_hash() {
+    let sandbox = with_two_versions();
+    sandbox.shell("ln -s v1 reads && sluice data adopt reads $PWD/reads a.sam --trust-copies");
+    sandbox.shell("ln -sfn v2 reads && touch -d yesterday v2/a.sam");
+    sandbox.ok("run wordcount -o out data:reads");
+}
+
+#[test]
 fn an_emptied_copy_behind_a_moved_link_fails_no_job() {
     let sandbox = with_two_versions();
     sandbox.shell("ln -s v1 reads && sluice data adopt reads $PWD/reads a.sam && ln -sfn v2 reads && : >v2/a.sam");

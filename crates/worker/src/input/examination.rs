@@ -147,8 +147,13 @@ fn is_relinked(worker: &Worker, copy: &AdoptedCopy, links: &[String], beat: &dyn
         links.iter().flat_map(|link| roots.iter().map(move |root| root.join(link))),
     );
     let targets = BTreeSet::from_iter(paths.into_iter().flat_map(std::fs::canonicalize));
-    let mut verdicts =
-        targets.iter().flat_map(|target| is_rewritten(worker, copy, target, beat)).peekable();
+    // An empty file is what a fault leaves, and nobody's correction.
+    let has_bytes = |target: &&PathBuf| !target.metadata().is_ok_and(|now| now.len() == 0);
+    let mut verdicts = targets
+        .iter()
+        .filter(has_bytes)
+        .flat_map(|target| is_rewritten(worker, copy, target, beat))
+        .peekable();
     !targets.contains(Path::new(&copy.listed.path))
         && verdicts.peek().is_some()
         && verdicts.all(|differs| differs)

@@ -543,6 +543,7 @@ impl Night {
             (_, State::AwaitingDisks) => {
                 Some("waiting for a disk that a worker has lost, which may have a batch of the cohort store".into())
             }
+            (_, State::Leaving(_)) => self.rewritten.waiting_for(),
             (_, State::Behind(_)) => {
                 Some("waiting for another job to add its files to the cohort store".into())
             }
@@ -616,7 +617,7 @@ fn refuse_equal_files(store: &Store, files: Vec<&DataFile>) -> Result<(), Refusa
 }
 
 /// The keys by which an ordinary output knows the job's files.
-fn file_keys(cluster: &Cluster, job: JobId, spec: &JobSpec) -> FileKeys {
+pub(super) fn file_keys(cluster: &Cluster, job: JobId, spec: &JobSpec) -> FileKeys {
     let files = cluster.meta().input_of(job, spec).unwrap_or_default();
     let keeping = cluster.keeping_of(job, spec).into_iter().flatten();
     FileKeys::of(

@@ -6,6 +6,7 @@
 //! Any job, with a store or without, also fails if the link by which a copy was adopted [leads to other content](Question::Relinked).
 //! A copy that is cut short is nobody's correction, so it fails the night only if the file has no sound copy and no stand-in.
 //! A holder that is down, or whose disk does not answer, is not waited for, unless it may have the file of a carved member.
+//! But a job that cannot read a linked file without one of its holders does not begin before one has been asked.
 
 use crate::cluster::Cluster;
 use crate::cluster::examinations::Examined;
@@ -15,10 +16,11 @@ use sluice_catalog::cohort::StoreId;
 use sluice_catalog::links::Links;
 use sluice_protocol::{
     AdoptedCopy, DataFile, Finding, Input, JobId, MemberId, Members, PlainFile, Question, Refusal,
-    Time, encoded_size,
+    Reuse, Time, encoded_size,
 };
 use sluice_slots::NodeId;
 use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
 
 #[derive(Default)]
 pub(super) struct RewriteCheck {
@@ -40,6 +42,17 @@ pub(super) struct RewriteCheck {
     awaited: BTreeMap<NodeId, Time>,
     /// Whether those include the holders of a linked file that the job could not read without them.
     awaits_links: bool,
+    /// The names of the files whose links some holder has looked at.
+    with_seen_links: BTreeSet<String>,
+    unseen_link: Option<UnseenLink>,
+}
+
+/// A linked file that the job needs, and whose holders are all away.
+struct UnseenLink {
+    /// Names the file and its holders.
+    what: String,
+    since: Time,
+    review_at: Time,
 }
 
 #[derive(Default)]
@@ -75,6 +88,7 @@ impl RewriteCheck {
                             Finding::Rewritten(true) | Finding::Relinked(true) => {
                                 return Err(refusal(cluster, job, worker, &file));
                             }
+                            Finding::Relinked(false) => _ = self.with_seen_links.insert(file),
                             Finding::Rewritten(false) => {
                                 self.unfound.remove(&file);
                                 self.carved_with_files.extend(self.carved.remove(&file))
@@ -103,8 +117,68 @@ impl RewriteCheck {
         let is_done = self.holders.is_empty() && self.unmet(cluster).next().is_none() && !must_wait;
         match self.rewritten.iter().find(|(_, file)| is_done && self.unfound.contains(file)) {
             Some((worker, file)) => Err(refusal(cluster, job, *worker, file)),
+            None if is_done && stored.is_none() => self.has_seen_needed_links(cluster, job),
             None => Ok(is_done),
         }
+    }
+
+    /// Fails once the job has waited for a holder for as long as it would wait for any input.
+    fn has_seen_needed_links(&mut self, cluster: &Cluster, job: JobId) -> Result<bool, Refusal> {
+        let (now, timeout) = (cluster.now(), cluster.settings().input_timeout);
+        if self.unseen_link.as_ref().is_some_and(|link| now < link.review_at) {
+            return Ok(false);
+        }
+        let since = self.unseen_link.take().map_or(now, |link| link.since);
+        let Some(what) = self.find_unseen_link(cluster, job) else { return Ok(true) };
+        if now - since > timeout {
+            return Err(Refusal::failed(format!(
+                "no copy of {what} could be read within --input-timeout; start a worker that has it, and submit the job again"
+            )));
+        }
+        self.unseen_link =
+            Some(UnseenLink { what, since, review_at: now + Duration::from_secs(1) });
+        Ok(false)
+    }
+
+    /// A file does not count if a stand-in, kept runs or a base may serve in its place, since its holders may be gone for good.
+    fn find_unseen_link(&self, cluster: &Cluster, job: JobId) -> Option<String> {
+        let (meta, workers) = (cluster.meta(), cluster.workers());
+        let is_any_up = |holders: &[NodeId]| holders.iter().any(|holder| workers[*holder].up);
+        let is_out_of_reach = |file: &&DataFile| {
+            let mut holders = file.adopted_copies().filter_map(|(holder, _)| workers.find(holder));
+            !self.with_seen_links.contains(&file.name)
+                && !holders.any(|holder| workers[holder].up)
+                && !cluster.stand_in_holders(file).iter().any(|holder| workers[*holder].up)
+        };
+        let linked = linked_copies(meta, job).map(|(file, ..)| file);
+        let unseen = BTreeSet::from_iter(linked.filter(is_out_of_reach).map(|file| &file.name));
+        unseen.first()?;
+        let spec = &meta.jobs[&job].spec;
+        if spec.reuse == Reuse::All
+            && !meta.possible_bases(spec, &super::night::file_keys(cluster, job, spec)).is_empty()
+        {
+            return None;
+        }
+        let mut files =
+            meta.input_of(job, spec).into_iter().flatten().zip(cluster.keeping_of(job, spec));
+        let (file, _) = files.find(|(file, keeping)| {
+            let has_runs = || {
+                keeping.iter().any(|keeping| {
+                    let mut keys = keeping.keys(file).into_iter();
+                    cluster.has_runs_for(spec, file, keeping)
+                        || keys.any(|key| is_any_up(cluster.kept().holders(&key.spare())))
+                })
+            };
+            unseen.contains(&file.name)
+                && is_out_of_reach(file)
+                && (spec.reuse == Reuse::None || !has_runs())
+        })?;
+        let holders = crate::data::list(file.adopted_copies().map(|(holder, _)| holder));
+        Some(format!("{} on {holders}", file.name))
+    }
+
+    pub fn waiting_for(&self) -> Option<String> {
+        self.unseen_link.as_ref().map(|link| format!("waiting for {}", link.what))
     }
 
     /// Whether some holder that is up has each of the files.
