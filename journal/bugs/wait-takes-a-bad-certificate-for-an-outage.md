@@ -4,8 +4,8 @@
 
 **How it showed.** It kept trying, and printed a TLS error each time, until it was interrupted after 22 s.
 
-**Cause.** This is from reading. `is_outage` does not tell such an error from a failed connection.
+**Cause.** `is_outage` did not tell such an error from a failed connection.
 
-**Fix.** None yet.
+**Fix.** An endpoint that has never answered is not waited for if its certificate is refused. One that has answered before still is.
 
-**Test.** None.
+**Test.** `wait_does_not_take_an_untrusted_certificate_for_an_outage`.

@@ -56,7 +56,11 @@ fn is_outage(error: &Error) -> bool {
     // Without a key, the silence is that of the service that gives a machine its role.
     let lacks_key = error.to_string().contains("/latest/api/token");
     let first: &(dyn std::error::Error + 'static) = error;
-    std::iter::successors(Some(first), |it| it.source()).any(|cause| {
+    let mut causes = std::iter::successors(Some(first), |it| it.source());
+    // The library hides the type of this error behind those of its connections.
+    let is_untrusted =
+        causes.clone().any(|cause| cause.to_string().contains("invalid peer certificate"));
+    causes.any(|cause| {
         if let Some(failed) = cause.downcast_ref::<RetryError>() {
             // S3 can send these with other statuses, even with that of success.
             let codes = [">InternalError<", ">SlowDown<", ">RequestTimeout<"];
@@ -66,6 +70,7 @@ fn is_outage(error: &Error) -> bool {
         }
         let kind = cause.downcast_ref().map_or(HttpErrorKind::Unknown, HttpError::kind);
         !matches!(kind, HttpErrorKind::Unknown | HttpErrorKind::InvalidRequest)
-            && (HAS_ANSWERED.load(Relaxed) || IS_TRUSTED.load(Relaxed) && !lacks_key)
+            && (HAS_ANSWERED.load(Relaxed)
+                || IS_TRUSTED.load(Relaxed) && !lacks_key && !is_untrusted)
     })
 }

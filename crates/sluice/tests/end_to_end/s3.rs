@@ -1566,6 +1566,29 @@ fn wait_does_not_take_the_lack_of_a_key_for_an_outage() {
 }
 
 #[test]
+fn wait_does_not_take_an_untrusted_certificate_for_an_outage() {
+    const SERVER: &str = r#"
+import contextlib, socket, ssl, subprocess, os, sys, threading
+context = ssl.SSLContext(ssl.PROTOCOL_TLS_SERVER)
+context.load_cert_chain("cluster/credentials/worker.pem")
+listener = socket.create_server(("127.0.0.1", 0))
+def serve():
+    while True:
+        with contextlib.suppress(OSError):
+            context.wrap_socket(listener.accept()[0], server_side=True)
+threading.Thread(target=serve, daemon=True).start()
+os.environ["AWS_ENDPOINT_URL"] = f"https://127.0.0.1:{listener.getsockname()[1]}"
+os.environ["AWS_ACCESS_KEY_ID"] = os.environ["AWS_SECRET_ACCESS_KEY"] = "made-up"
+subprocess.run(sys.argv[1:], stderr=subprocess.STDOUT)
+"#;
+    let sandbox = Sandbox::with_cluster("--schedulers 1 --workers 2 --threads 1");
+    sandbox.write("serve.py", SERVER);
+    sandbox.ok("submit wordcount serve.py");
+    let said = sandbox.shell("python3 serve.py timeout 150 sluice wait 1 -o s3://lab/out");
+    assert!(said.contains("check the AWS settings") && !said.contains("waiting for S3"), "{said}");
+}
+
+#[test]
 fn a_first_delivery_is_completed_on_a_store_that_does_not_heed_conditions() {
     let mut sandbox = Sandbox::new();
     let server = Server::start_with(&mut sandbox, &[]);
