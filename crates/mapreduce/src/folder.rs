@@ -142,7 +142,13 @@ pub fn is_input(
     let is_named_so = kind.matches(name);
     let content = match is_named_so {
         true => Content::OfTheKind,
-        false if has_extension(name, &LOOKALIKES) => Content::Other,
+        false if has_extension(name, &LOOKALIKES) => {
+            // A log that cannot be read is no reason to refuse its folder.
+            match *kind == FileKind::Alignments && head().is_ok_and(|head| is_bam_or_cram(&head)) {
+                true => Content::OfTheKind,
+                false => Content::Other,
+            }
+        }
         false => content_of(kind, name, &head()?),
     };
     if content == Content::Other {
@@ -177,6 +183,12 @@ enum Content {
     /// It cannot be looked into, and may be of the kind.
     Packed,
     Other,
+}
+
+fn is_bam_or_cram(head: &[u8]) -> bool {
+    let mut unzipped = [0; 4];
+    MultiGzDecoder::new(head).read_exact(&mut unzipped).is_ok() && unzipped == *b"BAM\x01"
+        || [&b"BAM\x01"[..], b"CRAM\x02", b"CRAM\x03"].iter().any(|magic| head.starts_with(magic))
 }
 
 /// Judges a file whose name is not that of this kind by its first bytes, unzipped if need be.
@@ -238,6 +250,10 @@ mod tests {
                 .iter()
                 .all(|name| !reads(name, b"\xff\0\0").unwrap())
         );
+        for (name, content) in [("o.log", &*bam), ("o.dict", &bam), ("o.log", b"CRAM\x03\0")] {
+            assert!(reads(name, content).unwrap_err().to_string().contains("holds aligned reads"));
+        }
+        assert!(!reads("o.log", b"@SQ\t").unwrap() && !reads("o.log", b"CRAM is done").unwrap());
         assert!(!reads("genome.dict", b"@HD\t").unwrap());
         assert!(reads("a.bam.old", &bam).unwrap_err().to_string().contains("in/a.bam.old"));
 
