@@ -156,8 +156,13 @@ impl Store {
 
     /// Whether a batch's blobs have the records of somebody who is erased.
     pub fn has_erased_records(&self, blobs: &[BasePart]) -> bool {
+        !self.erased_members_in(blobs).is_empty()
+    }
+
+    /// The erased members whose records a batch's blobs have.
+    pub fn erased_members_in(&self, blobs: &[BasePart]) -> Members {
         let gone = self.traces.members_of(blobs[0].blob).difference(&self.held);
-        gone.iter().any(|member| !self.erasures.spared.contains_key(&member))
+        gone.iter().filter(|member| !self.erasures.spared.contains_key(member)).collect()
     }
 
     /// Notes any withdrawal from its data set since the last call.

@@ -33,8 +33,8 @@ fn until_job_2_waits_for(sandbox: &Sandbox, what: &str) {
     });
 }
 
-/// Runs job 2, for the first part of which all blobs are on disks that are not mounted.
-fn run_with_late_disks(sandbox: &Sandbox, options: &str) {
+/// Leaves all blobs on disks that are not mounted.
+fn unmount_disks(sandbox: &Sandbox) {
     stop_workers(sandbox);
     sandbox.shell(
         "for n in 1 2 3; do
@@ -44,11 +44,20 @@ fn run_with_late_disks(sandbox: &Sandbox, options: &str) {
     );
     sandbox.restart();
     until("the store misses its files", || store(sandbox).files == 0);
-    sandbox.ok(&format!("submit {VARIANTS} {options} data:cohort"));
-    until_job_2_waits_for(sandbox, "a disk");
+}
+
+fn mount_disks(sandbox: &Sandbox) {
     stop_workers(sandbox);
     sandbox.shell("for n in 1 2 3; do rm disk-$n; mv away-$n disk-$n; done");
     sandbox.restart();
+}
+
+/// Runs job 2, for the first part of which all blobs are on disks that are not mounted.
+fn run_with_late_disks(sandbox: &Sandbox, options: &str) {
+    unmount_disks(sandbox);
+    sandbox.ok(&format!("submit {VARIANTS} {options} data:cohort"));
+    until_job_2_waits_for(sandbox, "a disk");
+    mount_disks(sandbox);
     sandbox.shell("sluice wait 2 && sluice fetch 2 -o whole");
 }
 
@@ -156,4 +165,83 @@ fn a_night_does_not_advise_the_removal_of_an_output_that_is_removed() {
     let run = format!("run {VARIANTS} --sample-sheet sheet --deliver changes -o last data:cohort");
     sandbox.fails(&run, "--since none");
     sandbox.ok(&format!("{run} --since none"));
+}
+
+/// Each worker has two disks. The store has one batch, of Ada and her, and no version.
+fn with_her_batch(options: &str) -> Sandbox {
+    let sandbox = Sandbox::with_cluster(&format!("--schedulers 1 {options}"));
+    crate::disks::add_disks(&sandbox);
+    adopt(&sandbox, &["Ada", HER]);
+    night(&sandbox).remove(&sandbox);
+    until_at_rest(&sandbox, 3);
+    sandbox
+}
+
+fn her_blobs(sandbox: &Sandbox) -> String {
+    let folders = "cluster/worker-?/blobs cluster/worker-?/trash disk-?/blobs disk-?/trash";
+    sandbox.shell(&format!("grep -rlsa {HER} {folders} || true"))
+}
+
+#[test]
+fn a_batch_that_was_away_during_her_withdrawal_is_to_be_erased_when_it_returns() {
+    let sandbox = with_her_batch("--threads 2 --allow-stream");
+    unmount_disks(&sandbox);
+    sandbox.ok(&format!("data withdraw cohort {HER} --outputs"));
+    until("she is struck from the batch", || {
+        let store = store(&sandbox);
+        store.former_files + store.files_to_erase == 0 && store.erasure_waits_for.is_none()
+    });
+    // Nothing is rewritten while all workers drain.
+    sandbox.shell("for n in 1 2 3; do sluice admin drain worker-$n; done");
+    mount_disks(&sandbox);
+    until("the batch is back", || store(&sandbox).files == 1);
+    let status = store(&sandbox);
+    assert_ne!(her_blobs(&sandbox), "");
+    assert!(status.files_to_erase == 1 && status.erasure_waits_for.is_some(), "{status:?}");
+
+    sandbox.write("endless", "#!/bin/sh\nsleep 1000");
+    sandbox.ok("submit stream --file endless --mapper endless cohort/Ada.sam");
+    sandbox.shell("for n in 1 2 3; do sluice admin undrain worker-$n; done");
+    until_at_rest(&sandbox, 3);
+    until("she is erased", || her_blobs(&sandbox).is_empty());
+    sandbox.shell(&format!("sluice cancel 2 && rm cohort/{HER}.sam"));
+    night(&sandbox).reads_back(&sandbox);
+}
+
+/// She is withdrawn when one range of her batch is lost for good.
+fn withdrawn_from_a_partly_lost_batch() -> Sandbox {
+    let sandbox = with_her_batch("--threads 1");
+    stop_workers(&sandbox);
+    // Only the ledger has the names of the files.
+    sandbox.shell(&format!("rm $(grep -rlsa {HER}.sam cluster/worker-?/blobs disk-?/blobs)"));
+    sandbox.shell("rm -f cluster/worker-?/trash/* disk-?/trash/*");
+    sandbox.restart();
+    until("the store misses its files", || store(&sandbox).files == 0);
+    sandbox.shell(&format!("sluice data withdraw cohort {HER} --outputs && rm cohort/{HER}.sam"));
+    until("the head is dropped", || {
+        let store = store(&sandbox);
+        store.former_files == 0 && !store.summary_to_erase
+    });
+    sandbox
+}
+
+#[test]
+fn a_night_mends_a_batch_that_is_partly_lost_and_lets_its_erasure_end() {
+    let sandbox = withdrawn_from_a_partly_lost_batch();
+    assert_eq!(store(&sandbox).copies, 0);
+    sandbox.ok(&format!("run {VARIANTS} --deliver changes --since none -o anew data:cohort"));
+    until_at_rest(&sandbox, 3);
+    until("she is erased", || her_blobs(&sandbox).is_empty());
+}
+
+/// This is expected to fail: see the known issues.
+#[test]
+#[should_panic = "waited in vain until the other ranges have lost her"]
+fn an_erasure_in_a_batch_that_is_partly_lost_ends_without_a_night() {
+    let sandbox = withdrawn_from_a_partly_lost_batch();
+    // An erasure waits for its turn for ten seconds at most.
+    let limit = std::time::Duration::from_secs(15);
+    sluice_testing::until_within(limit, "the other ranges have lost her", || {
+        store(&sandbox).files_to_erase == 0 && her_blobs(&sandbox).is_empty()
+    });
 }

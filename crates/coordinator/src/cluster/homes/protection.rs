@@ -75,6 +75,18 @@ impl Cluster {
         self.unreadable_where(store, |blob| self.is_lost(blob))
     }
 
+    /// The erased members whose records are back on a worker, in a batch that was lost when they were struck from it.
+    pub fn returned_members(&self, store: &Store) -> Members {
+        let mut returned = Members::default();
+        for batch in store.batches().iter().filter(|_| store.has_erased()) {
+            let erased = store.erased_members_in(&batch.blobs);
+            if !erased.is_empty() && batch.blobs.iter().any(|part| !self.is_lost(part.blob)) {
+                returned = returned.union(&erased);
+            }
+        }
+        returned
+    }
+
     /// The ranges in which a batch is lost.
     pub fn lost_ranges(&self, batch: &Batch) -> impl Iterator<Item = Partition> {
         (0..).zip(&batch.blobs).filter(|(_, part)| self.is_lost(part.blob)).map(|(range, _)| range)

@@ -48,6 +48,7 @@ impl StoreSurvey {
         let down = cluster.meta.workers.iter().filter(|name| store.has_erased() && !is_whole(name));
         let lost = cluster.lost_members(store).intersection(store.current()).len();
         let (files, files_to_erase) = (store.current().len(), store.unneeded().len());
+        let returned = cluster.returned_members(store).len();
         let counted =
             store.held().difference(store.forgotten()).difference(&store.resting_originals());
         let workers = cluster.workers.ids().filter(|_| store.has_erased());
@@ -61,7 +62,7 @@ impl StoreSurvey {
             files: (files - lost) as u64,
             lacking_files: (store.lacking_files() + lost) as u64,
             former_files: (counted.len() - files - files_to_erase) as u64,
-            files_to_erase: (files_to_erase + store.to_carve().count()) as u64,
+            files_to_erase: (files_to_erase + returned + store.to_carve().count()) as u64,
             summary_to_erase: store.head_is_stale(),
             // Only the jobs know these two.
             erasure_waits_for: None,

@@ -235,7 +235,8 @@ impl Upkeep {
         running: &Running,
         store: &Store,
     ) -> Option<ErasureWait> {
-        if !store.has_to_erase() {
+        let returned = cluster.returned_members(store);
+        if !store.has_to_erase() && returned.is_empty() {
             return store.keeps_members_for_jobs().then_some(ErasureWait::EarlierJobs);
         }
         let is_its =
@@ -244,7 +245,11 @@ impl Upkeep {
         let (tended, now) = (self.stores.get(&store.id), cluster.now());
         let is_held = |part: &BasePart| !cluster.holders_of_all([part.blob]).is_empty();
         let read = if store.head_is_stale() { store.held() } else { &store.unneeded() };
-        if !store.batches_of(read).all(|batch| batch.blobs.iter().all(is_held)) {
+        let mut batches = store.batches().iter().filter(|batch| {
+            batch.members.intersects(read)
+                || store.erased_members_in(&batch.blobs).intersects(&returned)
+        });
+        if !batches.all(|batch| batch.blobs.iter().all(is_held)) {
             Some(ErasureWait::Workers)
         } else if let Some(step) = step {
             report::waiting_for(step, cluster).map(|_| ErasureWait::Workers)
@@ -276,7 +281,8 @@ impl Upkeep {
         let chore = next_chore(store, &batches).or_else(|| to_strike(cluster, store, &lost))?;
         tended.due_since = Some(since);
         let small = store.batches().iter().filter(|batch| merging::is_small(batch.members.len()));
-        let patience = if store.has_to_erase() { MAX_ERASURE_DELAY } else { MAX_UPKEEP_DELAY };
+        let has_to_erase = store.has_to_erase() || !cluster.returned_members(store).is_empty();
+        let patience = if has_to_erase { MAX_ERASURE_DELAY } else { MAX_UPKEEP_DELAY };
         let chore = match chore {
             // A night may be waiting for it.
             chore @ Chore::Carve(_) => chore,
