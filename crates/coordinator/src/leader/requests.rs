@@ -306,7 +306,10 @@ impl Leader {
             Request::Revoke(all, holder) => {
                 return self.change(request_id, Change::Revoke(all, holder));
             }
-            Request::StopJobsOf { user, role } => self.stop_jobs_of(&user, role)?,
+            Request::StopJobsOf { user, role } => {
+                let dismissal = self.stop_jobs_of(&user, role)?;
+                return self.change(request_id, dismissal);
+            }
             Request::StoreMemos => {
                 self.cluster.store_memos(request_id);
                 return Ok(None);

@@ -5,7 +5,7 @@ use crate::cluster::RequestId;
 use crate::data::Operation;
 use sluice_catalog::access::submitter;
 use sluice_catalog::{Change, Ending};
-use sluice_protocol::{Action, JobId, JobSpec, Refusal, Reply, Resource, Role};
+use sluice_protocol::{Action, JobId, JobSpec, Refusal, Resource, Role};
 use std::time::Duration;
 
 impl Leader {
@@ -28,18 +28,21 @@ impl Leader {
 
     /// Fails the jobs of a user who has been revoked. The request is put off until they have ended, so that it
     /// also finds one that was still on its way into the log.
-    pub(super) fn stop_jobs_of(&mut self, user: &str, role: Role) -> Result<Reply, Refusal> {
+    ///
+    /// Returns the change that ends the request. The workers need its memo even if she has no job, since a rollback
+    /// may bring back one that has ended.
+    pub(super) fn stop_jobs_of(&mut self, user: &str, role: Role) -> Result<Change, Refusal> {
         let is_hers = |spec: &JobSpec| submitter(spec) == (user, role);
         let jobs = self.cluster.meta().jobs.iter();
         let hers = jobs.filter(|(_, record)| record.end.is_none() && is_hers(&record.spec));
         let hers = Vec::from_iter(hers.map(|(job, _)| *job));
         let submits =
             |change: &Change| matches!(change, Change::Submit { spec, .. } if is_hers(spec));
+        let dismissal = Change::Dismiss(user.into(), role);
         if hers.is_empty() && !self.cluster.proposed().any(submits) {
             self.cluster.discard_audit();
-            return Ok(Reply::Done);
+            return Ok(dismissal);
         }
-        let dismissal = Change::Dismiss(user.into(), role);
         if hers.iter().all(|job| self.cluster.meta().memos.dismissed_jobs.contains(job)) {
             self.stop_work_without_rights();
         } else if !self.cluster.proposed().any(|change| *change == dismissal) {

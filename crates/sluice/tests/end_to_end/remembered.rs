@@ -328,3 +328,36 @@ fn a_revoked_users_job_fails_again_after_a_rollback() {
     until("her job fails", || has_failed(1));
     assert!(!has_failed(2));
 }
+
+#[test]
+fn a_revoked_users_cancelled_job_does_not_run_after_a_rollback() {
+    let sandbox = shared_with_eve();
+    (1..=3).for_each(|worker| _ = sandbox.ok(&format!("admin drain worker-{worker}")));
+    sandbox.ok("--credential eve.pem submit wordcount data:cohort");
+    sandbox.ok("submit wordcount data:cohort");
+    sandbox.signal("scheduler", Signal::KILL);
+    sandbox.shell("mkdir old; cp -a cluster/scheduler-? old");
+    sandbox.restart();
+    sandbox.ok("cancel 1");
+    sandbox.ok(REVOKE);
+    sandbox.signal("scheduler", Signal::KILL);
+    sandbox.shell("rm -r cluster/scheduler-?/*; cp -a old/* cluster");
+    sandbox.restart();
+    (1..=3).for_each(|worker| _ = sandbox.ok(&format!("admin undrain worker-{worker}")));
+    sandbox.ok("wait 2");
+    until("her job ends", || sandbox.status(1).state.is_final());
+    assert_eq!(sandbox.ok("jobs")["jobs"][0]["state"], "failed");
+}
+
+#[test]
+fn the_job_of_a_user_who_was_revoked_and_let_in_again_outlasts_a_restart() {
+    let sandbox = shared_with_eve();
+    sandbox.ok(REVOKE);
+    sandbox.ok("credentials issue cluster/credentials --user eve");
+    (1..=3).for_each(|worker| _ = sandbox.ok(&format!("admin drain worker-{worker}")));
+    sandbox.ok("--credential cluster/credentials/client-eve.pem submit wordcount data:cohort");
+    sandbox.signal("scheduler", Signal::KILL);
+    sandbox.restart();
+    (1..=3).for_each(|worker| _ = sandbox.ok(&format!("admin undrain worker-{worker}")));
+    sandbox.ok("wait 1");
+}
