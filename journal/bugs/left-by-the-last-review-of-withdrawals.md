@@ -10,4 +10,3 @@ An independent review of the last fixes found these. There was no time to try a 
 | Jobs without a sheet are refused after the upgrade, though the headers are right. | An output's attached options pass for a sheet, and a repeated withdrawal records nothing if her line is gone. |
 | Withdrawals are not confirmed after all workers were drained for a while. | Those that were lost earlier count in that roster. |
 | A night asks for an archived file. | A carved note has a hash of the sheet's name for her, and only the latest marks are carved. This is from reading. |
-| A reader may get all of `--sexes`. | Only a subset's options lose the others, and a store's summaries have them too. This is from reading. |

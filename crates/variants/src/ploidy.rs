@@ -337,10 +337,6 @@ impl Ploidy {
         self.sexes.keys()
     }
 
-    pub fn keep_samples(&mut self, is_kept: impl Fn(&str) -> bool) {
-        self.sexes.retain(|sample, _| is_kept(sample));
-    }
-
     /// The sex or ploidy of each sample that differs from an unlisted one.
     pub fn remarks(&self) -> Remarks {
         let mut remarks = Remarks::default();

@@ -405,6 +405,62 @@ async fn a_share_of_some_samples_does_not_name_the_others() {
     }
 }
 
+/// The options that Bob gets with a share of this job.
+async fn options_for_bob(sandbox: &Sandbox, job: u64) -> String {
+    sandbox.ok(&format!("share job-{job} bob"));
+    let mut contact = Contact::parse(sandbox.path("cluster").to_str().unwrap()).unwrap();
+    contact.credential = Some(sandbox.path("cluster/credentials/client-bob.pem"));
+    let (_, shared) = Client::new(&contact).unwrap().dataset(&format!("job-{job}")).await.unwrap();
+    let options: sluice_variants::Variants =
+        serde_json::from_str(&shared.unwrap().options).unwrap();
+    format!("{options:?}")
+}
+
+#[tokio::test]
+async fn a_share_of_a_job_does_not_give_its_list_of_sexes() {
+    let (sandbox, run) = swapped();
+    sandbox.ok("credentials issue cluster/credentials --user bob");
+    let bob = "--credential cluster/credentials/client-bob.pem";
+    sandbox.write("sexes", "S1\tM\nS2\tF\nS4\tF\nOutsider\tM\n");
+    sandbox.write("ploidy", "c\t1\t9000\tM\t1\n");
+    let options = "--genotypes --ploidy-file ploidy --sexes sexes";
+    sandbox.ok(&format!(
+        "run {VARIANTS} {options} --cluster= -o here cohort/one.sam cohort/two.sam cohort/four.sam"
+    ));
+    for (job, delivery) in [(1, ""), (2, "--deliver changes --since none")] {
+        sandbox.ok(&format!("{run} {options} {delivery}"));
+        assert!(!options_for_bob(&sandbox, job).await.contains("Outsider"), "the list is shared");
+        sandbox.ok(&format!("{bob} fetch {job} -o his{job}"));
+        assert!(sandbox.vcf(&format!("his{job}")) == sandbox.vcf("here"));
+        for question in ["", "--samples S1", "--frequencies --regions c", "--sample-stats"] {
+            let [own, his] =
+                ["", bob].map(|who| sandbox.shell(&format!("sluice {who} fetch {job} {question}")));
+            assert!(own == his && !his.contains("Outsider"), "{question}: {his}");
+        }
+    }
+    // A version's summaries have the whole list, and are not what he gets.
+    sandbox.ok(&format!("{bob} data get job-2 -o got"));
+    assert!(sandbox.vcf("got") == sandbox.vcf("here"));
+}
+
+/// This is expected to fail: see the known issues.
+#[tokio::test]
+#[should_panic = "the old sheet is shared"]
+async fn a_share_of_an_earlier_releases_job_does_not_give_its_sheet() {
+    let (sandbox, run) = swapped();
+    sandbox.ok("credentials issue cluster/credentials --user bob");
+    sandbox.ok(&format!("{run} --sample-sheet sheet"));
+    let contact = Contact::parse(sandbox.path("cluster").to_str().unwrap()).unwrap();
+    let mut client = Client::new(&contact).unwrap();
+    // An upgrade leaves the program of an earlier release like this.
+    let mut program = client.dataset("job-1").await.unwrap().1.unwrap();
+    program.shared_options = None;
+    let inputs = vec![Input::Dataset("cohort".into())];
+    client.submit(&JobSpec::new("old", program, inputs)).await.unwrap();
+    sandbox.ok("wait 2");
+    assert!(!options_for_bob(&sandbox, 2).await.contains("four.sam"), "the old sheet is shared");
+}
+
 #[test]
 fn a_swapped_file_that_is_replaced_does_not_give_her_reads_to_another() {
     let sandbox = three_files();

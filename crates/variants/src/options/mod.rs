@@ -424,8 +424,9 @@ impl JobFactory for Variants {
         let before = hash(&(&self.prepared.0, &self.style.0));
         let Prepared { sheet, index_chunks, .. } = &mut self.prepared.0;
         (*sheet, *index_chunks, self.sample_sheet, self.proved) = Default::default();
+        // The list may name people who are not in the job, and its output has the sexes of those who are.
         if let Some(ploidy) = &mut self.style.0.genotypes {
-            ploidy.keep_samples(|sample| self.choice.wants(sample));
+            *ploidy = ploidy.of_samples(&[]);
         }
         before != hash(&(&self.prepared.0, &self.style.0))
     }
