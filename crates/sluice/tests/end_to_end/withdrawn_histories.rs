@@ -173,3 +173,77 @@ fn a_withdrawal_erases_the_expired_outputs_that_have_her_and_no_others() {
     until("she is erased", || history.traces_of("Wanda").is_empty());
     assert_eq!(in_trash(&history).pop_last(), last);
 }
+
+/// The parts of outputs in this folder of any worker.
+fn parts_in(sandbox: &Sandbox, folder: &str) -> BTreeSet<String> {
+    let parts = files_with(sandbox, &format!("?/{folder}"), "SluiceV1");
+    let blobs = parts.lines().filter_map(|path| path.rsplit('/').next()?.split('-').next());
+    blobs.map(String::from).collect()
+}
+
+/// Runs a job without a store, and returns its one part.
+fn part_of_a_job(sandbox: &Sandbox, options: &str) -> String {
+    let before = parts_in(sandbox, "blobs");
+    let plan = "--reuse none --reducers 1 --copies 3";
+    sandbox.ok(&format!("run {VARIANTS} {plan} {options} data:reads"));
+    until("other tries have left", || parts_in(sandbox, "blobs").len() == before.len() + 1);
+    parts_in(sandbox, "blobs").difference(&before).next().unwrap().clone()
+}
+
+fn with_a_pair() -> Sandbox {
+    let mut history = History::new(0);
+    history.sandbox.ok("admin store-room 0");
+    history.put("pair.sam".into(), vec!["Wanda".into(), "Clementine".into()]);
+    history.sandbox
+}
+
+fn expire(sandbox: &Sandbox) {
+    sandbox.ok("admin keep-outputs 1s");
+    until("all have expired", || parts_in(sandbox, "blobs").is_empty());
+}
+
+#[test]
+fn a_withdrawal_erases_the_expired_outputs_that_have_pooled_or_renamed_her() {
+    let sandbox = with_a_pair();
+    sandbox.ok("data drop reads a.sam");
+    sandbox.write("sheet", "sample,read_group\nAnn,0\nClementine,1\n");
+    let hers = ["--pooled", "--sample-sheet sheet"].map(|how| part_of_a_job(&sandbox, how));
+    let subset = part_of_a_job(&sandbox, "--sample-sheet sheet --samples Clementine");
+    part_of_a_job(&sandbox, "");
+    sandbox.ok("data withdraw reads Wanda --names-of 4");
+    let later = part_of_a_job(&sandbox, "--pooled");
+    expire(&sandbox);
+    assert!(hers.iter().all(|part| parts_in(&sandbox, "trash").contains(part)));
+    sandbox.ok("data withdraw reads Wanda --outputs");
+    until("hers are erased", || parts_in(&sandbox, "trash").len() <= 2);
+    assert_eq!(parts_in(&sandbox, "trash"), BTreeSet::from([subset, later]));
+}
+
+#[test]
+fn a_withdrawal_spares_an_expired_output_that_has_pooled_her_file_in_her_absence() {
+    let mut history = History::new(0);
+    history.sandbox.ok("admin store-room 0");
+    history.put("own.sam".into(), vec!["Wanda".into()]);
+    history.sandbox.ok("data withdraw reads Wanda");
+    history.put("pair.sam".into(), vec!["Wanda".into(), "Clementine".into()]);
+    let sandbox = history.sandbox;
+    let without = part_of_a_job(&sandbox, "--pooled");
+    sandbox.ok("data readmit reads Wanda");
+    let with = part_of_a_job(&sandbox, "--pooled");
+    expire(&sandbox);
+    sandbox.ok("data withdraw reads Wanda --outputs");
+    until("hers is erased", || !parts_in(&sandbox, "trash").contains(&with));
+    assert!(parts_in(&sandbox, "trash").contains(&without));
+}
+
+/// This is expected to fail: see the known issues.
+#[test]
+#[should_panic = "an expired output still has her"]
+fn a_withdrawal_erases_an_expired_output_that_has_no_record_of_its_files() {
+    let sandbox = with_a_pair();
+    let [unrecorded, plain] = ["--count-mates-once", ""].map(|how| part_of_a_job(&sandbox, how));
+    expire(&sandbox);
+    sandbox.ok("data withdraw reads Wanda --outputs");
+    until("the other is erased", || !parts_in(&sandbox, "trash").contains(&plain));
+    assert!(!parts_in(&sandbox, "trash").contains(&unrecorded), "an expired output still has her");
+}
