@@ -41,3 +41,4 @@ This costs a sync on each worker and one entry in the log for each batch of chan
 
 An operator may drain half of the workers while they are down, which says that they are lost. If the schedulers are then rolled back, and only those workers return after all, they are exactly a cluster in which
 nothing has happened. To guard against that, no withdrawal could ever be confirmed again after a real loss. So we take her word.
+`a_revocation_outlasts_a_rollback_after_which_only_workers_return_that_were_given_up` is expected to fail.

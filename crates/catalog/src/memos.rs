@@ -38,6 +38,9 @@ pub struct Memos {
     /// The workers that have entered or left service, in order, until [enough](MetaState::half_that_lacks) have stored that.
     #[serde(with = "sluice_protocol::encoding::since::OptionalField::<7>")]
     pub roster_changes: Vec<(String, crate::witnesses::RosterStep)>,
+    /// The drained workers that were gone when the last one left service. They do not count even if all are drained.
+    #[serde(with = "sluice_protocol::encoding::since::OptionalField::<7>")]
+    pub(super) retired: BTreeSet<String>,
 }
 
 /// Why the log may lack a withdrawal that the workers have yet to show.
@@ -234,6 +237,7 @@ impl MetaState {
     /// Follows a worker that is off the roster. If it comes back, that is news again.
     pub(super) fn forget_worker(&mut self, worker: &str) {
         self.places.remove(worker);
+        self.memos.retired.remove(worker);
         if !self.replays(6) {
             let joined = Fact::OnRoster(worker.into());
             self.memos.latest.retain(|memo| memo.fact != joined);
@@ -275,6 +279,7 @@ impl MetaState {
                 Fact::Consent { .. }
                 | Fact::Sheet { .. }
                 | Fact::StandInsServe { .. }
+                | Fact::Retired(_)
                 | Fact::PathsRead => {}
             }
             let highest = self.memos.seen.0.entry(memo.id.0).or_default();

@@ -27,6 +27,8 @@ pub enum RosterStep {
     Left,
     /// It was drained before.
     Returned,
+    /// It was drained before, and no longer counts even if all are.
+    Retired,
 }
 
 #[derive(Default)]
@@ -54,20 +56,39 @@ impl MetaState {
         let stays = |name: &String| !self.draining.contains(name);
         let are_all_drained = !self.workers.iter().any(stays);
         let counted = &self.memos.witnesses.counted;
+        let reserve = BTreeSet::from_iter(self.reserve().filter(|_| are_all_drained));
         self.workers
             .iter()
-            .filter(move |name| are_all_drained || stays(name) || counted.contains(*name))
+            .filter(move |name| reserve.contains(name) || stays(name) || counted.contains(*name))
+    }
+
+    /// The workers that count if all are drained.
+    fn reserve(&self) -> impl Iterator<Item = &String> {
+        let are_all_retired = self.workers.is_subset(&self.memos.retired);
+        self.workers
+            .iter()
+            .filter(move |name| are_all_retired || !self.memos.retired.contains(*name))
     }
 
     /// Those of the lost history, as far as the workers have told it.
     pub fn recalled_witnesses(&self) -> impl Iterator<Item = &String> {
-        let Witnesses { counted, recalled, .. } = &self.memos.witnesses;
+        let Witnesses { counted, given_up, recalled, .. } = &self.memos.witnesses;
         let stays = move |name: &String| {
-            let is_own = || self.is_in_service(name) || counted.contains(name);
+            let is_own =
+                || self.is_in_service(name) || counted.contains(name) && given_up.contains(name);
             recalled.get(name).copied().unwrap_or_else(is_own)
         };
-        let are_all_drained = !self.workers.iter().any(stays);
-        self.workers.iter().filter(move |name| are_all_drained || stays(name))
+        let (are_all_drained, mut retired) = (!self.workers.iter().any(stays), BTreeSet::new());
+        for memo in if are_all_drained { &self.memos.latest[..] } else { &[] } {
+            match &memo.fact {
+                Fact::Retired(name) => _ = retired.insert(name),
+                Fact::InService(name, true) => _ = retired.remove(name),
+                _ => {}
+            }
+        }
+        let counts =
+            move |name: &&String| are_all_drained && !retired.contains(name) || stays(name);
+        self.workers.iter().filter(counts)
     }
 
     pub fn is_in_service(&self, worker: &str) -> bool {
@@ -82,7 +103,7 @@ impl MetaState {
         is_lost: impl Fn(&str) -> bool,
     ) -> Option<Vec<&str>> {
         let (mut all, mut in_service) = (Poll::default(), Poll::default());
-        for name in self.workers.iter() {
+        for name in self.reserve() {
             all.add(name, !has_stored(name));
             if self.is_in_service(name) {
                 in_service.add(name, !has_stored(name));
@@ -105,6 +126,14 @@ impl MetaState {
                     in_service.add(name, !has_stored(name) && !is_lost(name))
                 }
                 (name, RosterStep::Returned) => in_service.remove(name),
+                (name, RosterStep::Retired) if self.workers.contains(name) => {
+                    let has_left = |(other, step): &(String, RosterStep)| {
+                        other == name && *step == RosterStep::Left
+                    };
+                    let is_given_up = is_lost(name) && steps.clone().any(has_left);
+                    all.add(name, !has_stored(name) && !is_given_up)
+                }
+                (_, RosterStep::Retired) => {}
                 (name, RosterStep::Joined) => {
                     [&mut all, &mut in_service].into_iter().for_each(|poll| poll.remove(name))
                 }
@@ -125,8 +154,23 @@ impl MetaState {
                 self.remember([Fact::InService(worker.into(), true)]);
             }
         } else {
+            if !self.workers.iter().any(|name| self.is_in_service(name)) {
+                self.retire_gone_workers(worker);
+            }
             self.note_service(worker.into(), !was_in);
         }
+    }
+
+    /// Follows the leaving of the last worker in service. Those that were drained and switched off before could
+    /// otherwise be half of a roster that never stores its next change.
+    fn retire_gone_workers(&mut self, last: &str) {
+        let gone = self.workers.iter().filter(|name| *name != last && self.workers.is_gone(name));
+        let new = Vec::from_iter(gone.filter(|name| !self.memos.retired.contains(*name)).cloned());
+        self.memos.retired.extend(new.iter().cloned());
+        self.memos
+            .roster_changes
+            .extend(new.iter().map(|name| (name.clone(), RosterStep::Retired)));
+        self.remember(new.into_iter().map(Fact::Retired));
     }
 
     pub(super) fn note_joining(&mut self, worker: &str) {
@@ -136,7 +180,11 @@ impl MetaState {
     }
 
     fn note_service(&mut self, worker: String, is_in: bool) {
-        let step = if is_in { RosterStep::Returned } else { RosterStep::Left };
+        let step = match is_in {
+            true if self.memos.retired.remove(&worker) => RosterStep::Joined,
+            true => RosterStep::Returned,
+            false => RosterStep::Left,
+        };
         self.memos.roster_changes.push((worker.clone(), step));
         self.remember([Fact::InService(worker, is_in)]);
     }

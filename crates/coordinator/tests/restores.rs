@@ -376,6 +376,8 @@ struct History {
     leader: Leader,
     up: BTreeSet<u64>,
     held: BTreeMap<u64, Vec<Memo>>,
+    /// The changes that its events have led to.
+    log: Vec<Change>,
 }
 
 impl History {
@@ -383,7 +385,8 @@ impl History {
 
     /// Worker `n` has session `n`.
     fn new(meta: MetaState, term: Term, held: BTreeMap<u64, Vec<Memo>>, up: &[u64]) -> History {
-        let mut history = History { leader: leading(term, meta), up: BTreeSet::new(), held };
+        let mut history =
+            History { leader: leading(term, meta), up: BTreeSet::new(), held, log: Vec::new() };
         history.happen(Event::Opened(Self::OPERATOR, hello("root", "desk", None), Role::Operator));
         up.iter().for_each(|worker| history.join(*worker));
         history
@@ -407,8 +410,13 @@ impl History {
     fn happen(&mut self, event: Event) -> bool {
         let (mut events, mut is_done) = (vec![Event::Tick, Event::Tick, event], false);
         while let Some(event) = events.pop() {
-            for command in happen(&mut self.leader, Time(0), event) {
+            self.leader.handle(Time(0), event);
+            while let Some(command) = self.leader.poll() {
                 match command {
+                    Command::Propose(change) => {
+                        self.log.push(change.clone());
+                        self.leader.handle(Time(0), Event::Applied(change))
+                    }
                     Command::Send(SessionId(worker), FromLeader::Memos(more)) => {
                         self.held.entry(worker).or_default().extend_from_slice(&more)
                     }
@@ -517,6 +525,126 @@ fn a_revocation_does_not_wait_for_the_first_worker_once_that_has_heard_of_the_ot
     }
 }
 
+impl History {
+    fn leave_until_gone(&mut self, worker: u64) {
+        self.leave(worker);
+        let gone = Change::WorkersGone(vec![worker.to_string()]);
+        self.log.push(gone.clone());
+        self.happen(Event::Applied(gone));
+    }
+
+    fn drain(&mut self, workers: &[u64], is_draining: bool) {
+        for worker in workers {
+            let drain = Setting::Drain(worker.to_string(), is_draining);
+            assert!(self.serves(Request::Configure(drain)));
+        }
+    }
+}
+
+#[test]
+fn workers_that_left_long_ago_hold_up_no_revocation_after_all_others_were_drained() {
+    let mut meta = drained(settled_roster(4), &["0", "1"]);
+    meta.apply(&Change::WorkersGone(vec!["0".into(), "1".into()]));
+    meta.apply(&Change::RosterStored(2));
+    let mut history = History::new(meta, 1, BTreeMap::new(), &[2, 3]);
+    for is_draining in [true, false] {
+        history.drain(&[2, 3], is_draining);
+    }
+    assert!(history.confirms_a_revocation());
+    history.drain(&[2, 3], true);
+    assert!(history.confirms_a_revocation());
+}
+
+/// The workers 0 and 1 have been drained and switched off. The others are drained, and some are undrained again.
+#[test]
+fn retired_workers_end_no_wait_after_a_rollback_to_or_beyond_a_time_when_all_were_drained() {
+    let mut before = drained(settled_roster(5), &["0", "1"]);
+    before.apply(&Change::WorkersGone(vec!["0".into(), "1".into()]));
+    before.apply(&Change::RosterStored(2));
+    let during = drained(before.clone(), &["2", "3", "4"]);
+    let retired = BTreeMap::from([0, 1].map(|worker| (worker, before.memos.missing_from(&[]))));
+    for old in [before, during] {
+        for undrained in [&[][..], &[4], &[3, 4]] {
+            let mut lost = History::new(old.clone(), 1, retired.clone(), &[2, 3, 4]);
+            lost.drain(&[2, 3, 4], true);
+            lost.leave(2);
+            lost.drain(undrained, false);
+            if undrained == [4] {
+                lost.leave(3);
+            }
+            assert!(lost.confirms_a_revocation());
+            for subset in 1..32 {
+                let back = Vec::from_iter((0..5).filter(|worker| subset >> worker & 1 == 1));
+                let mut new = History::new(restarted(old.clone(), 2), 2, lost.held.clone(), &back);
+                let is_served = new.serves_after_the_wait();
+                let is_known = back.iter().any(|worker| lost.knows_of_it(worker));
+                assert!(is_known || !is_served, "{back:?} are back, {undrained:?} were undrained");
+                assert!(is_served || !back.ends_with(&[2, 3, 4]), "{back:?}, {undrained:?}");
+            }
+        }
+    }
+}
+
+#[test]
+fn a_revocation_outlasts_a_rollback_to_any_of_the_rosters_before_it() {
+    let (mut retiring, mut served) = (0, 0);
+    for seed in 0..3000 {
+        let rng = &mut StdRng::seed_from_u64(seed);
+        let workers = Vec::from_iter(0..rng.random_range(2..=4));
+        let mut state = settled_roster(workers.len() as u64);
+        let mut lost = History::new(state.clone(), 1, BTreeMap::new(), &workers);
+        let (mut steps, mut states) = (Vec::new(), vec![state.clone()]);
+        for _ in 0..rng.random_range(4..16) {
+            let worker = rng.random_range(0..workers.len() as u64);
+            let step = ["leave", "drain", "drain", "drain", "undrain"][rng.random_range(0..5)];
+            let step = match lost.up.contains(&worker) {
+                true => step,
+                false if rng.random() => "join",
+                false => continue,
+            };
+            match step {
+                "join" => lost.join(worker),
+                "leave" => lost.leave_until_gone(worker),
+                _ => lost.drain(&[worker], step == "drain"),
+            }
+            steps.push((step, worker));
+            lost.log.drain(..).for_each(|change| state.apply(&change));
+            states.push(state.clone());
+        }
+        if !lost.confirms_a_revocation() {
+            continue;
+        }
+        let is_retired = |worker: &u64| state.memos.has(&Fact::Retired(worker.to_string()));
+        retiring += u32::from(workers.iter().any(is_retired));
+        let kept = rng.random_range(0..states.len());
+        for subset in 1..1 << workers.len() {
+            let back = workers.iter().copied().filter(|worker| subset >> worker & 1 == 1);
+            let (back, old) = (Vec::from_iter(back), restarted(states[kept].clone(), 2));
+            if History::new(old, 2, lost.held.clone(), &back).serves_after_the_wait() {
+                served += 1;
+                assert!(
+                    back.iter().any(|worker| lost.knows_of_it(worker)),
+                    "{back:?} of {workers:?} are back, and the log has {kept} of {steps:?}"
+                );
+            }
+        }
+    }
+    assert!(retiring > 20 && served > 1000, "{retiring} {served}");
+}
+
+/// This is expected to fail: see the known issues.
+#[test]
+#[should_panic = "the revocation is undone"]
+fn a_revocation_outlasts_a_rollback_after_which_only_workers_return_that_were_given_up() {
+    let old = settled_roster(2);
+    let mut lost = History::new(old.clone(), 1, BTreeMap::new(), &[0, 1]);
+    lost.leave(0);
+    lost.drain(&[0], true);
+    assert!(lost.confirms_a_revocation());
+    let mut new = History::new(restarted(old, 2), 2, lost.held.clone(), &[0]);
+    assert!(lost.knows_of_it(&0) || !new.serves_after_the_wait(), "the revocation is undone");
+}
+
 #[test]
 fn a_worker_that_joins_again_is_asked_about_its_adopted_copies_at_once() {
     let copies = vec![("w".into(), PlainFile::default())];
@@ -555,7 +683,7 @@ fn an_operator_whose_revocation_may_be_lost_cannot_end_the_wait() {
     let (policies, seed, now, up, held) = Default::default();
     let settings = Settings { has_credentials: true, ..Settings::default() };
     let init = LeaderInit { term: 2, meta, settings, policies, seed, now, unix_ms: 0 };
-    let mut history = History { leader: Leader::new(init), up, held };
+    let mut history = History { leader: Leader::new(init), up, held, log: Vec::new() };
     history.join(0);
     assert!(!history.serves_after_the_wait());
     let (leader, now) = (&mut history.leader, now + Duration::from_secs(6));

@@ -95,6 +95,8 @@ pub enum Fact {
     InService(String, bool),
     /// This user has been revoked, and her unfinished jobs fail.
     Dismissed(String, Role),
+    /// This drained worker was gone when the last one left service. It is no witness until it is in service again.
+    Retired(String),
 }
 
 /// A file that had a withdrawn label.
