@@ -194,7 +194,7 @@ fn a_batch_that_was_away_during_her_withdrawal_is_to_be_erased_when_it_returns()
     // Nothing is rewritten while all workers drain.
     sandbox.shell("for n in 1 2 3; do sluice admin drain worker-$n; done");
     mount_disks(&sandbox);
-    until("the batch is back", || store(&sandbox).files == 1);
+    until("the batch is back", || store(&sandbox).copies == 3);
     let status = store(&sandbox);
     assert_ne!(her_blobs(&sandbox), "");
     assert!(status.files_to_erase == 1 && status.erasure_waits_for.is_some(), "{status:?}");

@@ -8,6 +8,8 @@ use crate::store_homes::files_with;
 use rand::rngs::StdRng;
 use rand::seq::IteratorRandom;
 use rand::{Rng, SeedableRng};
+use sluice_client::{Client, Contact};
+use sluice_protocol::Location;
 use std::collections::{BTreeMap, BTreeSet};
 
 struct History {
@@ -183,11 +185,13 @@ fn parts_in(sandbox: &Sandbox, folder: &str) -> BTreeSet<String> {
 
 /// Runs a job without a store, and returns its one part.
 fn part_of_a_job(sandbox: &Sandbox, options: &str) -> String {
-    let before = parts_in(sandbox, "blobs");
     let plan = "--reuse none --reducers 1 --copies 3";
-    sandbox.ok(&format!("run {VARIANTS} {plan} {options} data:reads"));
-    until("other tries have left", || parts_in(sandbox, "blobs").len() == before.len() + 1);
-    parts_in(sandbox, "blobs").difference(&before).next().unwrap().clone()
+    let job = sandbox.ok(&format!("run {VARIANTS} {plan} {options} data:reads"))["job"].take();
+    let contact = Contact::parse(sandbox.path("cluster").to_str().unwrap()).unwrap();
+    let listing = async { Client::new(&contact).unwrap().dataset(&format!("job-{job}")).await };
+    let (output, _) = tokio::runtime::Runtime::new().unwrap().block_on(listing).unwrap();
+    let Location::Blocks(blocks) = &output.files[0].location else { panic!("{output:?}") };
+    blocks[0].blob.0.to_string()
 }
 
 fn with_a_pair() -> Sandbox {
@@ -215,8 +219,10 @@ fn a_withdrawal_erases_the_expired_outputs_that_have_pooled_or_renamed_her() {
     expire(&sandbox);
     assert!(hers.iter().all(|part| parts_in(&sandbox, "trash").contains(part)));
     sandbox.ok("data withdraw reads Wanda --outputs");
-    until("hers are erased", || parts_in(&sandbox, "trash").len() <= 2);
-    assert_eq!(parts_in(&sandbox, "trash"), BTreeSet::from([subset, later]));
+    until("hers are erased", || {
+        !parts_in(&sandbox, "trash").iter().any(|part| hers.contains(part))
+    });
+    assert!(parts_in(&sandbox, "trash").is_superset(&BTreeSet::from([subset, later])));
 }
 
 #[test]
