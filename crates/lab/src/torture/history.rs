@@ -46,6 +46,10 @@ pub struct History {
 }
 
 impl History {
+    pub fn refused_as_busy(&self) -> usize {
+        self.calls.iter().filter(|call| matches!(call.answer, Answer::Busy(_))).count()
+    }
+
     /// The work behind each job that a submission was answered with, by the name of its output.
     pub fn works(&self) -> BTreeMap<String, Work> {
         let accepted = self.calls.iter().filter_map(|call| match (&call.ask, &call.answer) {

@@ -56,6 +56,9 @@ pub struct Options {
     /// How many faults must hit [default: one of each kind]
     #[arg(long)]
     faults: Option<usize>,
+    /// Deal further faults until a full queue has refused this many jobs
+    #[arg(long, default_value_t = 0)]
+    refusals: usize,
     #[arg(long, default_value_t = 8, value_parser = clap::value_parser!(u16).range(3..))]
     workers: u16,
     /// 3 or 5
@@ -338,8 +341,10 @@ impl Options {
             }
             let mut nemesis = Nemesis::new(own_client, own_random);
             // A cluster that gets nothing done must not keep the test going for ever.
-            let mut rounds =
-                (0..self.faults() + 30).take_while(|_| !self.is_enough(&arena.recorder.history()));
+            let mut rounds = (0..self.faults() + 30).take_while(|_| {
+                let history = arena.recorder.history();
+                !self.is_enough(&history) || history.refused_as_busy() < self.refusals
+            });
             let harmed = rounds.try_for_each(|_| nemesis.round());
             arena.calm.get_or_init(Instant::now);
             analysts
@@ -397,7 +402,7 @@ impl Options {
             "calls": history.calls.len(),
             "folders_compared": history.calls.iter().filter(|call| call.folder.is_some()).count(),
             "unknown_outcomes": answers().filter(|it| matches!(it, Answer::Unknown(_))).count(),
-            "refused_as_busy": answers().filter(|it| matches!(it, Answer::Busy(_))).count(),
+            "refused_as_busy": history.refused_as_busy(),
             "leaders_seen": repaired.len(), "repaired_bytes_seen": repaired.values().sum::<u64>(),
             "jobs_remapped": count_jobs(|job| job.remapped_bytes > 0),
             "jobs_on_a_base": count_jobs(|job| job.has_base),

@@ -7,7 +7,7 @@ use std::process::Command;
 #[test]
 fn a_short_torture_breaks_no_promise() {
     let mut lab = Command::new(env!("CARGO_BIN_EXE_sluice-lab"));
-    let figures = sluice_testing::printed_by(lab.args(["torture", "--json"]));
+    let figures = sluice_testing::printed_by(lab.args(["torture", "--json", "--refusals=2"]));
     let figures: Value = serde_json::from_str(&figures).unwrap();
     assert_eq!(figures["violations"], 0);
     assert_eq!(figures["peak_transfers"], figures["slots"], "the switch was never full");

@@ -6,10 +6,11 @@ use sluice_client::{Client, Contact};
 use sluice_protocol::{Input, JobSpec, Location, Program, Stamp};
 
 /// Starts workers 2 and 3 with `own` in place of `data`, and waits until they have joined. One that finds
-/// its folder still held by a killed predecessor is started again.
+/// its folder still held by a killed predecessor is started again. The script ends only once both are dead.
 const START_OTHERS: &str = r#"
-    trap 'kill $(jobs -p)' EXIT
+    trap 'kill $(jobs -p); for n in $started; do flock -w 120 cluster/worker-$n/lock true; done' EXIT
     start_worker() {
+        started+=" $worker"
         bwrap --die-with-parent --dev-bind / / --bind own "$PWD/data" --chdir "$PWD/cluster" \
             sluice worker --config worker-$worker.toml >worker-$worker.log 2>&1 &
     }

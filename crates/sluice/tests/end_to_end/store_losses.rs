@@ -176,16 +176,17 @@ fn a_dropped_file_stays_in_the_trash_when_somebody_of_its_batch_withdraws() {
     sandbox.ok(&format!("run {VARIANTS} --samples Clementine -o hers data:cohort"));
     withdraw(&sandbox, "Clementine");
     expire_all_outputs(&sandbox);
-    assert!(files_with(&sandbox, "?", "Clementine.sam").contains("trash"));
-    let with_both = |sandbox| {
-        let hers = files_with(sandbox, "?", HER);
-        files_with(sandbox, "?", "Clementine.sam").lines().filter(|it| hers.contains(it)).count()
-    };
-    let apart = files_with(&sandbox, "?", "Clementine.sam").lines().count() - with_both(&sandbox);
+    let with_hers = || files_with(&sandbox, "?", "Clementine.sam");
+    until("the workers have moved her to the trash", || !with_hers().contains("/blobs/"));
+    let trashed = with_hers();
+    assert!(trashed.contains("/trash/"));
     sandbox.ok(&format!("data withdraw cohort {HER} --outputs"));
     until("she is erased", || files_with(&sandbox, "?", HER).is_empty());
-    let left = files_with(&sandbox, "?", "Clementine.sam").lines().count();
-    assert!(left > apart, "another's erasure has emptied the trash");
+    let is_rewritten = with_hers().lines().any(|file| {
+        let id = file.rsplit('/').next().unwrap().split('-').next().unwrap();
+        !trashed.contains(id)
+    });
+    assert!(is_rewritten, "another's erasure has emptied the trash");
 }
 
 #[test]
@@ -585,7 +586,7 @@ fn a_dropped_lane_is_erased_though_a_later_sheet_has_renamed_her() {
     sandbox.write("sheet", format!("file,sample\nAda.sam,Ada\n{HER}.sam,Ann\n"));
     let changes = "--sample-sheet sheet --deliver changes --since none";
     sandbox.ok(&format!("run {VARIANTS} {changes} -o renamed data:cohort"));
-    assert!(files_with(&sandbox, "?", "lane.sam").contains("trash"));
+    until("her lane is in the trash", || files_with(&sandbox, "?", "lane.sam").contains("trash"));
     sandbox.ok("data withdraw cohort Ann --outputs");
     until("her lane is erased", || files_with(&sandbox, "?", "lane.sam").is_empty());
 }
