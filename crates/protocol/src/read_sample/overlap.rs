@@ -190,6 +190,13 @@ impl Match {
         self.agrees(|read| read.qualities)
     }
 
+    /// Whether a sequencer has given the two different names, and nothing says that they are of one sample.
+    fn is_named_apart(&self) -> bool {
+        self.reads.iter().all(|(_, read)| read.has_unique_name)
+            && self.names() == Some(false)
+            && (self.owners == Owners::Different || !self.is_aligned())
+    }
+
     /// Whether each file has it equally often. If not, even a copy may lack the read whose marks were kept.
     fn is_even(&self) -> bool {
         self.reads[0].1.count == self.reads[1].1.count
@@ -301,7 +308,10 @@ impl<'a> Pair<'a> {
         // The least of many hashes is small, so two files of a large cohort may have the same by chance.
         let named = Vec::from_iter(same.iter().filter(|found| found.names() == Some(true)));
         let is_proved = named.len() > 1 || named.iter().any(|found| found.is_single());
-        (is_proved || self.are_enough(&same) && same.len() > others.len()).then_some(same)
+        let may_be_chance =
+            same.len() < MIN_AGREEING && same.iter().all(|found| found.is_named_apart());
+        let is_likely = self.are_enough(&same) && same.len() > others.len() && !may_be_chance;
+        (is_proved || is_likely).then_some(same)
     }
 
     /// Binned qualities still rise and fall where the original ones do. A simulated twin's do so no more than

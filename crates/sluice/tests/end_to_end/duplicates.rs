@@ -195,3 +195,25 @@ fn a_file_without_a_hash_is_valid_only_while_its_ctime_stands() {
     let refusal = said(&sandbox, "wordcount data:trusted");
     assert!(refusal.contains("text has changed"), "{refusal}");
 }
+
+#[test]
+fn two_wells_of_one_read_are_told_apart_by_the_sequencers_names() {
+    let sandbox = Sandbox::new();
+    let (bases, qualities) = ("ACGGTCATTG".repeat(4), "CFGHHGHFGH".repeat(4));
+    sandbox.write("ref.fa", format!(">c\n{bases}\n"));
+    let write_well = |well: &str, tile: u32| {
+        let name = format!("M0123:45:000-ABCDE:1:{tile}:1476:7533");
+        sandbox.write(&format!("{well}.fq"), format!("@{name} {well}\n{bases}\n+\n{qualities}\n"));
+        let header = format!("@SQ\tSN:c\tLN:40\n@RG\tID:g\tSM:{well}\n");
+        let read = format!("{name}\t0\tc\t1\t60\t40M\t*\t0\t0\t{bases}\t{qualities}\tRG:Z:g\n");
+        sandbox.write(&format!("{well}.sam"), header + &read);
+    };
+    write_well("A", 1101);
+    for (tile, verdict) in [(1101, "the same reads"), (2114, "accepted")] {
+        write_well("B", tile);
+        for job in ["kmers -k 21 A.fq B.fq", &format!("{VARIANTS} A.sam B.sam")] {
+            let said = said(&sandbox, job);
+            assert!(said.contains(verdict), "{job}: {said}");
+        }
+    }
+}
