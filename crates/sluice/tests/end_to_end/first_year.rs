@@ -67,9 +67,8 @@ fn a_shared_folder_is_not_called_empty_while_no_worker_is_up() {
     sandbox.ok(&adopt);
 }
 
-#[test]
-fn workers_follow_schedulers_that_have_all_moved_until_they_are_given_others() {
-    let sandbox = Sandbox::with_cluster("--workers 2 --threads 1");
+/// Gives each scheduler a new address, and waits until two workers have stored it.
+fn move_all_schedulers(sandbox: &Sandbox) {
     let all_are_up = || sandbox.nodes().schedulers.iter().all(|scheduler| scheduler.up);
     for scheduler in sandbox.nodes().schedulers {
         until("all schedulers are up", all_are_up);
@@ -89,11 +88,17 @@ fn workers_follow_schedulers_that_have_all_moved_until_they_are_given_others() {
             sandbox.shell(&stored).lines().count() == 2
         });
     }
+    until("all schedulers are up", all_are_up);
+}
+
+#[test]
+fn workers_follow_schedulers_that_have_all_moved_until_they_are_given_others() {
+    let sandbox = Sandbox::with_cluster("--workers 2 --threads 1");
+    move_all_schedulers(&sandbox);
     until("the workers have stored all three addresses", || {
         let stored = "cat cluster/worker-?/sluice-schedulers | grep -ao :18 || true";
         sandbox.shell(stored).lines().count() == 6
     });
-    until("all schedulers are up", all_are_up);
     let leader = sandbox.leader();
     sandbox.signal("worker-1", Signal::KILL);
     sandbox.signal(&leader, Signal::KILL);
@@ -108,4 +113,16 @@ fn workers_follow_schedulers_that_have_all_moved_until_they_are_given_others() {
     until("it asks only where it was told to", || {
         sandbox.shell("cat cluster/worker-1.log").contains("No scheduler answers")
     });
+}
+
+/// This is expected to fail: see the known issues.
+#[test]
+#[should_panic = "it has found them"]
+fn a_worker_follows_schedulers_that_have_all_moved_before_it_heard_of_one() {
+    let sandbox = Sandbox::with_cluster("--workers 3 --threads 1");
+    sandbox.signal("worker-3", Signal::KILL);
+    move_all_schedulers(&sandbox);
+    sandbox.cluster().start_node("worker-3").unwrap();
+    let limit = std::time::Duration::from_secs(15);
+    sluice_testing::until_within(limit, "it has found them", || sandbox.workers_up() == 3);
 }
