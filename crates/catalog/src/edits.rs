@@ -456,6 +456,7 @@ impl MetaState {
         if self.datasets.get(name).is_none_or(|entry| entry.history.undo.is_empty()) {
             return;
         }
+        self.prune_originals(name);
         let reader = self.first_reader(name);
         // Version 4 gave every upload new blobs. So does an on-demand file.
         let keeps_blobs = !self.replays(4) && !Attachment::is_dataset(name);

@@ -53,6 +53,8 @@ impl Note<'_> {
         if let Some(groups) = samples.without_withdrawn_names(options, &self.read_groups)
             && let Ok(samples) = Samples::name(options, file, &groups)
         {
+            // A later sheet may lack her line.
+            let samples = samples.with_pseudonyms(options);
             self.names = names_in_use(&samples, &groups, self.saw_ungrouped);
             self.read_groups = groups.into();
         }
@@ -81,16 +83,11 @@ fn names_in_use(samples: &Samples, groups: &[ReadGroup], saw_ungrouped: bool) ->
 impl MapOptions<'_> {
     /// Whether a note with these `names` was made with these samples. A carved one may know a withdrawn sample
     /// only by her pseudonym.
-    fn has_names(&self, note: &Note<'_>, mut samples: Samples) -> bool {
+    fn has_names(&self, note: &Note<'_>, samples: Samples) -> bool {
         let is_same = |samples: &_| {
             note.names == names_in_use(samples, &note.read_groups, note.saw_ungrouped)
         };
-        is_same(&samples) || {
-            let withdrawn =
-                samples.names.iter_mut().filter(|name| self.choice.rules.withholds(name));
-            withdrawn.for_each(|name| *name = pseudonym(name));
-            is_same(&samples)
-        }
+        is_same(&samples) || is_same(&samples.with_pseudonyms(self))
     }
 
     /// How a file's samples were named before a withdrawal, and the groups by which this job can leave her out.

@@ -4,10 +4,10 @@
 //! reader's night cannot add it anyway. So its old member is kept until a new one has been *carved* out of that: a copy of its records without hers.
 
 use super::{MemberKey, Store};
-use crate::Entry;
+use crate::{Entry, MetaState};
 use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
-use sluice_protocol::{DataFile, MemberId, Members};
+use sluice_protocol::{DataFile, Input, JobId, MemberId, Members};
 use std::collections::{BTreeMap, BTreeSet};
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -123,20 +123,59 @@ impl Store {
         self.carvings.carved = self.carvings.carved.union(members);
         let carved = FxHashMap::from_iter(keys.iter().copied().zip(members.iter()));
         let mut originals = std::mem::take(&mut self.carvings.originals);
-        for original in originals.values_mut() {
+        let lacking = self.files.lacking_keys();
+        for (listed, original) in &mut originals {
             if let Some((key, marks)) = original.next.take_if(|(key, _)| carved.contains_key(key)) {
                 self.inherit_names(carved[&key], original.member, &marks);
+                // It is for an earlier night alone, and has somebody who has withdrawn since.
+                if key == *listed && !lacking.contains(&key) && !self.files.has_member_for(&key) {
+                    self.doom(carved[&key]);
+                }
                 (original.member, original.withdrawn) = (carved[&key], marks);
             }
         }
         self.carvings.originals = originals;
     }
 
-    /// Lets go of the originals whose files have a member, or have left the data set.
-    pub(super) fn prune_originals(&mut self) {
+    /// Lets go of the originals whose files have a member, or have left the data set and are not `awaited`.
+    pub(super) fn prune_originals(&mut self, awaited: &Awaited) {
         if !self.carvings.originals.is_empty() {
             let lacking = self.files.lacking_keys();
-            self.carvings.originals.retain(|key, _| lacking.contains(key));
+            self.carvings.originals.retain(|key, original| {
+                let is_due = original.next.as_ref().is_some_and(|(next, _)| next == key);
+                lacking.contains(key)
+                    || is_due && awaited.contains_key(key) && !self.files.has_member_for(key)
+            });
         }
+    }
+}
+
+/// The keys of the marked files that a data set no longer has so, each with an unfinished job that does.
+pub type Awaited = BTreeMap<MemberKey, JobId>;
+
+impl MetaState {
+    /// Those of this data set. A night that is accepted between two withdrawals needs a member that lacks only the first.
+    pub fn awaited_carvings(&self, name: &str) -> Awaited {
+        let is_marked = |file: &DataFile| !file.labels.withdrawn.is_empty();
+        let entry = self.datasets.get(name).filter(|entry| entry.retired_files().any(is_marked));
+        let Some(entry) = entry else { return Awaited::new() };
+        let mut awaited = Awaited::new();
+        for (&job, record) in self.jobs.iter().filter(|(_, record)| record.end.is_none()) {
+            if matches!(&record.spec.inputs[..], [Input::Dataset(input)] if input == name) {
+                let (lost, gained) = entry.edited_since(Some(job));
+                let gained = BTreeSet::from_iter(gained.iter().filter_map(MemberKey::of));
+                let keys =
+                    lost.into_iter().filter(|file| is_marked(file)).filter_map(MemberKey::of);
+                awaited.extend(keys.filter(|key| !gained.contains(key)).map(|key| (key, job)));
+            }
+        }
+        awaited
+    }
+
+    /// Follows the end of a job that has read this data set.
+    pub(crate) fn prune_originals(&mut self, name: &str) {
+        let awaited = self.awaited_carvings(name);
+        let stores = self.stores.values_mut().filter(|store| store.dataset == name);
+        stores.for_each(|store| store.prune_originals(&awaited));
     }
 }

@@ -351,7 +351,8 @@ impl MetaState {
                     store.keep_late_originals(entry);
                 }
                 store.release(last_job, Release::Members(left));
-                store.prune_originals();
+                let name = store.dataset.clone();
+                self.prune_originals(&name);
             }
             StoreChange::Merge { replaced, members, blobs } => {
                 // A store of version 6 has yet to hear of the withdrawals from its data set.

@@ -82,6 +82,10 @@ impl Store {
         self.finds.forgotten = self.forgotten().difference(members);
     }
 
+    pub(super) fn doom(&mut self, member: MemberId) {
+        self.erasures.doomed = self.erasures.doomed.union(&Members::from_iter([member]));
+    }
+
     /// Notes that a member is no longer held.
     pub(super) fn spare(&mut self, member: MemberId, key: MemberKey) {
         self.erasures.spared.insert(member, key);

@@ -143,7 +143,7 @@ impl Store {
             (carved.keys().copied().collect(), Vec::from_iter(carved.into_values()));
         self.note_carved(&carved, &keys);
         self.files.append(&carved, &keys);
-        self.prune_originals();
+        self.prune_originals(&Default::default());
         runs
     }
 }

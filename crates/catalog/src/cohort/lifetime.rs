@@ -80,13 +80,14 @@ impl MetaState {
     /// Erases what a change to a data set's files has made due.
     pub(super) fn erase_for(&mut self, name: &str) {
         let (mut runs, is_of_an_old_log) = (Vec::new(), self.replays(6));
+        let awaited = self.awaited_carvings(name);
         for store in
             self.stores.values_mut().filter(|store| store.dataset == name && !is_of_an_old_log)
         {
             if let Some(entry) = self.datasets.get(name).filter(|_| store.is_attached) {
                 store.follow_withdrawals(entry);
             }
-            store.prune_originals();
+            store.prune_originals(&awaited);
             runs.extend(store.erase_spared());
         }
         if !runs.is_empty() {

@@ -203,6 +203,18 @@ impl Samples {
             .then(|| groups.iter().zip(self.by_group(groups)).map(hide).collect())
     }
 
+    /// The same with a pseudonym for each withdrawn sample who is left out.
+    pub fn with_pseudonyms(mut self, options: &MapOptions<'_>) -> Samples {
+        let groups = self.by_group.groups().chain([Group::UNKNOWN]);
+        let out = groups.filter(|group| self.left_out.has(*group));
+        for sample in BTreeSet::from_iter(out.map(|group| group.sample as usize)) {
+            if options.choice.rules.withholds(&self.names[sample]) {
+                self.names[sample] = pseudonym(&self.names[sample]);
+            }
+        }
+        self
+    }
+
     /// What is left out of a map that has seen reads of the first sample, or has not.
     pub fn omissions(&self, saw_ungrouped: bool) -> Option<&[bool]> {
         if self.left_out.is_empty() {

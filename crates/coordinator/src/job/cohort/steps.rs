@@ -9,11 +9,11 @@ use crate::job::policy::sites;
 use crate::tuning::{MAX_BATCH_MEMBERS, MAX_ROUND_BYTES};
 use sluice_catalog::cohort::{BatchId, MemberKey, Source, Store, StoreId, Version};
 use sluice_protocol::{
-    Baseline, CohortUse, DataFile, JobId, JobPlan, JobSpec, LEDGER, MemberId, Members, Refusal,
-    Reuse, ReviewOrder,
+    Baseline, CohortUse, DataFile, JobId, JobPlan, JobSpec, LEDGER, LabelRules, MemberId, Members,
+    Refusal, Reuse, ReviewOrder,
 };
 use sluice_slots::{Flow, IDLE_PRIORITY};
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
 /// The numbers of steps lie above those of all users' jobs.
@@ -126,10 +126,23 @@ impl Order<'_> {
             store.marks_to_carve().map(|(key, marks)| (*key, marks - &rules.withdrawn));
         let readmitted = BTreeMap::from_iter(readmitted);
         let withheld = files.values().next().and_then(|key| readmitted.get(key));
-        files.retain(|_, key| readmitted.get(key) == withheld);
+        // What only an earlier night needs is carved by that night's rules.
+        let awaited = cluster.meta().awaited_carvings(&store.dataset);
+        let night = files.values().next().and_then(|key| awaited.get(key));
+        files.retain(|_, key| readmitted.get(key) == withheld && awaited.get(key) == night);
+        let mut rules = night.map_or(rules, |night| {
+            let (theirs, own) =
+                (&cluster.meta().jobs[night].spec.program.labels, &self.spec.program.labels);
+            Arc::new(LabelRules {
+                is_subset: own.is_subset,
+                names: own.names,
+                ..LabelRules::clone(theirs)
+            })
+        });
+        Arc::make_mut(&mut rules).withdrawn.extend(withheld.into_iter().flatten());
         let (members, files) =
             (files.keys().copied().collect(), Vec::from_iter(files.into_values()));
-        self.build_withholding(cluster, Vec::new(), withheld, |cluster, flow, store| {
+        self.build_with_rules(cluster, Vec::new(), Some(rules), |cluster, flow, store| {
             let first = cluster.begin_carve(flow, store, &files, &members);
             let store = &cluster.meta().stores[&store];
             let label = store.label_to_carve(first, &files);
@@ -144,15 +157,15 @@ impl Order<'_> {
         files: Vec<DataFile>,
         work: impl FnOnce(&mut Cluster, Flow, StoreId) -> Work,
     ) -> RunningJob {
-        self.build_withholding(cluster, files, None, work)
+        self.build_with_rules(cluster, files, None, work)
     }
 
-    /// The same, with further labels that it takes for withdrawn.
-    fn build_withholding(
+    /// The same, with other rules than its data set has.
+    fn build_with_rules(
         self,
         cluster: &mut Cluster,
         files: Vec<DataFile>,
-        withheld: Option<&BTreeSet<u64>>,
+        rules: Option<Arc<LabelRules>>,
         work: impl FnOnce(&mut Cluster, Flow, StoreId) -> Work,
     ) -> RunningJob {
         let (Order { store, spec, sponsor }, id) = (self, JobId(FIRST_STEP | cluster.fresh_id()));
@@ -167,12 +180,13 @@ impl Order<'_> {
         let keeping = files.iter().map(keeping).collect();
         // Only a night reads the data set as it was.
         let mut program = spec.program.clone();
-        if !matches!(sponsor, Sponsor::Night { .. }) {
+        if let Some(rules) = rules {
+            program.labels = rules;
+        } else if !matches!(sponsor, Sponsor::Night { .. }) {
             program.labels =
                 cluster.meta().label_rules(&program, [&cluster.meta().stores[&store].dataset]);
         }
         Arc::make_mut(&mut program.labels).is_on_store = true;
-        Arc::make_mut(&mut program.labels).withdrawn.extend(withheld.into_iter().flatten());
         let spec = Arc::new(JobSpec {
             user,
             priority,
