@@ -564,7 +564,9 @@ pub fn authorize(
         spec.program.user.clone_from(&spec.user);
         spec.program.submitter = (spec.user != caller.user).then(|| caller.user.clone().into());
         spec.program.folders = caller.folders(meta);
-        spec.program.labels = spec.program.labels.as_submitted().into();
+        let sheet_lines = spec.program.labels.sheet_lines.clone();
+        spec.program.labels =
+            LabelRules { sheet_lines, ..spec.program.labels.as_submitted() }.into();
         for file in &mut spec.program.on_demand {
             file.dataset = OnDemand::dataset_of(&caller.user, file.hash);
         }

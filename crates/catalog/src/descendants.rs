@@ -245,6 +245,8 @@ impl MetaState {
         }
         let withdrawn = entry.withdrawals.current.keys().copied().collect();
         let unrecorded = self.possible_old_sheets(entry, is_trusted);
-        Descendants { latest_sheet, unrecorded, withdrawn, jobs, untraced }
+        let stored = self.old_stored_options(entry).filter(|_| may_edit && !unrecorded.is_empty());
+        let stored_options = stored.collect();
+        Descendants { latest_sheet, unrecorded, stored_options, withdrawn, jobs, untraced }
     }
 }

@@ -357,10 +357,14 @@ impl MetaState {
         let is_open = |it: &&mut Entry| it.adoption.is_some() && it.failure().is_none();
         let mut open = self.datasets.values_mut().filter(is_open);
         if let Some(entry) = open.find(|entry| entry.adopted_as() == *dataset) {
+            let was_growing = entry.is_growing();
             change(entry);
-            let name = entry.dataset.name.clone();
+            let (name, is_whole) = (entry.dataset.name.clone(), entry.check_whole().is_ok());
             self.review_readers(&name);
             self.survey_stores(&name);
+            if was_growing && is_whole {
+                self.finish_recalled_withdrawals(&name);
+            }
         }
     }
 

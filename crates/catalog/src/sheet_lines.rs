@@ -1,10 +1,13 @@
 //! Keeps a job from counting a withdrawn person under another's name, where a file's header may be wrong and the file
 //! has no [`SheetLines`] of its own.
 
+use crate::cohort::may_write;
 use crate::{Entry, MetaState, Origin, dataset_names};
 use sluice_protocol::{
-    Attachment, DataFile, JobSpec, NamedBy, Program, Refusal, SheetLines, name_hash,
+    Attachment, DataFile, HER_LINES_ARE_GONE, JobSpec, LabelRules, NamedBy, OLD_WITHDRAWAL,
+    Program, Refusal, SheetLines, TracedFile, name_hash,
 };
+use std::cell::LazyCell;
 use std::collections::{BTreeMap, BTreeSet};
 
 /// The only kind of job that could have a sample sheet in version 6, and how its options then said so.
@@ -18,6 +21,7 @@ impl Entry {
         let (mut by_name, mut by_header) =
             (BTreeMap::<_, Vec<_>>::new(), BTreeMap::<_, Vec<_>>::new());
         let is_present = |label: &u64| !self.withdrawals.current.contains_key(label);
+        let is_back = |label: &u64| self.withdrawals.ended.iter().any(|(other, _)| other == label);
         for (&label, withdrawal) in &self.withdrawals.current {
             for hers in withdrawal.files.iter().filter(|file| !file.sheet_lines.is_empty()) {
                 by_name.entry(hers.name).or_default().push((label, &hers.sheet_lines));
@@ -37,7 +41,10 @@ impl Entry {
             let mut found = Vec::new();
             for label in declared.clone() {
                 for (others, lines) in by_header.get(&label).into_iter().flatten() {
-                    let is_alike = *others == declared.clone().filter(is_present).collect();
+                    // Whoever was absent when the old file left is not among its `others`.
+                    let present = BTreeSet::from_iter(declared.clone().filter(is_present));
+                    let is_alike =
+                        others.is_subset(&present) && present.difference(others).all(is_back);
                     found.extend(is_alike.then_some((label, *lines)));
                 }
             }
@@ -48,20 +55,59 @@ impl Entry {
         all
     }
 
-    /// The files that declare her among others, if version 6 has withdrawn this label from them.
-    pub(crate) fn files_without_lines(&self, label: u64) -> impl Iterator<Item = &DataFile> {
+    /// The files that declare her among others, if version 6 has withdrawn this label from them and her own lines are not
+    /// recorded. One that has no mark comes with such a file that has left the data set, and whose place it may have taken.
+    pub(crate) fn files_without_lines(&self, label: u64) -> Vec<(&DataFile, Option<&TracedFile>)> {
         let old = self.withdrawals.current.get(&label).filter(|hers| !hers.traces_absent);
-        old.into_iter().flat_map(move |withdrawal| {
-            self.dataset.files.iter().filter(move |DataFile { name, labels, .. }| {
-                let mut with_lines =
-                    withdrawal.files.iter().filter(|file| !file.sheet_lines.is_empty());
-                labels.withdrawn.contains(&label)
-                    && labels.declared.len() > 1
-                    && labels.declared.iter().any(|own| name_hash(own) == label)
-                    && !with_lines.any(|file| file.name == name_hash(name))
-            })
-        })
+        let traced = old.map_or(&[][..], |hers| &hers.files);
+        let lacks_lines = |name: u64| {
+            let mut all =
+                traced.iter().filter(|file| file.name == name).map(|file| &file.sheet_lines);
+            all.all(|lines| lines.is_empty() || lines.contains_key(&HER_LINES_ARE_GONE))
+        };
+        if traced.iter().all(|file| file.is_dropped) {
+            return Vec::new();
+        }
+        let is_marked = |file: &&DataFile| file.labels.withdrawn.contains(&label);
+        let files = self.dataset.files.iter();
+        let marked =
+            BTreeSet::from_iter(files.clone().filter(is_marked).map(|file| name_hash(&file.name)));
+        let gone = traced.iter().find(|file| {
+            !file.is_dropped && !marked.contains(&file.name) && lacks_lines(file.name)
+        });
+        let shared = files.filter(|file| {
+            (is_marked(file) || gone.is_some())
+                && file.labels.declared.len() > 1
+                && file.labels.declared.iter().any(|own| name_hash(own) == label)
+                && lacks_lines(name_hash(&file.name))
+        });
+        shared.map(|file| (file, gone.filter(|_| !is_marked(&file)))).collect()
     }
+
+    /// Takes for such files the lines that a job's client has `found`.
+    pub(crate) fn take_old_lines(&self, found: &LabelRules, rules: &mut LabelRules) {
+        for &label in BTreeSet::from_iter(found.sheet_lines.values().flat_map(BTreeMap::keys)) {
+            for (file, _) in self.files_without_lines(label) {
+                if let Some(lines) = lines_in(found, file, label).filter(|lines| !lines.is_empty())
+                {
+                    let all = rules.sheet_lines.entry(name_hash(&file.name)).or_default();
+                    all.entry(label).or_insert_with(|| lines.clone());
+                }
+            }
+        }
+    }
+}
+
+fn lines_in<'a>(rules: &'a LabelRules, file: &DataFile, label: u64) -> Option<&'a SheetLines> {
+    rules.sheet_lines.get(&name_hash(&file.name))?.get(&label)
+}
+
+/// What the catalog shows of a data set's sample sheet.
+enum OldSheet {
+    None,
+    /// Only a client can look into attached options.
+    Possible,
+    Certain,
 }
 
 impl MetaState {
@@ -71,40 +117,72 @@ impl MetaState {
             return Ok(());
         }
         for entry in dataset_names(&spec.inputs).filter_map(|name| self.datasets.get(name)) {
-            let shared = entry.withdrawals.current.iter();
-            let mut shared =
-                shared.filter(|(_, hers)| hers.files.iter().any(|file| !file.is_dropped));
-            if shared.clone().any(|(_, hers)| !hers.traces_absent)
-                && self.shows_a_sheet(entry)
-                && let Some(file) =
-                    shared.find_map(|(label, _)| entry.files_without_lines(*label).next())
-            {
-                return Err(Refusal::invalid(format!(
-                    "an earlier release has withdrawn a sample from {}, and this job cannot tell which \
-                     reads are hers; give the --sample-sheet with her lines, or first repeat her \
-                     `sluice data withdraw` while an output with that sheet is kept",
-                    file.name
-                )));
+            let sheet = LazyCell::new(|| self.old_sheet(entry));
+            let rules = LazyCell::new(|| self.label_rules(&spec.program, [&entry.dataset.name]));
+            for &label in entry.withdrawals.current.keys() {
+                for (file, _) in entry.files_without_lines(label) {
+                    let has_looked = lines_in(&spec.program.labels, file, label).is_some();
+                    match *sheet {
+                        OldSheet::None => {}
+                        OldSheet::Possible if has_looked && may_write(spec, &entry.owner) => {}
+                        _ if lines_in(&rules, file, label).is_some() => {}
+                        _ => {
+                            return Err(Refusal::invalid(format!(
+                                "{OLD_WITHDRAWAL} {}, and this job cannot tell which reads are hers; \
+                                 give the --sample-sheet with her lines, or first repeat her `sluice \
+                                 data withdraw` while an output with that sheet is kept",
+                                file.name
+                            )));
+                        }
+                    }
+                }
             }
         }
         Ok(())
     }
 
+    /// See [`Descendants::stored_options`](sluice_protocol::Descendants::stored_options).
+    pub(crate) fn old_stored_options(
+        &self,
+        entry: &Entry,
+    ) -> impl Iterator<Item = (String, Attachment)> {
+        let programs = self.stores_of(&entry.dataset.name).map(|store| &store.spec.program);
+        programs.filter(|program| program.labels.names == NamedBy::Unrecorded).filter_map(
+            |program| {
+                let options = program.attachment(Attachment::OPTIONS)?;
+                Some((program.kind.clone(), Attachment { block: None, ..options.clone() }))
+            },
+        )
+    }
+
     /// Whether a job, an output or a store of this data set has a sheet, unless a withdrawal has ruled that out since.
-    fn shows_a_sheet(&self, entry: &Entry) -> bool {
+    fn old_sheet(&self, entry: &Entry) -> OldSheet {
         let id = entry.id();
         let has_sheet = |program: &Program| program.options.contains(OLD_SHEET_OPTION);
         let latest = self.latest_sheet(&id, |job| job.spoken_for().any(|other| *other == id));
         let suspects = self.possible_old_sheets(entry, |_| false);
-        let mut outputs =
+        let outputs =
             self.outputs().filter(|(job, _)| suspects.iter().any(|alike| alike.jobs.contains(job)));
-        latest.is_some_and(|latest| {
-            matches!(latest.names, NamedBy::Sheet(_)) && Some(latest.job) > entry.withdrawals.no_sheet_until
-        }) || outputs.any(|(_, output)| {
-            // Only a client can look into attached options.
-            matches!(&output.origin, Origin::Job { program, .. }
-                if has_sheet(program) || program.kind == OLD_KIND && program.attachment(Attachment::OPTIONS).is_some())
-        }) || !suspects.is_empty()
-            && self.stores_of(&entry.dataset.name).any(|store| has_sheet(&store.spec.program))
+        let programs = Vec::from_iter(outputs.filter_map(|(_, output)| match &output.origin {
+            Origin::Job { program, .. } if program.kind == OLD_KIND => Some(program),
+            _ => None,
+        }));
+        let is_recorded = latest.is_some_and(|latest| {
+            matches!(latest.names, NamedBy::Sheet(_))
+                && Some(latest.job) > entry.withdrawals.no_sheet_until
+        });
+        let mut stores = self.stores_of(&entry.dataset.name).filter(|_| !suspects.is_empty());
+        if is_recorded
+            || programs.iter().any(|program| has_sheet(program))
+            || stores.any(|store| has_sheet(&store.spec.program))
+        {
+            OldSheet::Certain
+        } else if programs.iter().any(|program| program.attachment(Attachment::OPTIONS).is_some())
+            || !suspects.is_empty() && self.old_stored_options(entry).next().is_some()
+        {
+            OldSheet::Possible
+        } else {
+            OldSheet::None
+        }
     }
 }

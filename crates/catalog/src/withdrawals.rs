@@ -342,9 +342,14 @@ impl Entry {
                         Some(file)
                     });
                     // A repeat adds the lines that version 6 did not keep.
-                    let late = self.files_without_lines(name_hash(label)).filter_map(|file| {
+                    let recorded = self.withdrawals.current.get(&name_hash(label));
+                    let open = self.files_without_lines(name_hash(label)).into_iter();
+                    let late = open.filter_map(|(file, replaced)| {
                         let sheet_lines = sheet_lines.get(label)?.get(&file.name)?.clone();
-                        Some(TracedFile { sheet_lines, ..trace(file, false, &keys) })
+                        let traced = replaced.cloned().unwrap_or_else(|| trace(file, false, &keys));
+                        let traced =
+                            TracedFile { name: name_hash(&file.name), sheet_lines, ..traced };
+                        (!recorded?.files.contains(&traced)).then_some(traced)
                     });
                     change.withdrawn.insert(name_hash(label), hers.chain(late).collect());
                 }
@@ -451,11 +456,18 @@ impl MetaState {
                         lines.insert(*label, traced.sheet_lines.clone());
                     }
                     let mark = marks.entry(*label).or_insert(Marked::AsCopy);
-                    if hers.any(|traced| traced.name == name) {
+                    // A [recalled](recall) withdrawal traces a file without its name if it only suspects it.
+                    let is_in_doubt = hers.clone().any(|traced| traced.name == name_hash(""));
+                    let is_it = |traced: &TracedFile| {
+                        !is_in_doubt
+                            || contents(file).any(|content| traced.contents.contains(&content))
+                    };
+                    if hers.any(|traced| traced.name == name && is_it(traced)) {
                         *mark = Marked::AsHers;
                     }
                 }
             }
+            entry.take_old_lines(&program.labels, &mut rules);
         }
         rules.into()
     }

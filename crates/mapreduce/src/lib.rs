@@ -68,7 +68,9 @@ pub use sluice_protocol::{
     PartitionBounds, Program, Reach, RecordBoundaries, RecordTotals, Roster, Selection,
     SelectionPlan, Selectivity, Sequence, SkewSample, Staging, StoredRecords, TaskWarnings, tails,
 };
-pub use sluice_protocol::{Inspection, LabelRules, Marked, SheetLines, name_hash};
+pub use sluice_protocol::{
+    HER_LINES_ARE_GONE, Inspection, LabelRules, Marked, SheetLines, name_hash,
+};
 pub use sluice_protocol::{
     ReadContent, ReadName, ReadPlace, ReadSample, ReadSampler, SequenceFormat,
 };

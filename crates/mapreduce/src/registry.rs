@@ -29,7 +29,7 @@ struct Entry {
     prepare: fn(&ArgMatches, &[PathBuf], bool) -> Result<Program>,
     inspect: fn(&InputSplit<'_>) -> Result<Inspection>,
     has_undeclared: fn(&InputSplit<'_>) -> Result<bool>,
-    sheet: fn(&Program) -> Result<Sheet>,
+    sheet: fn(&Program) -> Result<Option<Sheet>>,
     labels_format: Option<&'static str>,
     reported_look_up: &'static [&'static str],
     open: fn(&Program, &Host) -> Result<Box<dyn Job>>,
@@ -79,7 +79,9 @@ impl Registry {
             sheet: |program| {
                 let factory =
                     serde_json::from_str::<R>(&program.options).map_err(bad_options::<R>)?;
-                Ok(Box::new(move |label, file| factory.sheet_lines(label, file)))
+                let has_sheet = factory.sheet().is_some();
+                let sheet: Sheet = Box::new(move |label, file| factory.sheet_lines(label, file));
+                Ok(has_sheet.then_some(sheet))
             },
             labels_format: R::LABELS_FORMAT,
             reported_look_up: R::REPORTED_LOOK_UP,
@@ -162,8 +164,8 @@ impl Registry {
         catching_panics(|| (entry.open)(program, host))
     }
 
-    /// A program's [`JobFactory::sheet_lines`].
-    pub fn sheet(&self, program: &Program) -> Result<Sheet> {
+    /// A program's [`JobFactory::sheet_lines`], if it has a sheet.
+    pub fn sheet(&self, program: &Program) -> Result<Option<Sheet>> {
         (self.find(&program.kind)?.sheet)(program)
     }
 

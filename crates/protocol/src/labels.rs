@@ -78,7 +78,8 @@ pub struct LabelRules {
     /// Where its labels come from.
     #[serde(with = "since::OptionalField::<7>")]
     pub names: NamedBy,
-    /// For those of the `marked_files` whose labels came from a sample sheet, and by the same keys.
+    /// For those of the `marked_files` whose labels came from a sample sheet, and by the same keys. A client may send those
+    /// that [version 6 did not keep](OLD_WITHDRAWAL), or empty ones if it has found that there was no sheet.
     #[serde(default, with = "since::OptionalField::<7>")]
     pub sheet_lines: BTreeMap<u64, BTreeMap<u64, SheetLines>>,
 }
@@ -86,6 +87,12 @@ pub struct LabelRules {
 /// Which groups of one file's records a sample sheet gave to a label when that was withdrawn, and which to others.
 /// They go by the hashes of their names, and the empty name stands for all the rest.
 pub type SheetLines = BTreeMap<u64, bool>;
+
+/// [`SheetLines`] have this key if they are from a later sheet, which has only the others' lines.
+pub const HER_LINES_ARE_GONE: u64 = 0;
+
+/// How the refusal of a job begins that needs [`SheetLines`] which version 6 did not keep.
+pub const OLD_WITHDRAWAL: &str = "an earlier release has withdrawn a sample from";
 
 /// Where a job's labels come from.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -194,6 +201,8 @@ pub struct Descendants {
     /// The trusted jobs of an earlier release, which has not recorded whether they had a sheet. Those with the same
     /// options are together.
     pub unrecorded: Vec<AlikeJobs>,
+    /// The attached options that its cohort stores have from such jobs, each after the job's kind.
+    pub stored_options: Vec<(String, crate::Attachment)>,
     /// The hashes of its withdrawn labels.
     pub withdrawn: BTreeSet<u64>,
     /// The outputs and the unfinished jobs that the caller may read, oldest first. Whoever may edit the data

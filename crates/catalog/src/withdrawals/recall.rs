@@ -3,17 +3,25 @@
 //! The data set may then be older than any that she was withdrawn from. It may have been made anew since, and its files
 //! may have yet to be listed or hashed.
 
-use super::{ConsentChange, FilesByLabel, aliases, contents};
+use super::{ConsentChange, FilesByLabel, aliases, contents, trace};
 use crate::{Change, DatasetEdit, Entry, MetaState};
 use rustc_hash::FxHashMap;
 use sluice_protocol::{
-    ContentHash, DataFile, Dataset, Edit, Fact, LabelRules, Marked, TracedFile, name_hash,
+    ContentHash, DataFile, Dataset, Edit, Fact, JobSpec, LabelRules, Marked, Memo, Refusal,
+    TracedFile, name_hash,
 };
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
 /// The `files` and the `former` ones of each label's [`Fact::Consent`].
 type Recalled = BTreeMap<u64, (Vec<TracedFile>, Vec<(u64, ContentHash)>)>;
+
+/// The only kind of job that leaves out what a mark says.
+const KIND_THAT_HEEDS_MARKS: &str = "variants";
+
+fn is_of_a_sheet(memo: &Memo) -> bool {
+    matches!(memo.fact, Fact::Sheet { .. })
+}
 
 impl Entry {
     fn files_by_name_hash(&self) -> FxHashMap<u64, &DataFile> {
@@ -23,6 +31,32 @@ impl Entry {
     /// A file that has no hash yet is known by any of its copies.
     fn is_traced_as(&self, file: &DataFile, traced: &TracedFile) -> bool {
         !aliases(&[file], &|files| self.file_keys(files)).is_disjoint(&traced.aliases)
+    }
+
+    /// Judges a file that has no hash, and has the name of one of hers. It is hers if its header says so.
+    /// If she went by a sheet, it may be. It is then traced without its name, and so is marked as a copy.
+    fn trace_by_name(
+        &self,
+        file: &DataFile,
+        label: u64,
+        traced: &TracedFile,
+        had_sheets: bool,
+    ) -> Option<TracedFile> {
+        let declares_her =
+            |file: &DataFile| file.labels.declared.iter().any(|own| name_hash(own) == label);
+        let (name, is_dropped) = if declares_her(file) {
+            (traced.name, traced.is_dropped && file.labels.declared.len() == 1)
+        } else if had_sheets {
+            (name_hash(""), false)
+        } else {
+            return None;
+        };
+        let sheet_lines = traced.sheet_lines.clone();
+        Some(TracedFile {
+            name,
+            sheet_lines,
+            ..trace(file, is_dropped, &|files| self.file_keys(files))
+        })
     }
 
     /// Marks for a job the files that a recalled withdrawal could neither drop nor mark.
@@ -70,12 +104,41 @@ impl MetaState {
 
     pub(crate) fn repeat_lost_withdrawals(&mut self, change: &Change) {
         for (dataset, labels) in self.lost_withdrawals(change) {
-            self.withdraw_labels_again(&dataset, labels);
+            let had_sheets = self.memos.latest.iter().any(is_of_a_sheet)
+                || self.memos.due_with(change).iter().any(is_of_a_sheet);
+            self.withdraw_labels_again(&dataset, labels, had_sheets);
         }
     }
 
+    /// Drops or marks her files in a data set that was still being listed when her withdrawal was made again.
+    pub(crate) fn finish_recalled_withdrawals(&mut self, name: &str) {
+        let is_due = |entry: &&mut Entry| entry.withdrawals.has_unedited_files;
+        let Some(entry) = self.datasets.get_mut(name).filter(is_due) else { return };
+        let mut recalled = Recalled::new();
+        for (label, withdrawal) in &mut Arc::make_mut(&mut entry.withdrawals).current {
+            recalled.insert(*label, (std::mem::take(&mut withdrawal.files), Vec::new()));
+        }
+        for memo in &self.memos.latest {
+            if let Fact::Consent { owner, dataset, label, former, .. } = &memo.fact
+                && (owner, dataset.as_str()) == (&entry.owner, name)
+                && let Some((_, hers)) = recalled.get_mut(label)
+            {
+                hers.clone_from(former);
+            }
+        }
+        self.withdraw_labels_again(name, recalled, self.memos.latest.iter().any(is_of_a_sheet));
+    }
+
+    /// Has a job wait for that, if it would read her files whole.
+    pub fn check_recalled_withdrawals(&self, spec: &JobSpec) -> Result<(), Refusal> {
+        let growing = self.growing_input(spec).filter(|entry| {
+            entry.withdrawals.has_unedited_files && spec.program.kind != KIND_THAT_HEEDS_MARKS
+        });
+        growing.map_or(Ok(()), Entry::check_whole)
+    }
+
     /// Makes those of one data set again.
-    fn withdraw_labels_again(&mut self, name: &str, mut recalled: Recalled) {
+    fn withdraw_labels_again(&mut self, name: &str, mut recalled: Recalled, had_sheets: bool) {
         let Some(entry) = self.datasets.get(name) else { return };
         let present = entry.files_by_name_hash();
         for traced in recalled.values_mut().flat_map(|(files, _)| files) {
@@ -96,6 +159,22 @@ impl MetaState {
             files.splice(..0, renamed);
         }
         let mut hers = FxHashMap::<_, bool>::default();
+        for (&label, (files, former)) in &mut recalled {
+            for traced in files.clone() {
+                let unhashed = present.get(&traced.name).filter(|file| file.hash.is_none());
+                let Some(file) = unhashed else { continue };
+                let is_known = contents(file).any(|content| {
+                    former.contains(&(traced.name, content))
+                        || files.iter().any(|known| known.contents.contains(&content))
+                });
+                if !is_known
+                    && let Some(found) = entry.trace_by_name(file, label, &traced, had_sheets)
+                {
+                    hers.entry((traced.name, file.identity())).or_default();
+                    files.push(found);
+                }
+            }
+        }
         for file in recalled.values().flat_map(|(files, _)| files) {
             for content in &file.contents {
                 *hers.entry((file.name, *content)).or_default() |= file.is_dropped;

@@ -5,6 +5,7 @@
 
 mod census;
 mod naming;
+mod old_sheets;
 mod undeclared;
 mod withdrawal;
 mod witnesses;

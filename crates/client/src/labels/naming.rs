@@ -269,16 +269,13 @@ impl Client {
         let mut sheet_lines = None;
         for job in witnesses.with_sheet(leading).take_while(|_| !asked.is_empty()) {
             let other = Vec::from_iter(descendants.jobs.iter().find(|other| other.job == job));
-            // An older sheet says nothing of a file that has taken the name of one that it counted.
-            let mut counted = None;
+            let mut theirs = None;
             if leading.is_none_or(|leading| leading.job != job) {
                 let output = self.first_with_names(other, registry).await?;
-                let (_, mut theirs) = self.named_files(name, output.as_ref(), withdrawn).await?;
-                theirs.retain(|file| file.is_counted);
-                counted = Some(theirs);
+                theirs = Some(self.named_files(name, output.as_ref(), withdrawn).await?.1);
             }
-            sheet_lines =
-                self.sheet_lines(job, counted.as_ref().unwrap_or(&files), asked, registry).await?;
+            let (is_leading, files) = (theirs.is_none(), theirs.as_ref().unwrap_or(&files));
+            sheet_lines = self.sheet_lines(job, is_leading, files, asked, registry).await?;
             if sheet_lines.is_some() {
                 break;
             }
@@ -317,30 +314,31 @@ impl Client {
     async fn sheet_lines(
         &mut self,
         job: JobId,
+        is_leading: bool,
         files: &[NamedFile],
         asked: &BTreeSet<String>,
         registry: &Registry,
     ) -> Result<Option<LinesByLabel>> {
         let shared = files.iter().filter(|file| file.labels.len().max(file.declared.len()) > 1);
         let parts = Vec::from_iter(shared.flat_map(|file| {
-            file.labels.iter().chain(&file.declared).map(move |label| (label, &file.name))
+            file.labels.iter().chain(&file.declared).map(move |label| (label, file))
         }));
         let mut all = None::<LinesByLabel>;
         if !parts.is_empty()
             && let (_, Some(mut program)) = self.dataset(&format!("job-{job}")).await?
         {
             self.restore_options(&mut program, crate::private_folder()?.path()).await?;
-            let sheet = registry.sheet(&program)?;
+            let Some(sheet) = registry.sheet(&program)? else { return Ok(None) };
             for (label, file) in parts {
-                let lines = sheet(label, file);
-                let is_counted =
-                    || files.iter().any(|own| own.name == *file && own.labels.contains(label));
-                if !lines.is_empty()
+                let (lines, is_its) = (sheet(label, &file.name), is_leading || file.is_counted);
+                // A file may have taken the name of one that an older sheet has counted. Only the lines for its groups still tell.
+                if lines.keys().any(|group| is_its || *group != name_hash(""))
                     && let all = all.get_or_insert_default()
                     && asked.contains(label)
-                    && (lines.values().any(|is_hers| *is_hers) || is_counted())
+                    && (lines.values().any(|is_hers| *is_hers)
+                        || is_its && file.labels.contains(label))
                 {
-                    all.entry(label.clone()).or_default().insert(file.clone(), lines);
+                    all.entry(label.clone()).or_default().insert(file.name.clone(), lines);
                 }
             }
         }
@@ -348,7 +346,7 @@ impl Client {
     }
 
     /// The state of a data set, and its files with the labels that this output has given them.
-    async fn named_files(
+    pub(super) async fn named_files(
         &mut self,
         name: &str,
         output: Option<&Testimony<'_>>,

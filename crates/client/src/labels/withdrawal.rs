@@ -323,6 +323,18 @@ impl Client {
                 &labels.iter().filter(|label| is_new(label)).collect(),
             )?;
         }
+        // A repeat records the lines that version 6 did not keep.
+        if !labels.iter().all(is_new) && !before.unrecorded.is_empty() && names_of.is_none() {
+            let old = self.old_lines(name, &before, registry).await?;
+            if old.may_have_sheet {
+                let all = naming.sheet_lines.get_or_insert_default();
+                for ((label, file), lines) in old.by_label_and_file {
+                    if labels.contains(&label) && !lines.is_empty() {
+                        all.entry(label).or_default().entry(file).or_insert(lines);
+                    }
+                }
+            }
+        }
         let leaving = Leaving { labels, earlier: &before.withdrawn };
         let ungrouped_files = self.name_undeclared(name, &mut naming, &leaving, registry).await?;
         let known = HashSet::from_iter(naming.files.iter().flat_map(|file| &file.labels));

@@ -467,6 +467,7 @@ impl Leader {
         self.cluster.meta().receipts.check_new_job(&spec.user, &spec.token, is_own)?;
         let plan_size = check_job(self.cluster.meta(), &spec)?;
         self.cluster.meta().check_old_withdrawals(&spec)?;
+        self.cluster.meta().check_recalled_withdrawals(&spec)?;
         self.cluster.charge(request_id.0, cost_of_items(plan_size));
         // A repeat must not be refused for want of the place that its own first try is about to
         // take.

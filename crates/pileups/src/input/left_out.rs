@@ -3,7 +3,7 @@
 
 use super::{Group, ReadGroup};
 use crate::selection::SampleChoice;
-use sluice_mapreduce::{Marked, SheetLines};
+use sluice_mapreduce::{HER_LINES_ARE_GONE, Marked, SheetLines};
 
 /// What one group's sample is called.
 #[derive(Clone, Copy)]
@@ -24,6 +24,10 @@ pub struct Names<'a> {
 fn was_hers(group: &[u8], lines: Option<&SheetLines>) -> Option<bool> {
     let line = |id: &str| lines?.get(&sluice_mapreduce::name_hash(id)).copied();
     line(&String::from_utf8_lossy(group)).or_else(|| line(""))
+}
+
+fn lack_hers(lines: &SheetLines) -> bool {
+    lines.contains_key(&HER_LINES_ARE_GONE)
 }
 
 fn cannot_tell() -> (String, &'static str) {
@@ -50,11 +54,6 @@ fn check_successor(
 ) -> Result<(), (String, &'static str)> {
     let verdict = |group: &Names<'_>| was_hers(group.id, Some(lines));
     let (ungrouped, listed) = (&names[0], &names[1..]);
-    // If nothing is left of the others, the groups' names have been given out anew.
-    if verdict(ungrouped) != Some(false) && listed.iter().all(|group| verdict(group) == Some(true))
-    {
-        return Ok(());
-    }
     is_out[0] |= verdict(ungrouped) == Some(true) && !ungrouped.is_in_sheet;
     let mut counted = listed.iter().zip(&is_out[1..]).filter(|(_, is_out)| !**is_out);
     match counted.find(|(group, _)| verdict(group) == Some(true) && !group.has_own_line) {
@@ -65,7 +64,8 @@ fn check_successor(
                  job cannot tell which reads are hers",
                 group.id.escape_ascii()
             ),
-            "give a --sample-sheet with a line that says whose that group is",
+            "give a --sample-sheet with a line that says whose that group is, or add the file under \
+             another name if it lacks her",
         )),
     }
 }
@@ -152,7 +152,7 @@ impl LeftOut {
                 (0..names.len()).filter(|group| name_hash(names[*group].own) == withdrawn),
             );
             match mark {
-                Marked::AsHers if lines.is_none() && is_swapped(names, withdrawn) && hers.iter().any(|group| !groups[*group]) => {
+                Marked::AsHers if lines.is_none_or(lack_hers) && is_swapped(names, withdrawn) && hers.iter().any(|group| !groups[*group]) => {
                     return Err(cannot_tell());
                 }
                 _ if !hers.is_empty() => {}
@@ -169,6 +169,15 @@ impl LeftOut {
         for (withdrawn, lines) in
             (!lines.is_empty()).then(|| lines.get(&file())).flatten().into_iter().flatten()
         {
+            // The others' lines show that the header has her name on the wrong reads.
+            let is_misnamed = |group: &Names<'_>| {
+                !group.is_in_sheet
+                    && name_hash(group.own) == *withdrawn
+                    && was_hers(group.id, Some(lines)) == Some(false)
+            };
+            if lack_hers(lines) && names[1..].iter().any(is_misnamed) {
+                return Err(cannot_tell());
+            }
             if marked.get(&file()).is_none_or(|marks| !marks.contains_key(withdrawn)) {
                 check_successor(names, lines, &mut groups)?;
             }

@@ -60,6 +60,7 @@ mod samples;
 #[path = "../sandbox/mod.rs"]
 mod sandbox;
 mod saved_tables;
+mod shared_files;
 mod sites;
 mod stand_ins;
 mod store_homes;

@@ -40,36 +40,78 @@ fn her_file_is_marked_in_a_restored_data_set_that_calls_it_otherwise() {
     sandbox.fails(&format!("run {VARIANTS} data:cohort"), "withdrawn");
 }
 
-/// This is expected to fail: see the known issues.
-#[test]
-#[should_panic = "her reads are counted"]
-fn her_file_is_known_in_a_restored_data_set_that_has_trusted_its_copies() {
+/// She is withdrawn from an upload, and a backup is restored in which the same files had no hashes.
+fn restored_with_trusted_copies(options: &str, her: &str) -> Sandbox {
     let (sandbox, adopt) = two_files();
     sandbox.ok(&format!("{adopt} --trust-copies"));
     sandbox.shell(
         "sluice admin backup before; sluice data rm cohort; sluice data put cohort cohort/*.sam",
     );
     sandbox.write("sheet.tsv", SHEET);
-    sandbox.ok(&format!("run {VARIANTS} data:cohort --sample-sheet sheet.tsv"));
-    sandbox.ok("data withdraw cohort Bea");
+    sandbox.ok(&format!("run {VARIANTS} data:cohort {options}"));
+    sandbox.ok(&format!("data withdraw cohort {her}"));
     wipe_and_restore(&sandbox, "before");
-    let said = sandbox.shell(&format!("sluice run {VARIANTS} data:cohort 2>&1 || true"));
-    assert!(said.contains("withdrawn"), "her reads are counted");
+    sandbox
+}
+
+#[test]
+fn her_file_is_known_in_a_restored_data_set_that_has_trusted_its_copies() {
+    let sandbox = restored_with_trusted_copies("--sample-sheet sheet.tsv", "Bea");
+    let night = format!("run {VARIANTS} data:cohort");
+    sandbox.fails(&night, "withdrawn");
+    assert_eq!(columns(&sandbox, &sandbox.ok(&format!("{night} --sample-sheet sheet.tsv"))), "Ann");
+}
+
+#[track_caller]
+fn assert_that_her_file_is_not_read(sandbox: &Sandbox) {
+    let job = sandbox.ok("run wordcount data:cohort")["job"].take();
+    let words = sandbox.shell(&format!("sluice fetch {job}"));
+    assert!(words.contains("SM:S1"));
+    assert!(!words.contains("SM:S2"), "her file is read");
+}
+
+#[test]
+fn a_trusted_copy_is_dropped_after_a_restore_if_its_name_and_its_header_are_hers() {
+    assert_that_her_file_is_not_read(&restored_with_trusted_copies("", "S2"));
+}
+
+/// This is expected to fail: see the known issues.
+#[test]
+#[should_panic = "her file is read"]
+fn a_trusted_copy_is_dropped_after_a_restore_if_only_a_sheet_called_it_hers() {
+    let sandbox = restored_with_trusted_copies("--sample-sheet sheet.tsv", "Bea");
+    assert_that_her_file_is_not_read(&sandbox);
+}
+
+#[test]
+fn anothers_trusted_copy_stays_after_a_restore_though_her_file_has_taken_its_name() {
+    let (sandbox, adopt) = two_files();
+    sandbox.ok(&format!("{adopt} --trust-copies"));
+    sandbox.ok("admin backup before");
+    sandbox.shell("cp cohort/S1.sam S2.sam && cp cohort/S2.sam S1.sam && sluice data rm cohort");
+    sandbox.ok("data put cohort S1.sam S2.sam");
+    sandbox.ok("data withdraw cohort S2");
+    wipe_and_restore(&sandbox, "before");
+    assert_eq!(columns(&sandbox, &sandbox.ok(&format!("run {VARIANTS} data:cohort"))), "S1");
 }
 
 const SHEET: &str = "file\tsample\nS1.sam\tAnn\nS2.sam\tBea\n";
 
-/// Bea is withdrawn, and a backup is restored in which no worker has listed the files.
-fn restored_amid_adoption() -> (Sandbox, impl Sized) {
+fn withdraw_by_a_sheet(sandbox: &Sandbox) {
+    sandbox.write("sheet.tsv", SHEET);
+    sandbox.ok(&format!("run {VARIANTS} data:cohort --sample-sheet sheet.tsv"));
+    sandbox.ok("data withdraw cohort Bea");
+}
+
+/// She is withdrawn, and a backup is restored in which no worker has listed the files.
+fn restored_amid_adoption(withdraw: fn(&Sandbox)) -> (Sandbox, impl Sized) {
     let (sandbox, adopt) = two_files();
     sandbox.signal("worker", Signal::KILL);
     until("they are missed", || sandbox.workers_up() == 0);
     sandbox.ok(&format!("{adopt} --lazy"));
     sandbox.ok("admin backup before");
     sandbox.restart();
-    sandbox.write("sheet.tsv", SHEET);
-    sandbox.ok(&format!("run {VARIANTS} data:cohort --sample-sheet sheet.tsv"));
-    sandbox.ok("data withdraw cohort Bea");
+    withdraw(&sandbox);
 
     // The withdrawal is made again while the listing still waits for a worker.
     sandbox.signal("worker-3", Signal::STOP);
@@ -80,19 +122,32 @@ fn restored_amid_adoption() -> (Sandbox, impl Sized) {
     (sandbox, schedulers)
 }
 
-/// This is expected to fail: see the known issues.
 #[test]
-#[should_panic = "her file is read"]
 fn no_kind_of_job_reads_her_file_after_such_a_backup() {
-    let (sandbox, _schedulers) = restored_amid_adoption();
-    let job = sandbox.ok("run wordcount data:cohort")["job"].take();
-    assert!(!sandbox.shell(&format!("sluice fetch {job}")).contains("SM:S2"), "her file is read");
+    let (sandbox, _schedulers) = restored_amid_adoption(withdraw_by_a_sheet);
+    assert_that_her_file_is_not_read(&sandbox);
+}
+
+#[test]
+fn nor_does_one_if_the_data_set_was_made_anew_before_her_withdrawal() {
+    let (sandbox, _schedulers) = restored_amid_adoption(|sandbox| {
+        until("they are back", || sandbox.workers_up() == 3);
+        sandbox.shell("sluice data rm cohort && sluice data put cohort cohort/*.sam");
+        sandbox.ok("data withdraw cohort S2");
+    });
+    assert_that_her_file_is_not_read(&sandbox);
 }
 
 #[test]
 fn a_backup_from_the_middle_of_a_lazy_adoption_does_not_bring_her_reads_back() {
-    let (sandbox, _schedulers) = restored_amid_adoption();
+    let (sandbox, _schedulers) = restored_amid_adoption(withdraw_by_a_sheet);
     let night = format!("run {VARIANTS} data:cohort");
-    sandbox.fails(&night, "withdrawn");
+    // A job that is accepted before the listing ends has her file, and a later one has not.
+    let said = sandbox.shell(&format!("sluice {night} -o early 2>&1 || true"));
+    match sandbox.path("early").exists() {
+        true => assert!(String::from_utf8_lossy(&sandbox.vcf("early")).contains("FORMAT\tS1\n")),
+        false => assert!(said.contains("withdrawn"), "{said}"),
+    }
     assert_eq!(columns(&sandbox, &sandbox.ok(&format!("{night} --sample-sheet sheet.tsv"))), "Ann");
+    assert_eq!(columns(&sandbox, &sandbox.ok(&night)), "S1");
 }

@@ -333,7 +333,7 @@ async fn repeat_as_version_6(sandbox: &Sandbox, datasets: &[&str]) {
 fn a_sheet_of_version_6_that_undid_a_swap_is_not_overruled_by_a_job_without_one() {
     let run = "run variants --reference c/reference.fa data:cohort";
     let sandbox = with_disks_of("6-swap.tar.gz");
-    sandbox.fails(run, "an earlier release has withdrawn a sample from one.sam");
+    sandbox.fails(run, "one.sam: header: a withdrawn sample is in this file");
     sandbox.ok("data withdraw cohort Ann");
     sandbox.fails(run, "a withdrawn sample is in this file");
     sandbox.ok("data readmit cohort Ann");
