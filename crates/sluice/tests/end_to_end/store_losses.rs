@@ -593,6 +593,11 @@ fn a_dropped_lane_is_erased_though_a_later_sheet_has_renamed_her() {
 
 /// Stops job 1 short of its commit, and demands that no part is left once it has been brought to its end.
 fn end_an_interrupted_job(end: fn(&Sandbox, [&str; 3])) {
+    // On slow disks a part does not stay every time.
+    (0..12).for_each(|_| end_one_interrupted_job(end));
+}
+
+fn end_one_interrupted_job(end: fn(&Sandbox, [&str; 3])) {
     let sandbox = Sandbox::with_cluster("--threads 1");
     let parts = || files_with(&sandbox, "?", "SluiceV1");
     found(&sandbox, &["Ada", HER]);
