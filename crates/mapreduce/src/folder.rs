@@ -3,7 +3,7 @@
 //! Hidden files, indexes, the markers of other programs and files of another kind are passed over.
 //! Every other file is either read or refused, so no input is left out unless the user has asked.
 
-use crate::packing::{is_plain_text, packing, unpacked_name};
+use crate::packing::{is_printed, packing, unpacked_name};
 use crate::{Failure, Result};
 use flate2::read::MultiGzDecoder;
 use sluice_protocol::{FileKind, INDEX_EXTENSIONS, STAGING_PREFIX, Subfolders, has_extension};
@@ -216,7 +216,7 @@ fn content_of(kind: &FileKind, name: &str, head: &[u8]) -> Content {
     let is_derived =
         has_extension(stem, &["fa", "fasta", "fna"]) || has_extension(unpacked, &DERIVED);
     let is_known =
-        is_derived || is_named_otherwise || begins_with(beginnings) || is_plain_text(content);
+        is_derived || is_named_otherwise || begins_with(beginnings) || is_printed(content);
     let is_wrapped = kind.matches(stem) && !is_known;
     if kind.matches(unpacked) || is_wrapped || is_packed && !is_named_otherwise {
         Content::Packed
@@ -234,6 +234,14 @@ mod tests {
 
     fn judge(kind: FileKind, subfolders: Subfolders, name: &str, content: &[u8]) -> Result<bool> {
         is_input(&kind, subfolders, "in".as_ref(), name.as_ref(), || Ok(content.to_vec()))
+    }
+
+    #[test]
+    fn a_log_with_colours_or_in_latin_1_is_passed_over() {
+        let reads = |head| judge(FileKind::Alignments, Subfolders::Refuse, "a.bam.stderr", head);
+        assert!(!reads(b"\x1b[32mdone\x1b[0m\n").unwrap());
+        assert!(!reads(b"checked by Ren\xe9e\n").unwrap());
+        assert!(reads(b"\x91\x00\x07\xfe").is_err());
     }
 
     #[test]

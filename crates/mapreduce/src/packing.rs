@@ -107,8 +107,15 @@ pub(crate) fn unpacked_name(mut name: &str) -> &str {
     name
 }
 
+/// Whether a program may have printed it to a terminal, with colours and in any encoding that extends ASCII.
+pub(crate) fn is_printed(head: &[u8]) -> bool {
+    const ESCAPE: u8 = 0x1b;
+    head.iter()
+        .all(|byte| !byte.is_ascii_control() || byte.is_ascii_whitespace() || *byte == ESCAPE)
+}
+
 /// Its last letter may be cut off.
-pub(crate) fn is_plain_text(head: &[u8]) -> bool {
+fn is_plain_text(head: &[u8]) -> bool {
     let is_control = |byte: &u8| byte.is_ascii_control() && !byte.is_ascii_whitespace();
     !head.iter().any(is_control)
         && !str::from_utf8(head).is_err_and(|error| error.error_len().is_some())

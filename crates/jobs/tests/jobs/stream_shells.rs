@@ -358,6 +358,13 @@ fn a_complaint_of_the_shell_has_the_words_of_dash() {
     check("cd absent 2>&1 || true", &IN_SH[..1], is_same_or_advised);
 }
 
+/// This is expected to fail: see the known issues.
+#[test]
+#[should_panic = "Ok(\"run\\n\")"]
+fn a_return_outside_a_function_succeeds_as_in_dash() {
+    check("(return 0 2>/dev/null) && echo sourced || echo run", &IN_SH[..1], is_same_or_advised);
+}
+
 #[test]
 fn a_sound_background_pipeline_is_left_alone() {
     let lines = r#"cat f | while read -r n; do yes | grep -q y && echo $n; break; done & wait $!; echo $?

@@ -149,9 +149,11 @@ impl Groups {
     }
 }
 
-/// A misspelt name keeps one of these: its digits but for zeros, or if it has none, its first or last two letters.
+/// A misspelt name keeps one of these: its digits but for leading zeros, or if it has none, its first or last two letters.
 fn likenesses(name: &str) -> [String; 2] {
-    let digits = String::from_iter(name.chars().filter(|sign| ('1'..='9').contains(sign)));
+    let with_zeros = name.replace('O', "0");
+    let numbers = with_zeros.split(|sign: char| !sign.is_ascii_digit());
+    let digits = String::from_iter(numbers.map(|number| number.trim_start_matches('0')));
     let letters = title_letters(name);
     match digits.is_empty() {
         true => [letters.chars().take(2).collect(), letters.chars().rev().take(2).collect()],
@@ -295,4 +297,10 @@ impl Grouping {
         }
         text
     }
+}
+
+#[test]
+fn only_leading_zeros_leave_a_name_alike() {
+    let is_alike = |name| likenesses(name).iter().any(|like| likenesses("S010").contains(like));
+    assert_eq!(["S10", "S01O", "S001", "S100"].map(is_alike), [true, true, false, false]);
 }
