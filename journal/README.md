@@ -142,6 +142,7 @@ These ten, in this order, explain most of the design. They use today's names and
 **Correctness in version 7**
 - [What the fixes of version 7 cost](against-df2fab9d.md): a night on 30,000 samples takes five times as long
 - [Checking the later fixes of version 7](checking-the-later-fixes.md)
+- [Checking the last fixes of version 7](checking-the-last-fixes.md)
 - [Years of a cohort](years-of-a-cohort.md)
 - [Checking the first fixes of version 7](checking-the-first-fixes.md)
 - [Rights fail closed](rights-fail-closed.md)

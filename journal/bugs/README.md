@@ -5,11 +5,14 @@ Each page says how a bug showed, what caused it, how it was fixed and which test
 Each page is as it was written. [Rules](../README.md#all-entries) have since replaced many of these guards.
 
 - [--allow-absent left files out without naming their worker](allow-absent-omits-without-warning.md)
+- [A BAM file that was named as a log was passed over](bam-named-as-a-log-is-passed-over.md)
+- [A BED file was read by its annotation columns](bed-is-read-by-its-annotation-columns.md)
 - [A CIGAR in the CG tag counted only in BAM](long-cigar-in-sam.md)
 - [A CRAM slice without any checksum took any reference](cram-without-any-checksum.md)
 - [A Parquet answer dropped the frequencies](parquet-answer-drops-frequencies.md)
 - [A `bgzip` that was killed before its first block left a file that passed](bgzip-killed-before-its-first-block.md)
 - [A `sh` script got the result of bash](sh-script-gets-the-result-of-bash.md)
+- [A `sh` script's `return` outside a function takes bash's branch](sh-return-outside-a-function.md)
 - [A `stream` job committed after its disk had refused room](refused-room-went-unseen.md)
 - [A `stream` reducer that hung was said to make progress](watching-counts-as-progress.md)
 - [A `stream` script's sum over a value that is no number was committed](arithmetic-errors-gave-short-sums.md)
@@ -153,6 +156,7 @@ Each page is as it was written. [Rules](../README.md#all-entries) have since rep
 - [A leader whose clock said 1970 refused everyone](leader-clock-1970-stops-cluster.md)
 - [A line of ploidy for a contig that the reference lacks was ignored](ploidy-line-for-no-contig-is-ignored.md)
 - [A living link of 40 kbit/s looked dead](crawling-holder-remaps-for-ever.md)
+- [A log beside a BAM file was called compressed](text-log-beside-a-bam-is-called-compressed.md)
 - [A long deletion killed workers](long-deletion-kills-workers.md)
 - [A long error dropped workers for ever](long-error-drops-workers-for-ever.md)
 - [A long listing dropped every worker](long-listing-drops-every-worker.md)
@@ -171,6 +175,7 @@ Each page is as it was written. [Rules](../README.md#all-entries) have since rep
 - [A new worker counted as up, but did nothing until its membership was synced](worker-is-idle-until-its-membership-is-synced.md)
 - [A night advised removing an output that was removed](lost-output-is-to-be-removed-again.md)
 - [A night after a drop failed while disks were late](night-after-a-drop-fails-while-disks-are-late.md)
+- [A night asks for an archived file from which somebody has withdrawn](night-asks-for-an-archived-shared-file.md)
 - [A night committed while an old batch had too few copies](night-commits-on-a-single-copy.md)
 - [A night counted the old content of a rewritten file](night-counts-the-old-content-of-a-rewritten-file.md)
 - [A night counted the old target of a link](night-counts-the-old-target-of-a-link.md)
@@ -261,6 +266,7 @@ Each page is as it was written. [Rules](../README.md#all-entries) have since rep
 - [A revoked operator can end the wait after a restore](a-revoked-operator-ends-the-wait.md)
 - [A revoked operator ends the wait for the workers](revoked-operator-ends-the-wait.md)
 - [A revoked operator's jobs run on](revoked-operators-jobs-run-on.md)
+- [A revoked user's cancelled job runs after a rollback](revoked-users-cancelled-job-runs.md)
 - [A revoked user's jobs run on](revoked-users-jobs-run-on.md)
 - [A right that was withdrawn after a restore from version 4 returns with a later restore](withdrawal-under-another-secret-is-lost.md)
 - [A rollback deleted the stand-ins of a file that had been adopted again](rollback-deletes-stand-ins-of-a-file-adopted-again.md)
@@ -283,6 +289,7 @@ Each page is as it was written. [Rules](../README.md#all-entries) have since rep
 - [A second store loses the relatives' pileups](second-store-loses-the-relatives.md)
 - [A shared amplicon counted twice once its reads had errors](amplicon-with-errors-counts-twice.md)
 - [A shared folder was called empty while the workers restarted](shared-folder-was-called-empty.md)
+- [A shared job gives its whole list of sexes](shared-job-gives-its-list-of-sexes.md)
 - [A shared job's status names its input files](shared-job-names-its-input.md)
 - [A shared path outside one worker's roots failed the job](shared-path-outside-one-workers-roots.md)
 - [A sheet's line for a missing read group was dropped](sheet-line-for-a-missing-group.md)
@@ -314,6 +321,7 @@ Each page is as it was written. [Rules](../README.md#all-entries) have since rep
 - [A struck batch that returns is shown as erased](struck-batch-that-returns.md)
 - [A subfolder that could not be looked at was left out](folder-hides-input-behind-an-error.md)
 - [A survivor that had lagged deleted confirmed blobs](lagging-survivor-sweeps-confirmed-blobs.md)
+- [A swapped header has a withdrawn person counted after her file is replaced](swapped-header-counts-her-after-a-replacement.md)
 - [A table of GATK was read as BED](gatk-table-is-read-as-bed.md)
 - [A table of groups that was a night old was refused](old-table-of-groups-is-refused.md)
 - [A table with a bad row was read with another separator](table-is-read-with-another-separator.md)
@@ -334,9 +342,11 @@ Each page is as it was written. [Rules](../README.md#all-entries) have since rep
 - [A version is not fetched from full disks](version-is-not-fetched-from-full-disks.md)
 - [A wait on another machine failed a sound job](wait-elsewhere-fails-the-job.md)
 - [A wait through the dashboard's link failed after two seconds](dashboard-link-cannot-wait.md)
+- [A well of one read was called a copy of another](well-of-one-read-is-called-a-copy.md)
 - [A whole output with new options hid a withdrawal from the changes](whole-output-hid-a-withdrawal-from-changes.md)
 - [A wiped worker's adopted copies counted for three more seconds](a-wiped-workers-adopted-copies-counted-on.md)
 - [A withdrawal across the upgrade erased a relative's pileups](a-withdrawal-across-the-upgrade-erased-a-relative.md)
+- [A withdrawal by version 6 has sound jobs refused](old-withdrawal-refuses-sound-jobs.md)
 - [A withdrawal could take her relatives' pileups from three copies to two](carved-batch-lacks-its-third-copy.md)
 - [A withdrawal deletes another person's file](withdrawal-deletes-another-persons-file.md)
 - [A withdrawal did not name pooled outputs of a copy of her file](pooled-outputs-of-other-input.md)
@@ -401,6 +411,7 @@ Each page is as it was written. [Rules](../README.md#all-entries) have since rep
 - [An erasure is never seen to end after a readmission](erasure-never-ends-after-a-readmission.md)
 - [An erasure took others' pileups out of the trash](erasure-takes-others-pileups-from-the-trash.md)
 - [An erasure waited for a batch that was gone](erasure-waits-for-a-batch-that-is-gone.md)
+- [An erasure waits in a batch that is partly lost](erasure-waits-in-a-partly-lost-batch.md)
 - [An erasure was called done while a disk was out](erasure-is-called-done-while-a-disk-is-out.md)
 - [An error in reading a folder's permissions opened the output that replaced it](unread-permissions-of-an-output-folder.md)
 - [An expired output keeps a withdrawn person in the trash](expired-output-keeps-her-in-the-trash.md)
@@ -483,6 +494,7 @@ Each page is as it was written. [Rules](../README.md#all-entries) have since rep
 - [Men were diploid on the X of NCBI's reference](men-were-diploid-on-an-accession.md)
 - [Missing names in a sheet merged two people](missing-names-merge-two-people.md)
 - [Names went raw into tables with tabs](names-are-raw-in-tsv.md)
+- [Nights of old releases lack some records](old-nights-lack-records.md)
 - [No `changes.tsv` says that a sample has left](changes-miss-a-withdrawal.md)
 - [Nobody carried what the job had not counted](nobody-carries-what-was-not-counted.md)
 - [Nodes and `cluster down` still destroyed some files of their users](nodes-take-over-files-of-their-names.md)
@@ -555,6 +567,7 @@ Each page is as it was written. [Rules](../README.md#all-entries) have since rep
 - [Tasks made the hidden folder again after Ctrl-C had removed it](interrupted-tasks-remake-the-hidden-folder.md)
 - [Ten analysts can use up the leader's time](ten-analysts-use-up-the-leader.md)
 - [Tests missed the moment between a wave's exchanges](tests-miss-the-moment-between-the-exchanges.md)
+- [Tests raced the workers' disks](tests-raced-the-workers-disks.md)
 - [The Python client took failures for successes in a process that ignores SIGCHLD](python-takes-failure-for-success.md)
 - [The audit log called a read refused](audit-calls-a-read-refused.md)
 - [The audit report could lack a refusal that had just been sent](audit-report-lacks-the-last-refusal.md)
@@ -625,7 +638,9 @@ Each page is as it was written. [Rules](../README.md#all-entries) have since rep
 - [Without a cluster, `--overwrite` replaced an adopted output](local-overwrite-replaces-an-adopted-output.md)
 - [Workers could not rejoin after mapping a file of many samples](many-samples-many-splits-lock-workers-out.md)
 - [Workers lose the cluster once all schedulers have moved](workers-lose-schedulers-that-have-all-moved.md)
+- [Workers that were drained long ago hold up every withdrawal](old-drained-workers-hold-up-withdrawals.md)
 - [Workers that were long gone idled a new leader's slots](gone-workers-idle-a-new-leaders-slots.md)
+- [`--groups` took S001 for a misspelt S010](groups-take-s010-for-s001.md)
 - [`--overwrite` asked about input before the delivery, and not after it](overwrite-asks-about-input-too-early.md)
 - [`--overwrite` deleted adopted files](overwrite-deletes-adopted-input.md)
 - [`--overwrite` deleted input on S3](overwrite-deletes-s3-input.md)

@@ -19,3 +19,4 @@ in within 27 s.
 **Still open.** On a busy host and at optimization level 1, seeds 3 and 3155428 end, but seed 1 had not after seven minutes. One profile of 4 s showed no joins
 any more, but only a job's ticks, which edited the waiting transfers and asked for segments again. The simulator lacks the heartbeats that
 a real scheduler sends during a long step, so it may overstate this. That was not tried on real processes, and it is not known whether the night would end.
+With the optimized build of 8e14cd8e, on a very busy host, seed 1 had not ended after 40 minutes.

@@ -190,6 +190,7 @@ fn a_sample_is_counted_afresh_if_its_index_skips_other_reads() {
 #[test]
 fn a_base_of_anothers_files_does_not_serve_ones_own_that_claim_the_same_hashes() {
     let sandbox = Sandbox::with_cluster("--workers 2 --threads 1 --schedulers 1");
+    sandbox.ok("admin store-room 0");
     write_reads(&sandbox, "cohort/s.sam", "", &[(7, "C", "")]);
     sandbox.ok("credentials issue cluster/credentials --user eve");
     sandbox.ok("--credential cluster/credentials/client-eve.pem data put hers cohort/s.sam");
