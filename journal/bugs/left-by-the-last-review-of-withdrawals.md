@@ -1,6 +1,6 @@
 # What the last review of withdrawals has left
 
-An independent review of the last fixes found these. There was no time to try a fix or to write a test.
+An independent review of the last fixes found these.
 
 | What happens | Cause |
 |---|---|
