@@ -143,7 +143,10 @@ fn an_adoption_finds_out_that_the_uploaded_file_which_it_would_leave_is_lost() {
     let sandbox = cluster_with_own_disks();
     sandbox.write("root-1/reads/a", "a");
     sandbox.ok("data put --copies 2 text root-1/reads/a");
+    // A running worker could mend the first copy before the second is deleted.
+    sandbox.signal("worker", Signal::STOP);
     sandbox.shell("find cluster/worker-*/blobs -type f -delete");
+    sandbox.signal("worker", Signal::CONT);
     sandbox.fails("data add text --adopt reads", "no worker has all of that");
     sandbox.ok("data add text root-1/reads/a");
     sandbox.ok("data add text --adopt reads");
