@@ -39,6 +39,7 @@ class Case:
         self.record, self.truth = record, truth
         self.nights = {night.job: night for night in record.all(Night) if night.job}
         self.deliveries = record.all(Delivery)
+        self.versions = {job["job"] for _, job in judge.sightings(record) if job.get("is_version")}
         self.removed = judge.saved_and_removed(record)[1]
         for one in record.all(Withdrawal):
             for name in (f"job-{output['job']}" for output in one.outputs if output["removed"] and one.removes_them):
@@ -261,14 +262,13 @@ def a_look_up_gives_what_samtools_counts(case: Case) -> Iterator[str]:
 
 @promise
 def no_look_up_fails_without_a_cause(case: Case) -> Iterator[str]:
-    versions = {job["job"] for _, job in judge.sightings(case.record) if job.get("is_version")}
     for asked in case.look_ups:
         if not (asked.status and asked.job):
             continue
         question, region = Question(**asked.question), OPTIONS[case.nights[asked.job].options].region
         is_gone = case.is_removed(asked.job, asked.end) or case.is_removed(question.new_since, asked.end)
         is_invalid = any(None in case.answers(asked, held) for held in case.possible[asked.job])
-        has_pileups = asked.job in versions and asked.user != "guest" and not question.leaves(region)
+        has_pileups = asked.job in case.versions and asked.user != "guest" and not question.leaves(region)
         is_invalid |= any(is_shown_elsewhere(case, asked, held) for held in case.possible[asked.job])
         is_invalid |= not has_pileups and any(may_hide_a_genotype(case, asked, held) for held in case.possible[asked.job])
         if not is_gone and not is_invalid and (has_pileups or not (is_in_repeat(case, asked) or any(case.needs_pileups(asked)))):
@@ -314,7 +314,8 @@ def may_have_a_file_of(case: Case, night: Night, withdrawal: Withdrawal) -> bool
     files = [lanes for held in holdings for lanes in held.files.values() if chosen & lanes.keys()]
     hers = {pair for lanes in files for pair in lanes.items() if pair[0] in chosen or night.start < first}
     counted = {pair for held in case.possible[night.job] for lanes in held.files.values() for pair in lanes.items()}
-    return night.cohort == withdrawal.cohort and bool(hers & counted)
+    names_her = any(chosen & counted_by(night, held).keys() for held in case.possible[night.job])
+    return night.cohort == withdrawal.cohort and (names_her or bool(hers & counted))
 
 
 @promise
@@ -449,6 +450,9 @@ def may_hide(case: Case, got: Delivery, passed: int) -> bool:
         return True
     changed = {file for held in case.holdings(last.cohort, first.start, nights[1].accepted) for file in contents(held) ^ history[0]}
     later = [contents(held) for held in case.holdings(last.cohort, nights[1].start, last.accepted)]
+    # An ordinary output's files cannot be compared with a store's, so any later edit may have undone a change.
+    if changed and first.job not in case.versions:
+        return any(files != later[0] for files in later)
     return any(changed & (files ^ later[0]) for files in later)
 
 

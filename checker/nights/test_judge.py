@@ -5,6 +5,7 @@ from collections import Counter
 from dataclasses import replace
 
 from ..judge import p2_an_end_is_final, p2_no_job_is_forgotten
+from ..pileup import REFERENCE
 from ..record import (
     Call,
     Delivery,
@@ -59,6 +60,10 @@ def withdrawal(outputs, removes_them=False, files=("2", "3")):
     return Withdrawal("cohort", ["al"], 20, 21, outputs, removes_them, list(files))
 
 
+def version(job):
+    return Call(["status", str(job)], 45, 46, 0, False, {"job": job, "state": "committed", "is_version": True}, "")
+
+
 def fault(time, *words):
     return Fault(list(words), time, True)
 
@@ -97,7 +102,7 @@ HONEST = [
     night(3, 40),
     delivery(3, 42, CHANGES),
     delivery(3, 44, None, status=1, samples=["al"]),
-    Call(["status", "3"], 45, 46, 0, False, {"job": 3, "state": "committed", "is_version": True}, ""),
+    version(3),
     Call(["share", "job-1", "guest"], 45, 46, 0, False, {}, ""),
     withdrawal([{"job": 1, "removed": False}]),
     look_up(3, DEPTH, DEPTH_3, by_name=True),
@@ -121,6 +126,7 @@ WITHOUT_BO = Holding("cohort", 70, 71, {"2": {"cy": "c"}})
 WITH_ANOTHER_BO = Holding("cohort", 70, 71, {"2": {"cy": "c"}, "3": {"bo": "a", "cy": "d"}})
 WITH_DI = Holding("cohort", 70, 71, {"2": {"cy": "c"}, "3": {"bo": "b", "cy": "d"}, "4": {"di": "a"}})
 IN_REPEAT = "reads may show this indel at another position that has no row"
+IN_DOUBT = "--alleles chr2:5000:A:AC: enough reads to change a sample's genotype may show this indel at another position"
 WITH_INDEL = [Holding("other", 0, 1, {"1": {"al": "e"}}), night(4, 2, cohort="other", tells_changes=False)]
 INDEL = Question("sites", alleles=["chr2:5000:A:AC"], spellings=["chr2:5001:C:CC"])
 RESTORE = Restoration(50, 80, [1, 2, 3], ["job-2", "job-3"], {"cohort": ["2", "3"]})
@@ -316,6 +322,44 @@ class Judge(unittest.TestCase):
         self.assertEqual([*spellings(("c", 2, "TAC", "T"), genome)], [("c", 3, "ACA", "A"), ("c", 4, "CAC", "C")])
         self.assertEqual([*spellings(("c", 3, "A", "AA"), genome)], [("c", 2, "T", "TA")])
         self.assertEqual([*spellings(("c", 2, "T", "TG"), genome)], [])
+
+    def test_changes_since_an_ordinary_output_may_be_skipped_after_edits_on_both_sides_of_the_last(self):
+        def is_broken(*events):
+            went_back = [night(8, 72, since=1), delivery(8, 74, changes("job-1", ""))]
+            case = judge.Case(Record([*HONEST[:8], *events, *went_back, *SINCE_3]), TRUTH)
+            return any(judge.changes_are_told_since_the_last_output_that_their_user_got(case))
+
+        self.assertFalse(is_broken(WITH_DI))
+        self.assertTrue(is_broken(WITH_DI, version(1)))
+        self.assertTrue(is_broken())
+
+    def test_an_indel_may_be_refused_only_if_unseen_reads_could_change_a_genotype_in_the_answer(self):
+        def site(depth, reads):
+            counts = {"depth": depth, (REFERENCE, "forward"): depth - reads, (("A", "AC"), "forward"): reads}
+            return {("chr2", 5000): Counter(counts)}
+
+        truth = Truth({"carrier": site(20, 20), "thin": site(4, 0), "deep": site(100, 0), "bare": {}})
+        held = Holding("cohort", 0, 1, {name: {name: name} for name in truth.counts})
+        rows = INDEL._replace(kind="variants")
+
+        def is_excused(question, *events, error=IN_DOUBT, **rest):
+            record = Record([held, night(1, 2), *events, look_up(1, question, None, error=error, **rest)])
+            return not any(judge.no_look_up_fails_without_a_cause(judge.Case(record, truth)))
+
+        self.assertTrue(is_excused(rows))
+        self.assertTrue(is_excused(rows, version(1), user="guest"))
+        self.assertTrue(is_excused(rows._replace(kind="carriers", spellings=["chr2:5001:C:CC", "chr2:5002:C:CC"])))
+        self.assertFalse(is_excused(rows, version(1)))
+        for change in {"kind": "sites"}, {"kind": "carriers"}, {"excluded": ["thin"]}, {"spellings": []}:
+            self.assertFalse(is_excused(rows._replace(**change)), change)
+        for error in None, "a blob is missing", IN_DOUBT.replace("5000", "4000"):
+            self.assertFalse(is_excused(rows, error=error), error)
+
+    def test_a_withdrawal_may_remove_an_output_whose_sheet_names_her(self):
+        removal = Withdrawal("cohort", ["al"], 80, 81, [{"job": 8, "removed": True}], True, ["2", "3"])
+        for name, subset, is_broken in ("al", None, False), ("al", ["bo"], True), ("di", None, True):
+            case = judge.Case(Record([*HONEST, night(8, 72, sheet={"2": name}, subset=subset), removal]), TRUTH)
+            self.assertEqual(any(judge.a_withdrawal_drops_her_own_files_and_names_every_output_that_has_her(case)), is_broken)
 
     def test_a_restore_excuses_only_what_came_after_its_backup(self):
         def listing(time, *states):
