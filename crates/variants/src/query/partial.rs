@@ -251,7 +251,12 @@ fn in_doubt(
     let by_allele = pairs.chunk_by(|a, b| a.1.key() == b.1.key());
     let alleles = by_allele.clone().map(|pairs| pairs[0].1.clone()).collect();
     let by_allele = FxHashMap::from_iter(by_allele.map(|pairs| (pairs[0].1.key(), pairs)));
-    let of_rows = Query { question: Question::Rows, alleles: Some(alleles), ..query.clone() };
+    let of_rows = Query {
+        question: Question::Rows,
+        alleles: Some(alleles),
+        frequencies: None,
+        ..query.clone()
+    };
     let mut answers = holders.ask(Reach::Rows, of_rows.selection())?;
     Findings::take_from(&mut answers)?;
     let (thresholds, mut found) = (&options.thresholds, None);
