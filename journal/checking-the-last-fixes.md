@@ -20,6 +20,17 @@ The other 13 were marked by four alarms, none of which was repeated.
 | 912202 | B5, B7, L7, L12, O5, O11, W4 | Nights were refused with the request for `--since`, which that client never gives. Only the first few were read. |
 | 911100 | C7 | A night passed over a job that had an older `--since`, as the guide says. Nobody was missing from its changes. |
 
+A review found the judge wrong in the first and the last, and mended it. In the first a sheet had given a file to a withdrawn person. Seeds 3 and 27 of the years raised the same alarm, and were not examined.
+
+## Reviews of the fixes
+
+The fixes after 8e14cd8e were read by others, but only the refusal of indels in doubt was also tried. At the checker's low depth it refused 101 of 207 look-ups of indels that were answered before.
+CI found that it repeated a warning of `--groups`, which is mended. The readers left these leads:
+
+- `trace_by_name` drops a file without a hash by its name and header, and ignores sheets. It marks another's file of that name if any data set of the cluster has had a sheet.
+- The test of a backup from the middle of a lazy adoption now accepts two outcomes, so it may miss the marks that are made during a listing.
+- A comment such as `# chrom start end (hg38, 10 kb bins)` may be refused as a unit.
+
 ## Leads that nobody has followed
 
 - Three sound inputs were refused: two people's amplicon files of 800 reads with made-up qualities, an `aws s3 sync` copy of an output of df2fab9d, and BED under `#chr beg end`.
