@@ -62,3 +62,26 @@ for row in sites.to_pylist():
         );
     }
 }
+
+#[test]
+fn plink2_reads_the_same_genotypes_in_bcf_as_in_vcf() {
+    if !has_tool("command -v plink2") {
+        return;
+    }
+    let sandbox = Sandbox::with_cluster("--threads 1 --schedulers 1");
+    sandbox.write("cohort/reference.fa", ">c\nACGT\n>d\nACGT\n");
+    for (name, bases) in [("ann", "ATGT"), ("bob", "ACGT")] {
+        let read = |number| format!("{name}{number}\t0\td\t1\t60\t4M\t*\t0\t0\t{bases}\t*\n");
+        let reads = String::from_iter((0..9).map(read));
+        sandbox.write(&format!("{name}.sam"), format!("@SQ\tSN:d\tLN:4\n{reads}"));
+    }
+    sandbox.ok(&format!("run {VARIANTS} --genotypes ann.sam bob.sam"));
+    for (format, options) in [("vcf", ""), ("bcf", ""), ("bcf", "--frequencies")] {
+        let copies_of_the_reference = sandbox.shell(&format!(
+            "sluice fetch 1 --format {format} {options} >calls
+             plink2 --{format} calls --allow-extra-chr --threads 1 --memory 640 --export Av >&2
+             tail -n +2 plink2.traw | cut -f1,7-"
+        ));
+        assert_eq!(copies_of_the_reference, "d\t0\t2\n", "{format} {options}");
+    }
+}

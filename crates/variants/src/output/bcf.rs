@@ -8,7 +8,7 @@ use super::index::Chunks;
 use super::lines::Header;
 use super::record::{self, Record, RecordVisitor};
 use super::render::write_blocks;
-use super::schema::{Schema, not_the_jobs};
+use super::schema::{Schema, key_in, not_the_jobs};
 use super::table::Table;
 use super::vcf::{self};
 use sluice_mapreduce::Failure;
@@ -52,12 +52,32 @@ pub fn write(table: &dyn Table, schema: &Schema, out: &mut dyn Write) -> io::Res
 
 fn write_header(header: &Header, out: &mut dyn Write) -> io::Result<Chunks> {
     let (version, rest) = header.preamble.split_once('\n').unwrap_or_default();
-    let mut text = format!("{version}\n{PASS}{rest}").into_bytes();
+    let mut text = with_numbers(&format!("{version}\n{PASS}{rest}")).into_bytes();
     vcf::titles(&Vec::from_iter(header.samples.iter().map(String::as_str)), &mut text);
     text.push(0);
     let mut out = bgzf::Writer::new(out);
     out.text = [MAGIC, &fit(text.len() as u64)?.to_le_bytes(), &text].concat();
     Ok(Chunks::of_bcf_header(header.contigs().count()).ending_at(out.finish()?))
+}
+
+/// Gives each line that defines a contig or a field its `IDX`, as htslib does. The format makes that optional, but
+/// without it plink2 numbers a name twice that is both `INFO` and `FORMAT`, and then finds no genotypes.
+fn with_numbers(lines: &str) -> String {
+    let schema = Schema::with_keys_of(lines);
+    let mut contigs = 0..;
+    let mut text = String::new();
+    for line in lines.lines() {
+        let number = match line.starts_with("##contig=<") {
+            true => contigs.next(),
+            false => key_in(line).and_then(|key| schema.number_of(key)),
+        };
+        match line.strip_suffix('>').zip(number) {
+            Some((definition, number)) => text += &format!("{definition},IDX={number}>"),
+            None => text += line,
+        }
+        text.push('\n');
+    }
+    text
 }
 
 /// It has the number of each field, if the output has that field.

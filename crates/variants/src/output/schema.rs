@@ -57,14 +57,11 @@ impl Schema {
         Ok(Schema { contigs, ..Schema::with_keys_of(&definitions(has_genotypes)) })
     }
 
-    fn with_keys_of(lines: &str) -> Schema {
+    /// It has the fields that these lines of a header define, and nothing else.
+    pub fn with_keys_of(lines: &str) -> Schema {
         let mut keys = vec!["PASS".to_owned()];
-        for line in lines.lines() {
-            let fields =
-                ["##INFO=<ID=", "##FORMAT=<ID="].iter().find_map(|lead| line.strip_prefix(lead));
-            if let Some((key, _)) = fields.and_then(|fields| fields.split_once(','))
-                && !keys.iter().any(|known| known == key)
-            {
+        for key in lines.lines().filter_map(key_in) {
+            if !keys.iter().any(|known| known == key) {
                 keys.push(key.into());
             }
         }
@@ -80,6 +77,13 @@ impl Schema {
     pub fn suffixes(&self) -> impl Iterator<Item = &str> {
         self.keys.iter().filter_map(|key| key.strip_prefix("AC"))
     }
+}
+
+/// The name of the filter or the field that a line of the header defines.
+pub fn key_in(line: &str) -> Option<&str> {
+    let leads = ["##FILTER=<ID=", "##INFO=<ID=", "##FORMAT=<ID="];
+    let fields = leads.iter().find_map(|lead| line.strip_prefix(lead))?;
+    fields.split_once(',').map(|(key, _)| key)
 }
 
 /// A schema comes by way of the client, and so may not be that of the rows.
