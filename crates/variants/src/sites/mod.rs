@@ -40,7 +40,7 @@ const MAX_INLINE_BYTES: u64 = 1 << 20;
 const MIN_REMEMBERED_BYTES: u64 = 4 << 20;
 const SORT_MEMORY_BYTES: usize = 96 << 20;
 /// Change this if the same file is to give another packed list.
-const RECIPE: &str = "sites-2";
+const RECIPE: &str = "sites-3";
 /// Every mapper holds all regions, and with more than these few reads would lie outside them.
 const MAX_REGIONS: usize = 1_000_000;
 /// A trial of the plans makes the rows of about so many blocks at most.

@@ -1,7 +1,7 @@
 //! Checks the alleles of a published list against the reference.
 //!
-//! One that cannot be counted fails the job, unless the user has asked to skip those. They are then
-//! counted by reason. Even so, a list that cannot be meant for this reference is refused.
+//! One that cannot be counted fails the job, unless it is no sequence at all or the user has asked to skip
+//! those. All that get no row are counted by reason. A list that cannot be meant for this reference is refused.
 
 use super::published::{Row, RowNumber};
 use sluice_mapreduce::{ContentHash, Failure, Result};
@@ -44,6 +44,8 @@ enum Reason {
     Unshifted,
     /// It is no sequence that a read could support.
     Symbolic,
+    /// The line names only a position, with `.` as its `ALT`.
+    Absent,
     /// It is nothing that a VCF may have, such as `G/T` or `-`.
     Malformed,
 }
@@ -56,6 +58,7 @@ impl Reason {
             Reason::Complex => "neither an SNV nor an anchored indel",
             Reason::Unshifted => "not shifted left",
             Reason::Symbolic => "symbolic or *",
+            Reason::Absent => "without an ALT",
             Reason::Malformed => "with a malformed ALT",
         }
     }
@@ -89,7 +92,7 @@ impl<'a> Vetting<'a> {
         row: &Row<'_>,
         mut take: impl FnMut(u32, u32, &Change, &str) -> Result<()>,
     ) -> Result<()> {
-        let SiteRules { regions, keep_ids, skip_unusable, .. } = self.rules;
+        let SiteRules { regions, keep_ids, .. } = self.rules;
         let Some((contig, position)) = self.locate(row)? else { return Ok(()) };
         let id = if keep_ids && row.id != "." { row.id } else { "" };
         if id.bytes().any(|byte| byte.is_ascii_control()) {
@@ -97,12 +100,14 @@ impl<'a> Vetting<'a> {
         }
         for alternative in alternatives(row) {
             if !alternative.bytes().all(|byte| byte.is_ascii_alphabetic()) {
-                if !is_symbolic(alternative) {
+                if alternative == "." {
+                    self.count(row, Reason::Absent, 1);
+                } else if is_symbolic(alternative) {
+                    self.count(row, Reason::Symbolic, 1);
+                } else {
                     self.reject(row, Reason::Malformed, 1, || {
                         format!("ALT is {alternative:?}; write bases, with commas between alleles")
                     })?;
-                } else if skip_unusable {
-                    self.count(row, Reason::Symbolic, 1);
                 }
                 continue;
             }
@@ -186,9 +191,7 @@ impl<'a> Vetting<'a> {
             let problem = format!("{}, or give --skip-unusable-sites", problem());
             return Err(row.number.refuse(self.path, &problem));
         }
-        if alleles > 0 {
-            self.count(row, reason, alleles);
-        }
+        self.count(row, reason, alleles);
         Ok(())
     }
 
@@ -208,7 +211,7 @@ impl<'a> Vetting<'a> {
         let right = self.usable + all - wrong - skipped(Reason::UnknownContig);
         let verdict = if wrong >= MIN_WRONG_OF_OTHER_ASSEMBLY && wrong > right {
             "REF is mostly wrong, so the rest may be right only by chance"
-        } else if self.usable == 0 && all > 0 {
+        } else if self.rules.skip_unusable && self.usable == 0 && all > 0 {
             "none of its sites can be used"
         } else {
             let warning =
@@ -224,7 +227,7 @@ impl<'a> Vetting<'a> {
 }
 
 fn alternatives<'a>(row: &Row<'a>) -> impl Iterator<Item = &'a str> + use<'a> {
-    row.alternatives.split([',']).filter(|allele| *allele != ".")
+    row.alternatives.split([','])
 }
 
 /// Whether it is `*`, a name such as `<DEL>`, or a breakend.

@@ -80,6 +80,16 @@ fn unusable_sites_are_refused_or_else_counted_by_reason() {
 }
 
 #[test]
+fn every_line_that_gets_no_row_is_counted_in_a_warning() {
+    let bench = bench!();
+    publish(&bench, &["one 1 . A C", "one 4 . T .", "one 5 . A <DEL>"]);
+    for options in ["@sites.vcf", "@sites.bcf", "@sites.vcf --skip-unusable-sites"] {
+        let warnings = bench.job(&format!("--sites {options}")).unwrap().cautions().warnings;
+        assert_mentions(&warnings.concat(), &["2 of 3", "1 without an ALT", "1 symbolic"]);
+    }
+}
+
+#[test]
 fn a_bcf_that_is_cut_short_is_refused_and_damage_causes_no_panic() {
     let bench = bench!();
     publish(&bench, &["one 1 rs1 A C"]);
