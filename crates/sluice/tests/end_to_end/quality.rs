@@ -215,6 +215,32 @@ fn each_planted_fault_is_flagged_and_nothing_else() {
     assert!(sandbox.shell("cat report.html").contains("its reads are a woman's"));
 }
 
+#[test]
+fn a_sample_whose_x_and_y_disagree_is_flagged_and_gets_no_sex() {
+    let sandbox = Sandbox::with_cluster("--threads 1 --schedulers 1");
+    let rng = &mut StdRng::seed_from_u64(1);
+    write_reference(&sandbox);
+    for number in 0..10 {
+        let usual = person(number % 2 == 0, rng);
+        sequence(&sandbox, (&format!("usual{number}"), 1), &[(&usual, 30.0)], rng);
+    }
+    let mut x0 = person(false, rng);
+    x0[1].pop();
+    let mut xxy = person(false, rng);
+    xxy[2] = person(true, rng)[2].clone();
+    sequence(&sandbox, ("x0", 1), &[(&x0, 30.0)], rng);
+    sequence(&sandbox, ("xxy", 1), &[(&xxy, 30.0)], rng);
+    sandbox.write("sexes", "x0 F\nxxy M\n");
+    sandbox.ok(&format!("run {VARIANTS} cohort/*.sam"));
+    let text = sandbox.shell("sluice fetch 1 --sample-stats --sexes sexes");
+    for line in table(&text) {
+        let is_odd = line["SAMPLE"].starts_with('x');
+        assert_eq!(line["SEX"] == ".", is_odd, "{text}");
+        assert_eq!(line["FLAGS"], if is_odd { "aneuploid" } else { "." }, "{text}");
+    }
+    assert!(text.contains("one X and no Y") && text.contains("one X, and a Y"), "{text}");
+}
+
 fn write_reference(sandbox: &Sandbox) {
     sandbox.write(
         "cohort/reference.fa",

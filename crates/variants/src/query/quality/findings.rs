@@ -27,6 +27,8 @@ const X_DEPTHS: [f64; 2] = [0.65, 0.8];
 /// A man seems heterozygous at fewer of X's markers than this, and a woman has less depth on Y.
 const X_HETEROZYGOSITY: f64 = 0.05;
 const Y_DEPTH: f64 = 0.25;
+/// Y is said to contradict X only if two copies of it would give so many reads.
+const MIN_Y_READS: f64 = 200.0;
 
 const COLUMNS: [(&str, Kind); 10] = [
     ("sample", Kind::Text),
@@ -55,6 +57,8 @@ struct Figures {
     x_depth: Option<f64>,
     y_depth: Option<f64>,
     sex: Option<&'static str>,
+    /// Its sex chromosomes, if they are neither a man's nor a woman's.
+    odd_chromosomes: Option<&'static str>,
 }
 
 impl Figures {
@@ -74,15 +78,21 @@ impl Figures {
         let can_tell = markers[1] >= MIN_X_MARKERS && depth * markers[1] as f64 >= MIN_X_READS;
         let has_two_alleles =
             ratio(x.heterozygous, x.called).map(|share| share >= X_HETEROZYGOSITY);
-        let sex = match x_depth.filter(|_| can_tell) {
-            Some(own) if own < X_DEPTHS[0] && has_two_alleles != Some(true) => Some("M"),
-            Some(own)
-                if own > X_DEPTHS[1]
-                    && has_two_alleles != Some(false)
-                    && y_depth < Some(Y_DEPTH) =>
-            {
-                Some("F")
-            }
+        let x_copies = match x_depth.filter(|_| can_tell) {
+            Some(own) if own < X_DEPTHS[0] && has_two_alleles != Some(true) => Some(1),
+            Some(own) if own > X_DEPTHS[1] => Some(2),
+            _ => None,
+        };
+        let has_y = y_depth.map(|own| own >= Y_DEPTH);
+        let sex = match (x_copies, has_y) {
+            (Some(1), Some(true) | None) => Some("M"),
+            (Some(2), Some(false) | None) if has_two_alleles != Some(false) => Some("F"),
+            _ => None,
+        };
+        let is_y_sure = depth * markers[2] as f64 >= MIN_Y_READS;
+        let odd_chromosomes = match (x_copies, has_y) {
+            (Some(1), Some(false)) if is_y_sure => Some("one X and no Y"),
+            (Some(2), Some(true)) if is_y_sure => Some("more than one X, and a Y"),
             _ => None,
         };
         Figures {
@@ -94,6 +104,7 @@ impl Figures {
             x_depth,
             y_depth,
             sex,
+            odd_chromosomes,
         }
     }
 
@@ -126,6 +137,9 @@ impl Figures {
                 "swapped",
                 format!("its sex is given as {given}, but its reads are a {whose}'s"),
             ));
+        }
+        if let Some(chromosomes) = self.odd_chromosomes {
+            found.push(("aneuploid", format!("its reads show {chromosomes}")));
         }
         if !twins.is_empty() {
             found.push(("duplicated", format!("it has the genotypes of {}", twins.join(" and "))));
