@@ -1,6 +1,7 @@
 //! The job as the engine sees it.
 
 use crate::output::Rendering;
+use crate::repeats::{Repeats, Shifter};
 use crate::sites::Sites;
 use crate::summary::Pileups;
 use crate::{Variants, rows};
@@ -19,7 +20,7 @@ use sluice_pileups::selection::Regions;
 use sluice_pileups::window::{Key, WIDTH, Window, undecodable};
 use std::hash::BuildHasher;
 use std::io::Write;
-use std::sync::OnceLock;
+use std::sync::{Arc, Mutex, OnceLock, PoisonError};
 
 const MAX_BOUND_HINTS: usize = 4096;
 const MAX_NAMED_CONTIGS: usize = 256;
@@ -30,6 +31,8 @@ pub struct Counting {
     headers: HeaderCache,
     pub pileup_keys: OnceLock<Vec<ContentHash>>,
     reference: LazyReference,
+    /// The window that was last divided, and its repeats. It may have millions of records.
+    last_divided: Mutex<Option<(Window, Arc<Repeats>)>>,
 }
 
 impl Counting {
@@ -44,6 +47,7 @@ impl Counting {
             options,
             headers: HeaderCache::default(),
             pileup_keys: OnceLock::new(),
+            last_divided: Mutex::default(),
         }
     }
 
@@ -58,6 +62,20 @@ impl Counting {
             headers: &self.headers,
             reference: &self.reference,
         }
+    }
+
+    fn repeats_in(&self, window: Window) -> Result<Option<Arc<Repeats>>> {
+        if !self.options.takes_spellings() {
+            return Ok(None);
+        }
+        let last = || self.last_divided.lock().unwrap_or_else(PoisonError::into_inner);
+        if let Some((_, repeats)) = last().clone().filter(|(known, _)| *known == window) {
+            return Ok(Some(repeats));
+        }
+        let repeats =
+            Arc::new(self.options.repeats_in(&mut Shifter::new(self.reference()?), window)?);
+        *last() = Some((window, repeats.clone()));
+        Ok(Some(repeats))
     }
 
     /// At most `count` windows, evenly spread over all that the job looks at.
@@ -252,14 +270,27 @@ impl SkewSplitter for Counting {
         share: &mut dyn FnMut(usize, &[u8]),
     ) -> Result<()> {
         let window = Window::parse(key)?;
+        // A row's genotypes may need the reads for its other spellings, which can lie beyond a bound.
+        let repeats = self.repeats_in(window)?;
         if !Key::is_pileup(key) {
-            let place = window.place_of_row(&Key::long_indel_of(key)?, b'N');
-            share(bounds.partition_point(|bound| *bound <= place), value);
+            let range_of = |allele: &Allele| {
+                let place = window.place_of_row(allele, b'N');
+                bounds.partition_point(|bound| *bound <= place)
+            };
+            let shown = Key::long_indel_of(key)?;
+            let own = range_of(&shown);
+            let site = repeats.as_ref().and_then(|repeats| repeats.site_of(&shown));
+            if let Some(earlier) = site.map(|(_, site)| range_of(site)).filter(|range| *range < own)
+            {
+                share(earlier, value);
+            }
+            share(own, value);
             return Ok(());
         }
         let bound = |index: usize| bounds.get(index).map(Vec::as_slice);
         let offsets = |index: usize| {
-            window.offsets_between(index.checked_sub(1).and_then(bound), bound(index))
+            let own = window.offsets_between(index.checked_sub(1).and_then(bound), bound(index));
+            own.start..repeats.as_ref().map_or(own.end, |repeats| repeats.needed_end(own.end))
         };
         if Key::pileup_of_claims(key).is_some() {
             for range in 0..=bounds.len() {

@@ -23,7 +23,7 @@ impl Reusable for Counting {
     }
 
     fn needs(&self, first: &[u8], last: Option<&[u8]>) -> bool {
-        let Some(regions) = &self.options.prepared.0.regions else { return true };
+        let Some(regions) = self.options.mapped_regions() else { return true };
         let start_of_window = |key: &[u8]| {
             let mut bytes = [0; KEY_BYTES];
             bytes.iter_mut().zip(key).for_each(|(byte, given)| *byte = *given);
@@ -31,10 +31,8 @@ impl Reusable for Counting {
             ((number >> 32) as u32, u64::from(number as u32) * u64::from(WIDTH))
         };
         let (contig, start) = start_of_window(last.unwrap_or(&[0xff; KEY_BYTES]));
-        // Reads may show an indel of the regions in a neighbouring window.
-        let (from, width) = (start_of_window(first), u64::from(WIDTH));
-        regions.first_from((from.0, from.1.saturating_sub(width))).is_some_and(|region| {
-            (region.contig, region.start.into()) < (contig, start + 2 * width)
+        regions.first_from(start_of_window(first)).is_some_and(|region| {
+            (region.contig, region.start.into()) < (contig, start + u64::from(WIDTH))
         })
     }
 }

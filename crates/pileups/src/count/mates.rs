@@ -208,13 +208,7 @@ impl<'a> Paired<'a> {
         kernel.builders.flush()?;
         drop(kernel);
         for (key, value) in found.0 {
-            // A bound may fall between two rows of one position.
-            let is_in_partition = Key::is_pileup(&key)
-                || (self.partition.keys)
-                    .contains(&window.place_of_row(&Key::long_indel_of(&key)?, b'N'));
-            if is_in_partition {
-                self.pending.emit(&key, &value)?;
-            }
+            self.pending.emit(&key, &value)?;
         }
         Ok(())
     }

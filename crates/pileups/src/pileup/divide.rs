@@ -7,8 +7,8 @@ use crate::window::WIDTH;
 use std::ops::Range;
 
 impl Pileup {
-    /// One share for each of some ranges that cover the window in order. A range may begin with the
-    /// last offset of the one before.
+    /// One share for each of some ranges that cover the window in order. A range may begin inside
+    /// the one before, but may not end before it.
     pub fn shares(self, ranges: impl Iterator<Item = Range<u16>>) -> impl Iterator<Item = Pileup> {
         let ranges = Vec::from_iter(ranges);
         let ends = Vec::from_iter(ranges.iter().map(|range| range.end));

@@ -26,7 +26,7 @@ mod short_indel;
 pub use bits::bits_of;
 pub use codec::{combine, combine_strands, compact, decode_strands, encode_strands};
 pub(crate) use column::{Column, Room};
-pub use counts::Counts;
+pub use counts::{Counts, Elsewhere};
 pub use coverage::{Coverage, Sign, SiteSums};
 pub use lookup::Lookup;
 pub(crate) use short_indel::{MAX_SHORT_DELETION, MAX_SHORT_INSERTION, ShortIndel};

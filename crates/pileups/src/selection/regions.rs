@@ -160,6 +160,13 @@ impl Regions {
         self.overlaps(contig, position..position + 1)
     }
 
+    /// Whether all of these positions lie in a region.
+    pub fn covers(&self, contig: u32, positions: std::ops::RangeInclusive<u64>) -> bool {
+        self.first_from((contig, *positions.end())).is_some_and(|region| {
+            region.contig == contig && u64::from(region.start) <= *positions.start()
+        })
+    }
+
     /// The windows that the regions touch, ascending.
     pub fn windows(&self) -> impl Iterator<Item = Window> {
         let touched = self.0.iter().flat_map(|&Region { contig, start, end }| {

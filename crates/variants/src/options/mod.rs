@@ -22,9 +22,10 @@ use sluice_pileups::reference::Reference;
 use sluice_pileups::selection::{Compressed, Regions, SampleChoice, SampleSheet, checksum, hash};
 use sluice_pileups::window::Window;
 use sluice_pileups::{MapOptions, PileupOptions};
+use std::ops::RangeInclusive;
 use std::path::PathBuf;
 use std::rc::Rc;
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 
 const TAKE_FOR_F: &str = "give --allow-unknown-sexes to take them for F";
 
@@ -99,12 +100,11 @@ pub struct Variants {
     #[serde(skip)]
     skip_unusable_sites: bool,
 
-    /// Genotype the indels of --sites even if a sample's reads show one further right in a repeat
-    // Spares aligning the reads again. It is off since such a carrier is called 0/0. See
-    // journal/bugs/unshifted-reads-give-zeros.md.
-    #[arg(long, requires = "genotypes")]
-    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
-    pub(crate) allow_unshifted_reads: bool,
+    /// Changes nothing: a listed indel's genotype takes its reads wherever they show it
+    // Scripts that were written for earlier releases give it.
+    #[arg(long, requires = "genotypes", hide = true)]
+    #[serde(skip)]
+    allow_unshifted_reads: bool,
 
     /// Also call a genotype from each sample's counts: GT, GQ and PL
     // Lets plink2, sgkit and `bcftools call` use the output. On simulated reads of three bacterial
@@ -175,6 +175,16 @@ pub struct Variants {
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub(crate) given: Option<Sites>,
 
+    /// If the sites are the regions, the rest of their indels' repeats. The reads there are counted too.
+    #[arg(skip)]
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    repeats: Option<Compressed<Regions>>,
+
+    /// Those and the regions together, once they are needed.
+    #[arg(skip)]
+    #[serde(skip)]
+    regions_with_repeats: OnceLock<Regions>,
+
     /// What the client found doubtful in the files that the options name.
     #[arg(skip)]
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
@@ -209,20 +219,37 @@ pub struct Prepared {
 impl Variants {
     /// Those of the options that the map reads.
     pub(crate) fn of_map(&self) -> MapOptions<'_> {
-        let Prepared { sheet, regions, index_chunks, .. } = &self.prepared.0;
+        let Prepared { sheet, index_chunks, .. } = &self.prepared.0;
         MapOptions {
             pileup: self.pileup,
             choice: &self.choice,
             sheet: sheet.as_ref(),
-            regions: regions.as_ref(),
+            regions: self.mapped_regions(),
             index_chunks,
             proved: &self.proved.0,
         }
     }
 
+    /// The map skips the reads that lie outside these.
+    pub(crate) fn mapped_regions(&self) -> Option<&Regions> {
+        let regions = self.prepared.0.regions.as_ref()?;
+        let Some(Compressed(repeats)) = &self.repeats else { return Some(regions) };
+        let both = || Regions::new(regions.iter().chain(repeats.iter()).copied().collect());
+        Some(self.regions_with_repeats.get_or_init(both))
+    }
+
+    /// Whether the map counts every read at these positions.
+    pub(crate) fn maps_all_of(&self, contig: u32, positions: RangeInclusive<u64>) -> bool {
+        self.mapped_regions().is_none_or(|regions| regions.covers(contig, positions))
+    }
+
     /// The [keys](sluice_mapreduce::Reusable::keys) of the pileups that this job can use. Every
     /// option is named here, so that a new one does not compile until it has been thought about.
     pub(crate) fn pileup_keys(&self) -> Vec<ContentHash> {
+        self.pileup_keys_within(self.mapped_regions())
+    }
+
+    fn pileup_keys_within(&self, regions: Option<&Regions>) -> Vec<ContentHash> {
         let Variants {
             pileup,
             prepared: Compressed(prepared),
@@ -231,6 +258,9 @@ impl Variants {
             sample_sheet: _,
             regions: _,
             sites: _,
+            // These are in the caller's regions.
+            repeats: _,
+            regions_with_repeats: _,
             // These only choose and format rows.
             given: _,
             keep_ids: _,
@@ -256,9 +286,10 @@ impl Variants {
             choice: _,
         } = self;
         // The sheet and the chunks differ for each file, and so are in each map's note.
-        let Prepared { reference, regions, former_sites: _, sheet: _, index_chunks: _ } = prepared;
+        let Prepared { reference, regions: _, former_sites: _, sheet: _, index_chunks: _ } =
+            prepared;
         // The pileups of a whole file do for any regions.
-        let selections = regions.iter().map(Some).chain([None]);
+        let selections = regions.into_iter().map(Some).chain([None]);
         selections.map(|regions| hash(&(pileup, reference, regions))).collect()
     }
 
@@ -273,8 +304,8 @@ impl Variants {
             &prepared.0;
         let all = (pileup, thresholds, only_sites, reference, regions, self.sites_key());
         let mut bytes = postcard::to_stdvec(&all).expect("a vector can grow");
-        // The samples of a base are not searched again.
-        bytes.extend(self.refuses_unshifted_reads().then_some(1));
+        // Only such a base has its samples' reads for the other spellings.
+        bytes.extend(self.takes_spellings().then_some(2));
         (thresholds.min_cohort_alt_reads.is_none() && !pileup.count_mates_once)
             .then(|| self.choice.qualify(ContentHash::of(&bytes)))
     }
@@ -296,6 +327,11 @@ impl Variants {
     /// Some given sites, among which are all of this window's.
     pub(crate) fn sites_near(&self, window: Window) -> Result<Option<Rc<SiteBlock>>> {
         self.given.as_ref().map_or(Ok(None), |sites| sites.block_of(window))
+    }
+
+    /// Whether an allele is one of the given sites.
+    pub(crate) fn lists(&self, window: Window, allele: &Allele) -> Result<bool> {
+        Ok(self.sites_near(window)?.is_some_and(|sites| sites.find(window, allele).is_some()))
     }
 
     /// Whether an allele at this position can earn a row by its reads.
@@ -390,7 +426,7 @@ impl Variants {
 impl JobFactory for Variants {
     const NAME: &'static str = "variants";
     const ABOUT: &'static str = "Count the reads that support each allele in each sample";
-    const REVISION: u32 = 5;
+    const REVISION: u32 = 6;
     const PREPARATION: &'static str = "the reference";
     const CHANGE_FORMATS: &'static [&'static str] = &["changes", "sites", "new-samples"];
     const LABELS_FORMAT: Option<&'static str> = Some(crate::output::SampleList::NAME);
@@ -455,6 +491,7 @@ impl JobFactory for Variants {
                 keep_ids: self.keep_ids,
                 skip_unusable: self.skip_unusable_sites,
                 genotypes: self.genotypes,
+                only_sites: self.only_sites,
             };
             let (sites, warnings) = Sites::read(path, rules)?;
             self.given = Some(sites);
@@ -469,19 +506,25 @@ impl JobFactory for Variants {
             let advice = "give --ploidy, or a --ploidy-file that names M or F";
             self.warnings.push(format!("--sexes changes nothing for its males; {advice}"));
         }
-        if let Some(sites) = self.given.as_ref().filter(|_| self.only_sites) {
-            prepared.regions = sites.regions()?.or(prepared.regions.take());
+        if let Some(sites) = self.given.as_ref().filter(|_| self.only_sites)
+            && let Some(regions) = sites.regions()?
+        {
+            prepared.regions = Some(regions);
+            // Also without genotypes, since jobs with and without them share a store.
+            let repeats = sites.repeats(&reference)?;
+            self.repeats = (repeats.count() > 0).then_some(Compressed(repeats));
         }
         Ok(())
     }
 
     fn inspect_inputs(&mut self, files: &[PathBuf]) -> Result<()> {
-        let prepared = &mut self.prepared.0;
+        let prepared = &self.prepared.0;
         prepared.sheet.iter().try_for_each(|sheet| sheet.check_other_paths(files))?;
-        if let Some(regions) = &prepared.regions {
+        if let Some(regions) = self.mapped_regions() {
             let host = Host { roots: vec!["/".into()], cache: Cache::of_user(), ..Host::default() };
             let reference = Reference::open(&self.reference, prepared.reference, &host)?;
-            (prepared.index_chunks, self.proved.0) = IndexChunks::plan(files, regions, &reference);
+            (self.prepared.0.index_chunks, self.proved.0) =
+                IndexChunks::plan(files, regions, &reference);
         }
         Ok(())
     }

@@ -18,8 +18,10 @@ const SUMS_REVISION: u32 = 1;
 impl Variants {
     /// Stands for all that a file's pileups depend on, besides its content and its samples' names.
     pub(crate) fn store_key(&self) -> ContentHash {
-        // The first is that of the pileups which this job makes itself.
-        hash(&(PILEUPS_REVISION, self.pileup_keys()[0]))
+        // The first is that of the pileups which this job makes itself. The sites' repeats are left out, so that
+        // a store of an earlier release is still found. It lacks only the reads that begin inside one.
+        let keys = self.pileup_keys_within(self.prepared.0.regions.as_ref());
+        hash(&(PILEUPS_REVISION, keys[0]))
     }
 
     /// The same for the pileups of the whole genome, if this job makes only those of its sites. A job with
@@ -48,6 +50,8 @@ impl Variants {
             regions: _,
             sites: _,
             given: _,
+            repeats: _,
+            regions_with_repeats: _,
             keep_ids: _,
             skip_unusable_sites: _,
             genotypes: _,
@@ -74,8 +78,8 @@ impl Variants {
             ploidy,
             terse,
         ));
-        // The windows that a night leaves as they are, are not searched again.
-        choice.qualify(if self.refuses_unshifted_reads() { hash(&key) } else { key })
+        // Only these jobs' rows say how they are called, so all others keep the sums of earlier releases.
+        choice.qualify(if self.takes_spellings() { hash(&(key, "spellings")) } else { key })
     }
 
     /// Stands for all by which a job [accepts](sluice_mapreduce::Reusable::accepts) a file's pileups,

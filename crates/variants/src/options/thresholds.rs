@@ -74,6 +74,18 @@ impl Thresholds {
         reads >= self.min_reads() && self.passes_fraction(reads, counts.site.depth)
     }
 
+    /// Whether a sample is a carrier: it meets them with its reads for all spellings that were sought.
+    pub fn make_a_carrier(&self, counts: &Counts) -> bool {
+        self.are_met_alone(&Counts::new(counts.site, [counts.reads_in_any_spelling(), 0]))
+    }
+
+    /// The most reads that one sample can have for an allele which has earned no row, whatever the depth there.
+    pub fn most_reads_without_a_row(&self) -> Option<u64> {
+        let alone = (self.min_alt_fraction == 0.0).then(|| self.min_reads());
+        let together = self.min_cohort_alt_reads.filter(|_| self.min_cohort_alt_fraction == 0.0);
+        alone.into_iter().chain(together).min().map(|enough| enough - 1)
+    }
+
     /// Whether the reads and the depth of all samples together give an allele a row.
     pub fn are_met_together(&self, reads: u64, depth: u64) -> bool {
         self.min_cohort_alt_reads.is_some_and(|min_reads| {

@@ -8,7 +8,7 @@
 //! `libm` computes in software, so every machine agrees to the last bit.
 
 use super::AlleleCount;
-use sluice_pileups::pileup::{Change, Counts};
+use sluice_pileups::pileup::{Change, Counts, Elsewhere};
 use std::f64::consts::LN_10;
 use std::sync::OnceLock;
 
@@ -43,6 +43,24 @@ impl Genotype {
     }
 }
 
+/// So many of so many entries show the allele. Reads for other alleles count against it, so a sample with
+/// two alternative alleles has one copy in the row of each.
+#[derive(Clone, Copy)]
+struct Evidence {
+    with: u64,
+    depth: u64,
+}
+
+impl Evidence {
+    /// A cell that is not to be called gets what one without reads does.
+    #[inline]
+    fn of(counts: &Counts) -> Evidence {
+        let is_uncalled = matches!(counts.elsewhere, Elsewhere::Uncalled(_));
+        let depth = if is_uncalled { 0 } else { counts.site.depth };
+        Evidence { with: counts.reads_in_any_spelling().min(depth), depth }
+    }
+}
+
 /// The parameters α and β of a beta distribution.
 type Beta = (f64, f64);
 
@@ -74,12 +92,13 @@ impl Caller {
     /// What the genotype that [`Caller::call`] names adds to `AC` and `AN`.
     #[inline]
     pub fn count(&self, counts: &Counts, ploidy: u8) -> AlleleCount {
-        let called = if counts.site.depth > 0 { ploidy.into() } else { 0 };
+        let evidence @ Evidence { with, depth } = Evidence::of(counts);
+        let called = if depth > 0 { ploidy.into() } else { 0 };
         // That is nearly every cell, and one beyond the table would take a microsecond.
-        if counts.allele_reads() <= counts.site.depth / 32 {
+        if with <= depth / 32 {
             return AlleleCount { copies: 0, called };
         }
-        let copies = match self.costs(counts, ploidy) {
+        let copies = match self.costs(evidence, ploidy) {
             [none, one, two] if none <= one && none <= two => 0,
             [_, one, two] if one <= two => called / 2,
             _ => called,
@@ -88,11 +107,7 @@ impl Caller {
     }
 
     #[inline]
-    fn costs(&self, counts: &Counts, ploidy: u8) -> [f64; 3] {
-        // Reads for other alleles count against this one, so a sample with two alternative alleles
-        // has one copy in the row of each.
-        let depth = counts.site.depth;
-        let with = counts.allele_reads().min(depth);
+    fn costs(&self, Evidence { with, depth }: Evidence, ploidy: u8) -> [f64; 3] {
         let of = |with| costs(self.distributions, with, depth);
         let [none, one, two] = match self.table.get(depth as usize) {
             Some(known) => known.get_or_init(|| (0..=depth).map(of).collect())[with as usize],
@@ -107,7 +122,8 @@ impl Caller {
             1 => (["0", "", "1"], "."),
             _ => (["0/0", "0/1", "1/1"], "./."),
         };
-        let (depth, costs) = (counts.site.depth, self.costs(counts, ploidy));
+        let evidence = Evidence::of(counts);
+        let costs = self.costs(evidence, ploidy);
         let mut ranking = [0, 1, 2];
         ranking.sort_by(|a, b| costs[*a].total_cmp(&costs[*b]));
         let [best, second, _] = ranking;
@@ -115,7 +131,7 @@ impl Caller {
             cost.is_finite().then(|| (cost - costs[best] + 0.5).min(MAX_LIKELIHOOD) as u8)
         });
         Genotype {
-            name: if depth > 0 { names[best] } else { unknown },
+            name: if evidence.depth > 0 { names[best] } else { unknown },
             quality: likelihoods[second].min(Some(MAX_QUALITY)),
             likelihoods,
         }
@@ -139,10 +155,8 @@ fn the_copies_that_are_counted_are_those_of_the_genotype_that_is_called() {
         let caller =
             Caller::of(&if length == 0 { Change::Snv(0) } else { Change::Deletion(length) });
         for with in (0..=depth).step_by(depth as usize / 70 + 1).chain([depth / 32]) {
-            let counts = Counts {
-                site: sluice_pileups::pileup::Site { depth, reference: [0; 2] },
-                allele: [with, 0],
-            };
+            let site = sluice_pileups::pileup::Site { depth, reference: [0; 2] };
+            let counts = Counts::new(site, [with, 0]);
             for ploidy in 0..=2 {
                 let (name, count) =
                     (caller.call(&counts, ploidy).name, caller.count(&counts, ploidy));

@@ -12,8 +12,8 @@ use std::fs::File;
 use std::os::unix::fs::FileExt;
 
 /// A cell of its band, and what to add to its depth and to the strands of the reference and of the
-/// allele.
-type Entry = (usize, u64, [u64; 2], [u64; 2]);
+/// allele, and to the reads that show that elsewhere.
+type Entry = (usize, u64, [u64; 2], [u64; 2], u32);
 
 /// An offset in the file, and a length.
 type Extent = (u64, usize);
@@ -74,12 +74,15 @@ impl<'a> Grid<'a> {
     }
 
     #[inline]
-    fn add(&mut self, row: usize, sample: usize, Counts { site, allele }: Counts) -> Result<()> {
-        let entry = |row| (row * self.samples + sample, site.depth, site.reference, allele);
+    fn add(&mut self, row: usize, sample: usize, counts: Counts) -> Result<()> {
+        let Counts { site, allele, elsewhere } = counts;
+        let entry = |row| {
+            (row * self.samples + sample, site.depth, site.reference, allele, elsewhere.reads())
+        };
         if row < self.band_rows {
             let entry = entry(row);
             apply(&mut self.band, entry)
-        } else if site.depth == 0 && allele == [0, 0] {
+        } else if counts == Counts::default() {
             Ok(())
         } else {
             self.log(row / self.band_rows - 1, entry(row % self.band_rows))
@@ -158,9 +161,10 @@ fn replay(bytes: &[u8], band: &mut [Counts]) -> Result<Option<Extent>> {
 }
 
 #[inline]
-fn apply(band: &mut [Counts], (cell, depth, reference, allele): Entry) -> Result<()> {
+fn apply(band: &mut [Counts], (cell, depth, reference, allele, elsewhere): Entry) -> Result<()> {
     let counts = band.get_mut(cell).ok_or_else(undecodable)?;
     counts.site.depth += depth;
+    counts.elsewhere.add(elsewhere.into());
     for strand in 0..2 {
         counts.site.reference[strand] += reference[strand];
         counts.allele[strand] += allele[strand];

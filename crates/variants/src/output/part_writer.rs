@@ -3,7 +3,7 @@
 use super::compact;
 use super::vcf::{self};
 use crate::Variants;
-use crate::sites::OpenRepeats;
+use crate::repeats::Shifter;
 use sluice_mapreduce::{PartitionContext, Result, unwritable};
 use sluice_pileups::bgzf;
 use sluice_pileups::pileup::{Allele, Counts};
@@ -15,7 +15,7 @@ pub struct PartWriter<'a> {
     options: &'a Variants,
     reference: &'a Reference,
     out: compact::Writer<&'a mut dyn Write>,
-    repeats: OpenRepeats,
+    shifter: Shifter<'a>,
 }
 
 impl<'a> PartWriter<'a> {
@@ -34,7 +34,7 @@ impl<'a> PartWriter<'a> {
         let text_bytes = text.finish().map_err(unwritable)?;
         let samples = partition.labels.iter().cloned().collect();
         let out = compact::Writer::new(out, text_bytes, samples, options.style.0.clone());
-        Ok(PartWriter { options, reference, out, repeats: OpenRepeats::default() })
+        Ok(PartWriter { options, reference, out, shifter: Shifter::new(reference) })
     }
 
     /// A sample's index among the columns.
@@ -47,12 +47,7 @@ impl<'a> PartWriter<'a> {
 
     /// Whether an allele passes the thresholds, or is a given site.
     pub fn earns_row(&self, window: Window, allele: &Allele, counts: &[Counts]) -> Result<bool> {
-        Ok(self.options.thresholds.are_met_by(counts) || self.is_given(window, allele)?)
-    }
-
-    fn is_given(&self, window: Window, allele: &Allele) -> Result<bool> {
-        let sites = self.options.sites_near(window)?;
-        Ok(sites.is_some_and(|sites| sites.find(window, allele).is_some()))
+        Ok(self.options.thresholds.are_met_by(counts) || self.options.lists(window, allele)?)
     }
 
     /// Writes the row of an allele that has enough reads or is a given site, unless the reads are
@@ -61,19 +56,12 @@ impl<'a> PartWriter<'a> {
         &mut self,
         letters @ WindowLetters { window, .. }: &WindowLetters,
         allele: &Allele,
-        counts: &[Counts],
+        counts: &mut [Counts],
     ) -> Result<()> {
-        if let Some(unshifted) = self.options.as_unshifted(self.reference, letters, allele)? {
-            self.repeats.check(self.options, &unshifted, self.out.samples(), counts)?;
-            if !self.options.finds_alleles_at(*window, allele.offset) {
-                return Ok(());
-            }
-        } else if self.options.refuses_unshifted_reads() && self.is_given(*window, allele)? {
-            self.repeats.open(letters, allele, counts);
-        }
         if self.options.thresholds.depend_on_depth() && !self.earns_row(*window, allele, counts)? {
             return Ok(());
         }
+        self.options.calling_of(&mut self.shifter, *window, allele)?.mark(counts);
         let contig = &self.reference.contigs()[window.contig as usize].name;
         let position = window.start() + u64::from(allele.offset) + 1;
         let annex = |letters: &[u8]| self.out.write_annex(letters).map_err(unwritable);

@@ -104,7 +104,7 @@ fn parse<'a>(
 fn counts_in<'a>(field: impl Fn(&str) -> Option<&'a str>) -> Option<Counts> {
     let number = |key, place| field(key)?.split(',').nth(place)?.parse().ok();
     let site = Site { depth: number("DP", 0)?, reference: [number("ADF", 0)?, number("ADR", 0)?] };
-    Some(Counts { site, allele: [number("ADF", 1)?, number("ADR", 1)?] })
+    Some(Counts::new(site, [number("ADF", 1)?, number("ADR", 1)?]))
 }
 
 fn genotype_of(name: &str, quality: &str, likelihoods: &str) -> Option<Genotype> {

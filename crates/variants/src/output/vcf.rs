@@ -69,7 +69,7 @@ impl Info {
 
     pub fn of(samples: &[Counts], genotypes: bool) -> Info {
         let mut info = Info::default();
-        for counts @ Counts { site, allele } in samples {
+        for counts @ Counts { site, allele, .. } in samples {
             info.samples += u64::from(site.depth > 0);
             info.sums.site.depth += site.depth;
             for strand in [0, 1] {

@@ -10,12 +10,13 @@
 use super::mistake;
 use crate::Variants;
 use crate::output::{Places, Row};
+use crate::repeats::shifted_right;
 use crate::sites::{can_shift_left, change};
 use crate::summary::{RowsOf, Summary, SummedRow};
 use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
 use sluice_mapreduce::{Failure, PartFile, Result, disk};
-use sluice_pileups::pileup::{Allele, Change};
+use sluice_pileups::pileup::{Allele, Change, Elsewhere};
 use sluice_pileups::reference::Reference;
 use sluice_pileups::selection::{Region, unknown_contig};
 use sluice_pileups::window::{WIDTH, Window, read_normalized};
@@ -23,9 +24,6 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::fmt::{self, Display};
 use std::io::{self, Write};
 use std::path::PathBuf;
-
-/// An indel's other spellings are looked for within so many bases on either side.
-const MAX_SHIFT: u64 = 1000;
 
 /// An allele's contig, position and change, which are all that tell its row from others.
 pub type AlleleKey = (String, u64, Change);
@@ -70,37 +68,19 @@ impl NamedAllele {
         (self.contig.clone(), self.position, self.change.clone())
     }
 
-    /// The indels at other positions that give the same sequence as this one.
-    pub fn other_spellings(&self, reference: &Reference) -> Result<Vec<NamedAllele>> {
-        let contig = self.contig_in(reference)?;
-        let length = reference.contigs()[contig as usize].length;
-        let (inserted, deleted) = match &self.change {
-            Change::Snv(_) => return Ok(Vec::new()),
-            Change::Insertion(inserted) => (&inserted[..], 0),
-            Change::Deletion(length) => (&[][..], *length as usize),
-        };
-        let (first, mut letters) = ((self.position - 1).saturating_sub(MAX_SHIFT), Vec::new());
-        let span = first..self.position + deleted as u64 + MAX_SHIFT;
-        read_normalized(reference, contig, span, &mut letters)?;
-        let own = (self.position - 1 - first) as usize;
-        let unit = if deleted > 0 { &letters[own + 1..][..deleted] } else { inserted };
-        // The indel can move as far as the reference repeats its bases.
-        let due =
-            |at: usize| unit[(at as i64 - own as i64 - 1).rem_euclid(unit.len() as i64) as usize];
-        let repeats = |at: usize| letters[at] != b'N' && letters[at] == due(at);
-        let left = (0..own).rev().take_while(|anchor| repeats(anchor + 1));
-        let right =
-            (own + 1..letters.len() - deleted).take_while(|anchor| repeats(anchor + deleted));
-        let spell = |anchor: usize| NamedAllele {
+    /// Its spellings at so many following positions, which its repeat must reach.
+    pub fn further_right(&self, reference: &Reference, steps: u16) -> Result<Vec<NamedAllele>> {
+        let deleted = if let Change::Deletion(length) = self.change { length as usize } else { 0 };
+        let span = self.position - 1..self.position + u64::from(steps) + deleted as u64;
+        let mut letters = Vec::new();
+        read_normalized(reference, self.contig_in(reference)?, span, &mut letters)?;
+        let spell = |step: u16| NamedAllele {
             contig: self.contig.clone(),
-            position: first + anchor as u64 + 1,
-            reference: letters[anchor..=anchor + deleted].into(),
-            change: match deleted {
-                0 => Change::Insertion((anchor + 1..).take(unit.len()).map(due).collect()),
-                _ => self.change.clone(),
-            },
+            position: self.position + u64::from(step),
+            reference: letters[step.into()..][..=deleted].into(),
+            change: shifted_right(&self.change, step),
         };
-        Ok(left.chain(right).map(spell).filter(|other| other.end() <= length).collect())
+        Ok((1..=steps).map(spell).collect())
     }
 
     /// The last position of its `REF`.
@@ -108,7 +88,7 @@ impl NamedAllele {
         self.position - 1 + self.reference.len() as u64
     }
 
-    fn contig_in(&self, reference: &Reference) -> Result<u32> {
+    pub fn contig_in(&self, reference: &Reference) -> Result<u32> {
         let contig = reference.contig_id(self.contig.as_bytes());
         contig.ok_or_else(|| self.refusal(unknown_contig(&self.contig)))
     }
@@ -131,10 +111,16 @@ impl NamedAllele {
         self,
         numbers: &FxHashMap<&str, u32>,
         contigs: &[(&str, u64)],
+        elsewhere: Vec<Elsewhere>,
     ) -> Result<PlacedAllele> {
         let contig = numbers.get(&*self.contig).copied();
         let contig = contig.ok_or_else(|| self.refusal(unknown_contig(&self.contig)))?;
-        Ok(PlacedAllele { contig, contig_length: contigs[contig as usize].1, named: self })
+        Ok(PlacedAllele {
+            contig,
+            contig_length: contigs[contig as usize].1,
+            named: self,
+            elsewhere,
+        })
     }
 
     pub fn refusal(&self, why: impl Display) -> Failure {
@@ -153,8 +139,12 @@ impl NamedAllele {
         )))
     }
 
+    pub fn is_shifted_left(&self) -> bool {
+        self.position == 1 || !can_shift_left(&self.change, &self.reference)
+    }
+
     pub fn check_shifted_left(&self) -> Result<()> {
-        if self.position > 1 && can_shift_left(&self.change, &self.reference) {
+        if !self.is_shifted_left() {
             return Err(self.refusal(
                 "this indel is not shifted left, where reads show it; use bcftools norm -f with \
                  the reference",
@@ -186,6 +176,8 @@ pub struct PlacedAllele {
     /// Only a read that hangs over the end can have earned a row beyond it.
     contig_length: u64,
     pub named: NamedAllele,
+    /// What the client has found at its other spellings, for each sample that is meant. It may be empty.
+    pub elsewhere: Vec<Elsewhere>,
 }
 
 impl PlacedAllele {
@@ -345,7 +337,7 @@ fn add_rows_from_sums(
     for (window, places) in touching {
         let sums = table.take(window)?;
         for place in places {
-            let (PlacedAllele { contig, contig_length, named }, (home, allele)) =
+            let (PlacedAllele { contig, contig_length, named, .. }, (home, allele)) =
                 (&alleles[place], alleles[place].in_window());
             if let Some(letters) = sums.letters() {
                 let first = window.start().saturating_sub(named.position - 1) as usize;

@@ -32,8 +32,8 @@ pub struct FetchOptions {
     #[arg(conflicts_with_all = ["regions", "new_since"])]
     alleles: Vec<String>,
 
-    /// Answer with a warning if the job has not counted all of those regions, or if reads show one of
-    /// those indels at another position
+    /// Answer with a warning if the job has not counted all of those regions, or if the reads for
+    /// those indels at other positions cannot be looked for
     #[arg(long)]
     allow_partial: bool,
 
@@ -191,6 +191,14 @@ impl FetchOptions {
         let may_be_region = |text: &&String| !text.contains('/') && Path::new(text).is_file();
         let region_files = self.regions.iter().filter(may_be_region).cloned().collect();
         let regions = inline_bed_files(&self.regions)?;
-        Ok(Query { question, regions, region_files, alleles, samples, frequencies })
+        Ok(Query {
+            question,
+            regions,
+            region_files,
+            alleles,
+            elsewhere: Vec::new(),
+            samples,
+            frequencies,
+        })
     }
 }

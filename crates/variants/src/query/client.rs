@@ -3,7 +3,8 @@
 use super::alleles::{Findings, NamedAllele};
 use super::args::AnswerFormat;
 use super::frame::TableFile;
-use super::partial::{IfPartial, with_reads};
+use super::partial::IfPartial;
+use super::spellings::{self, with_reads};
 use super::{MAX_PLANNED_REGIONS, Query, Question, quality};
 use crate::Variants;
 use crate::options::Format;
@@ -124,10 +125,14 @@ impl Asked {
     fn ask(&self, holders: &mut dyn Holders) -> Result<Vec<PathBuf>> {
         match (&self.query.alleles, self.since) {
             (Some(alleles), _) => {
-                let (answers, reach, findings) = ask_alleles(holders, &self.query, alleles)?;
-                self.if_partial
-                    .check_spellings(holders, reach, &self.query, alleles, &findings)
-                    .map(|()| answers)
+                let (answers, reach) = ask_alleles(holders, &self.query, alleles)?;
+                let elsewhere = spellings::find(holders, reach, &self.query, self.if_partial)?;
+                if elsewhere.iter().all(Vec::is_empty) {
+                    return Ok(answers);
+                }
+                let query = Query { elsewhere, ..self.query.clone() };
+                let mut answers = holders.ask(reach, query.selection())?;
+                Findings::take_from(&mut answers).map(|_| answers)
             }
             (None, None) => self.ask_rows(holders, Reach::Rows, &self.query),
             (None, Some(earlier))
@@ -193,19 +198,19 @@ pub(super) fn ask_records(
     holders.ask(Reach::Records, query.selection())
 }
 
-/// Also returns how far the answers reach, and what they have found.
+/// Also returns how far the answers reach.
 fn ask_alleles(
     holders: &mut dyn Holders,
     query: &Query,
     alleles: &[NamedAllele],
-) -> Result<(Vec<PathBuf>, Reach, Findings)> {
+) -> Result<(Vec<PathBuf>, Reach)> {
     let mut need = String::new();
     if !matches!(holders.records(), StoredRecords::In(_)) {
         let mut answers = holders.ask(Reach::Rows, query.selection())?;
         let findings = Findings::take_from(&mut answers)?;
         let Some((_, first)) = findings.without_rows(alleles).next() else {
             findings.check_the_rest(alleles, || options_of(holders))?;
-            return Ok((answers, Reach::Rows, findings));
+            return Ok((answers, Reach::Rows));
         };
         first.check_shifted_left()?;
         need = format!("the output has no row for {first}");
@@ -219,7 +224,7 @@ fn ask_alleles(
     let with_reads = with_reads(holders, Reach::Records, &unshifted)?;
     let mut useless = unshifted.iter().filter(|allele| !with_reads.contains(&allele.key()));
     useless.try_for_each(NamedAllele::check_shifted_left)?;
-    Ok((answers, Reach::Records, findings))
+    Ok((answers, Reach::Records))
 }
 
 /// Visits the rows of some parts, and returns what their header says of the reference.

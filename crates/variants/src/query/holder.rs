@@ -105,8 +105,9 @@ fn carriers(piece: &Piece<'_>, out: &mut dyn Write) -> io::Result<()> {
                 let [reference, allele] =
                     [&reference, &allele].map(|text| String::from_utf8_lossy(text));
                 let all = row.counts.iter().enumerate();
-                for (sample, counts) in all.filter(|(_, counts)| thresholds.are_met_alone(counts)) {
-                    let Counts { site, allele: reads } = *counts;
+                for (sample, counts) in all.filter(|(_, counts)| thresholds.make_a_carrier(counts))
+                {
+                    let Counts { site, allele: reads, .. } = *counts;
                     let place = [Value::Text(row.contig), Value::Integer(row.position)];
                     let names = [&*reference, &*allele, run.names[sample]].map(Value::Text);
                     let numbers = [site.depth].into_iter().chain(site.reference).chain(reads);

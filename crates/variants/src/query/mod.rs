@@ -15,6 +15,7 @@
 //! | [`piece`] | one part, cut to the rows and samples of a plan |
 //! | [`holder`] | that part's answer to each question |
 //! | [`alleles`] | alleles that are asked for by name, and may have no row |
+//! | [`spellings`] | the reads that show such an indel at other positions |
 //! | [`coverage`], [`quality`] | the questions whose answers have a line for each sample |
 //! | [`partial`] | refusing an answer that would lack something unseen |
 //! | [`client`] | asking, and putting the answers together |
@@ -31,17 +32,19 @@ mod partial;
 mod piece;
 mod plan;
 mod quality;
+mod spellings;
 
 pub use args::FetchOptions;
 pub use holder::answer;
 pub use plan::plan;
 
-pub use alleles::NamedAllele;
+use alleles::NamedAllele;
 use groups::Groups;
 use names::SampleNames;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use sluice_mapreduce::{Failure, Selection};
+use sluice_pileups::pileup::Elsewhere;
 use std::io::{self, Read};
 use std::path::Path;
 
@@ -77,6 +80,8 @@ struct Query {
     region_files: Vec<String>,
     /// If present, only these alleles are meant.
     alleles: Option<Vec<NamedAllele>>,
+    /// For each of those, what its samples have at other spellings. A row stays as it is if that is empty or absent.
+    elsewhere: Vec<Vec<Elsewhere>>,
     samples: SampleNames,
     /// Present if each row is to have `AC`, `AN` and `AF`, of all those samples and of these groups.
     frequencies: Option<Groups>,

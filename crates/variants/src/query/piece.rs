@@ -3,7 +3,7 @@
 //! Of an ordinary part, only the blocks that have those rows are read. Of a version, only their windows are, and
 //! only in the pileups of those samples. Each row keeps the `INFO` of the whole cohort.
 
-use super::alleles::{Findings, NamedAllele, rows_for};
+use super::alleles::{Findings, PlacedAllele, rows_for};
 use super::names::Samples;
 use super::plan::Plan;
 use super::quality::Markers;
@@ -16,7 +16,7 @@ use rayon::iter::{IntoParallelRefIterator, ParallelIterator};
 use rustc_hash::{FxHashMap, FxHashSet};
 use sluice_mapreduce::cohort::{Subset, Version};
 use sluice_mapreduce::{PartBytes, Reach};
-use sluice_pileups::pileup::Change;
+use sluice_pileups::pileup::{Change, Elsewhere};
 use std::io;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
@@ -25,7 +25,7 @@ const RUN_BYTES: u64 = 1 << 20;
 
 /// Some rows, whether each has been met, and the alleles that ask for it.
 type Wanted<'a> =
-    FxHashMap<(&'a str, u64, &'a Change), (AtomicBool, Vec<(usize, &'a NamedAllele)>)>;
+    FxHashMap<(&'a str, u64, &'a Change), (AtomicBool, Vec<(usize, &'a PlacedAllele)>)>;
 
 pub struct Piece<'a> {
     pub plan: &'a Plan,
@@ -158,9 +158,9 @@ impl Piece<'_> {
 
 fn wanted_by(plan: &Plan) -> Option<Wanted<'_>> {
     let mut wanted = Wanted::default();
-    for (place, named) in plan.alleles.as_ref()?.iter().map(|allele| &allele.named).enumerate() {
+    for (place, allele @ PlacedAllele { named, .. }) in plan.alleles.as_ref()?.iter().enumerate() {
         let (_, asking) = wanted.entry((&named.contig, named.position, &named.change)).or_default();
-        asking.push((place, named));
+        asking.push((place, allele));
     }
     Some(wanted)
 }
@@ -218,24 +218,38 @@ impl Run<'_> {
     pub fn for_each_row(&self, visit: &mut RowVisitor<'_>) -> io::Result<()> {
         let mut counts = Vec::new();
         let mut cut = |row: Row<'_>| {
-            if !self.has(&row)? {
-                return Ok(());
+            let Some(elsewhere) = self.find(&row)? else { return Ok(()) };
+            if self.picks.is_none() && elsewhere.is_empty() {
+                return visit(row);
             }
-            let Some((picks, cells)) = self.picks else { return visit(row) };
             counts.clear();
-            counts.extend(picks.iter().map(|place| row.counts[*place]));
-            visit(Row { info: Some(row.info()), counts: &counts, cells, ..row })
+            let mut row = Row { ..row };
+            match self.picks {
+                Some((picks, cells)) => {
+                    counts.extend(picks.iter().map(|place| row.counts[*place]));
+                    row.info = Some(row.info());
+                    row.cells = cells;
+                }
+                None => counts.extend_from_slice(row.counts),
+            }
+            counts.iter_mut().zip(elsewhere).for_each(|(cell, found)| cell.elsewhere = *found);
+            visit(Row { counts: &counts, ..row })
         };
         self.blocks.iter().try_for_each(|block| block.for_each_row(&mut cut))
     }
 
-    /// Whether a row is meant. Fails if it is asked for with another `REF`.
-    fn has(&self, row @ &Row { contig, position, change, .. }: &Row<'_>) -> io::Result<bool> {
+    /// If a row is meant, returns what the client has found [elsewhere](PlacedAllele::elsewhere). Fails if it is
+    /// asked for with another `REF`.
+    fn find(
+        &self,
+        row @ &Row { contig, position, change, .. }: &Row<'_>,
+    ) -> io::Result<Option<&[Elsewhere]>> {
         let Some(wanted): Option<&Wanted<'_>> = self.wanted else {
-            return Ok(self.places.has_any(contig.as_bytes(), position, position));
+            return Ok(self.places.has_any(contig.as_bytes(), position, position).then_some(&[]));
         };
-        let Some((met, asking)) = wanted.get(&(contig, position, change)) else { return Ok(false) };
+        let Some((met, asking)) = wanted.get(&(contig, position, change)) else { return Ok(None) };
         met.store(true, Relaxed);
-        asking.iter().try_for_each(|(_, allele)| allele.check_row(row)).map(|()| true)
+        asking.iter().try_for_each(|(_, allele)| allele.named.check_row(row))?;
+        Ok(asking.first().map(|(_, allele)| &allele.elsewhere[..]))
     }
 }

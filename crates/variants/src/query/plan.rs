@@ -1,6 +1,6 @@
 //! Checks a query against the header of an output, and says which of its parts and batches can answer.
 
-use super::alleles::PlacedAllele;
+use super::alleles::{NamedAllele, PlacedAllele};
 use super::coverage::Targets;
 use super::groups::Grouping;
 use super::names::{SampleNames, Samples};
@@ -63,9 +63,11 @@ impl Plan {
             return Err(Failure::Input(format!("--regions: {problem}")));
         }
         let mut warnings = Vec::new();
-        let placed = query.alleles.map(|alleles| {
-            alleles.into_iter().map(|allele| allele.place(&numbers, &contigs)).collect()
-        });
+        let mut elsewhere = query.elsewhere.into_iter();
+        let place = |allele: NamedAllele| {
+            allele.place(&numbers, &contigs, elsewhere.next().unwrap_or_default())
+        };
+        let placed = query.alleles.map(|alleles| alleles.into_iter().map(place).collect());
         let alleles: Option<Vec<PlacedAllele>> = Option::<Result<_>>::transpose(placed)?;
         regions.extend(alleles.iter().flatten().map(PlacedAllele::region));
         let is_narrow = alleles.is_some() || !regions.is_empty();

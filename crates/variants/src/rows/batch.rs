@@ -4,6 +4,7 @@
 //! and every reducer would make the same ones.
 
 use super::SpillBuffer;
+use crate::repeats::Strays;
 use sluice_mapreduce::Result;
 use sluice_pileups::lookahead::Lookahead;
 use sluice_pileups::pileup::{Allele, Change, Counts, Lookup, Strands, decode_strands};
@@ -92,6 +93,7 @@ impl Batch {
     pub fn count(
         &self,
         pileups: &SpillBuffer<'_>,
+        strays: &Strays,
         mut visit: impl FnMut(&[u8], &mut [Counts], u16) -> Result<()>,
     ) -> Result<()> {
         let mut lookup = Lookup::new(&self.alleles);
@@ -106,6 +108,7 @@ impl Batch {
                     (counts[*row].allele, *carriers) = (*reads, rest);
                 }
             }
+            strays.add_to(sample, &self.alleles, counts);
             visit(sample, counts, read_length)
         })?;
         // The base that an indel is anchored on is in its sample's pileup.

@@ -10,27 +10,21 @@ use rustc_hash::FxHashMap;
 use sluice_mapreduce::{PartitionContext, Result};
 use sluice_pileups::lookahead::Lookahead;
 use sluice_pileups::pileup::Allele;
-use sluice_pileups::reference::Reference;
-use sluice_pileups::window::{Key, LazyLetters, WIDTH, WindowLetters};
+use sluice_pileups::window::{Key, LazyLetters, WIDTH, Window, WindowLetters};
 
 /// Stands for the reads of an allele that one sample has passed alone.
 const PASSED: u64 = u64::MAX;
 
 pub struct Candidates<'a> {
     options: &'a Variants,
-    reference: &'a Reference,
     partition: &'a PartitionContext<'a>,
     /// The reads of all samples for each short allele of the window, or [`PASSED`].
     sums: FxHashMap<Allele, u64>,
 }
 
 impl<'a> Candidates<'a> {
-    pub fn new(
-        options: &'a Variants,
-        reference: &'a Reference,
-        partition: &'a PartitionContext<'a>,
-    ) -> Candidates<'a> {
-        Candidates { options, reference, partition, sums: FxHashMap::default() }
+    pub fn new(options: &'a Variants, partition: &'a PartitionContext<'a>) -> Candidates<'a> {
+        Candidates { options, partition, sums: FxHashMap::default() }
     }
 
     /// Notes all of one sample's reads for a short allele, and its depth there if that is known.
@@ -54,10 +48,9 @@ impl<'a> Candidates<'a> {
         }
     }
 
-    fn is_found(&self, letters: &LazyLetters<'_>, allele: &Allele, sum: u64) -> Result<bool> {
-        Ok(sum >= self.options.thresholds.min_cohort_alt_reads.unwrap_or(PASSED)
-            && (self.options.finds_alleles_at(letters.window, allele.offset)
-                || self.options.as_unshifted(self.reference, letters.get()?, allele)?.is_some()))
+    fn is_found(&self, window: Window, allele: &Allele, sum: u64) -> bool {
+        sum >= self.options.thresholds.min_cohort_alt_reads.unwrap_or(PASSED)
+            && self.options.finds_alleles_at(window, allele.offset)
     }
 
     /// Ends a window whose short alleles have all been offered. Takes the records of its long
@@ -80,9 +73,14 @@ impl<'a> Candidates<'a> {
             while let Some(earlier) = listed.next_if(|listed| *listed < row) {
                 push(earlier, Carriers::default())?;
             }
+            // A partition also gets the records that only its rows' genotypes need.
+            if !self.partition.keys.contains(&letters.window.place_of_row(&row.allele, b'N')) {
+                continue;
+            }
             let weights = carriers.reads().map(|reads| self.weigh(reads, None));
             let sum = weights.fold(0, u64::saturating_add);
-            if listed.next_if_eq(&row).is_some() || self.is_found(letters, &row.allele, sum)? {
+            if listed.next_if_eq(&row).is_some() || self.is_found(letters.window, &row.allele, sum)
+            {
                 push(row, carriers)?;
             }
         }
@@ -99,7 +97,7 @@ impl<'a> Candidates<'a> {
         let given = sites.iter().flat_map(|sites| sites.in_window(window)).cloned();
         let mut found = Vec::new();
         for (allele, sum) in std::mem::take(&mut self.sums) {
-            found.extend(self.is_found(letters, &allele, sum)?.then_some(allele));
+            found.extend(self.is_found(window, &allele, sum).then_some(allele));
         }
         let alleles = found.into_iter().chain(given);
         let rows = alleles.map(|allele| Ok(Row::new(allele, letters.get()?)));

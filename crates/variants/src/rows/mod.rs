@@ -17,6 +17,7 @@ pub use spill_buffer::SpillBuffer;
 
 use crate::Variants;
 use crate::output::{Grid, PartWriter};
+use crate::repeats::{Shifter, Strays};
 use sluice_mapreduce::{PartitionContext, Records, Result};
 use sluice_pileups::lookahead::Lookahead;
 use sluice_pileups::mates::Paired;
@@ -41,26 +42,34 @@ pub fn reduce(
         records
     };
     let mut part = PartWriter::new(options, reference, partition, out)?;
-    let mut candidates = Candidates::new(options, reference, partition);
+    let mut candidates = Candidates::new(options, partition);
+    let mut shifter = Shifter::new(reference);
     let (mut pileups, mut pileup) = (SpillBuffer::new(partition.workspace), Pileup::default());
     for_each_window(options, reference, partition, records, |letters, records| {
         pileups.clear();
+        let mut strays =
+            Strays::new(letters.window, options.repeats_in(&mut shifter, letters.window)?);
         while let Some((sample, value)) = records.next_pileup(letters.window)? {
             pileups.push(sample, value)?;
-            if !options.only_sites || options.refuses_unshifted_reads() {
+            strays.add_pileup(sample, value)?;
+            if !options.only_sites {
                 let min_reads = options.thresholds.min_relevant_reads();
                 for_each_allele(options, value, min_reads, &mut pileup, |allele, reads, depth| {
                     candidates.offer(allele, reads, depth)
                 })?;
             }
         }
-        candidates.for_each_batch(letters, records, |batch| {
-            let mut grid =
-                Grid::new(partition.workspace, batch.alleles.len(), partition.labels.len());
-            batch.count(&pileups, |sample, counts, _| {
-                grid.add_sample(part.column_of(sample)?, counts)
-            })?;
-            grid.for_each(|row, counts| part.write_row(letters.get()?, &batch.alleles[row], counts))
+        strays.finish(partition.workspace, records, |strays, records| {
+            candidates.for_each_batch(letters, records, |batch| {
+                let mut grid =
+                    Grid::new(partition.workspace, batch.alleles.len(), partition.labels.len());
+                batch.count(&pileups, strays, |sample, counts, _| {
+                    grid.add_sample(part.column_of(sample)?, counts)
+                })?;
+                grid.for_each(|row, counts| {
+                    part.write_row(letters.get()?, &batch.alleles[row], counts)
+                })
+            })
         })
     })?;
     part.finish()

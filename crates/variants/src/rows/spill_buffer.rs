@@ -1,7 +1,8 @@
 //! The records of one window, kept between the pass that finds its rows and those that fill them.
 //! What does not fit in memory goes to a temporary file, so any number of samples will do.
 
-use sluice_mapreduce::{Result, Workspace, disk};
+use sluice_mapreduce::{Records, Result, Workspace, disk};
+use std::borrow::Cow;
 use std::fs::File;
 use std::os::unix::fs::FileExt;
 
@@ -49,23 +50,56 @@ impl<'a> SpillBuffer<'a> {
 
     /// Visits the records in the order in which they came.
     pub fn for_each(&self, mut visit: impl FnMut(&[u8], &[u8]) -> Result<()>) -> Result<()> {
-        let mut visit_all = |mut batch: &[u8]| {
-            while let [key_bytes, value_bytes, ..] = *batch.as_chunks().0 {
-                let (key, value);
-                batch = &batch[2 * size_of::<usize>()..];
-                (key, batch) = batch.split_at(usize::from_ne_bytes(key_bytes));
-                (value, batch) = batch.split_at(usize::from_ne_bytes(value_bytes));
-                visit(key, value)?;
-            }
-            Ok(())
-        };
-        let (mut start, mut batch) = (0, Vec::new());
-        for (&end, file) in self.ends.iter().zip(self.file.iter().cycle()) {
-            batch.resize((end - start) as usize, 0);
-            file.read_exact_at(&mut batch, start).map_err(disk(&self.workspace.folder))?;
-            visit_all(&batch)?;
-            start = end;
+        let mut records = self.records();
+        while let Some((key, value)) = records.next()? {
+            visit(key, value)?;
         }
-        visit_all(&self.batch)
+        Ok(())
+    }
+
+    /// The same, one at a time.
+    pub fn records(&self) -> impl Records {
+        Reader { buffer: self, loaded_batches: 0, batch: Cow::Borrowed(&[]), taken_bytes: 0 }
+    }
+}
+
+struct Reader<'a> {
+    buffer: &'a SpillBuffer<'a>,
+    loaded_batches: usize,
+    batch: Cow<'a, [u8]>,
+    taken_bytes: usize,
+}
+
+impl Reader<'_> {
+    fn load_next_batch(&mut self) -> Result<()> {
+        let SpillBuffer { workspace, batch, file, ends } = self.buffer;
+        match ends.get(self.loaded_batches).zip(file.as_ref()) {
+            Some((end, file)) => {
+                let start = ends[..self.loaded_batches].last().copied().unwrap_or(0);
+                let batch = self.batch.to_mut();
+                batch.resize((end - start) as usize, 0);
+                file.read_exact_at(batch, start).map_err(disk(&workspace.folder))?;
+            }
+            None => self.batch = Cow::Borrowed(batch),
+        }
+        self.loaded_batches += 1;
+        self.taken_bytes = 0;
+        Ok(())
+    }
+}
+
+impl Records for Reader<'_> {
+    fn next(&mut self) -> Result<Option<(&[u8], &[u8])>> {
+        while self.taken_bytes == self.batch.len() && self.loaded_batches <= self.buffer.ends.len()
+        {
+            self.load_next_batch()?;
+        }
+        let rest = &self.batch[self.taken_bytes..];
+        let [key_bytes, value_bytes, ..] = *rest.as_chunks().0 else { return Ok(None) };
+        let lengths_bytes = 2 * size_of::<usize>();
+        let (key, rest) = rest[lengths_bytes..].split_at(usize::from_ne_bytes(key_bytes));
+        let value = &rest[..usize::from_ne_bytes(value_bytes)];
+        self.taken_bytes += lengths_bytes + key.len() + value.len();
+        Ok(Some((key, value)))
     }
 }

@@ -9,21 +9,20 @@
 //! | `published` | reading the rows of a VCF or a BCF file |
 //! | `vetting` | which of their alleles can be counted, and what becomes of the others |
 //! | `packed` | the sorted form |
-//! | `unshifted` | the refusal of reads that show one of them elsewhere |
 
 mod packed;
 mod published;
-mod unshifted;
 mod vetting;
 
 pub use packed::{Block, Totals};
-pub use unshifted::OpenRepeats;
 pub use vetting::{SiteRules, can_shift_left, change};
 
+use crate::repeats::Shifter;
 use packed::{Packed, Packer};
 use serde::{Deserialize, Serialize};
 use sluice_mapreduce::{Cache, ContentHash, Failure, Host, KeyRange, Result, Workspace, disk};
 use sluice_pileups::Storage;
+use sluice_pileups::reference::Reference;
 use sluice_pileups::selection::{Compressed, Region, Regions, unreadable};
 use sluice_pileups::window::{KEY_BYTES, Window};
 use std::cell::RefCell;
@@ -138,6 +137,23 @@ impl Sites {
             }
         }
         Ok(Some(Regions::new(regions)))
+    }
+
+    /// The positions of their other spellings further right, where a repeat ends in its window.
+    pub fn repeats(&self, reference: &Reference) -> Result<Regions> {
+        let packed = self.open()?;
+        let mut shifter = Shifter::new(reference);
+        let mut repeats = Vec::new();
+        for number in 0..packed.manifest.blocks.len() {
+            for (window, allele) in &self.unpack(&packed, number)?.sites {
+                if let Some(steps @ 1..) = shifter.steps_within(*window, allele)? {
+                    let start = window.start() as u32 + u32::from(allele.offset) + 1;
+                    let end = start + u32::from(steps);
+                    repeats.push(Region { contig: window.contig, start, end });
+                }
+            }
+        }
+        Ok(Regions::new(repeats))
     }
 
     /// The windows that have sites and lie in a partition, if only in part. They ascend.

@@ -4,10 +4,12 @@
 //! those. All that get no row are counted by reason. A list that cannot be meant for this reference is refused.
 
 use super::published::{Row, RowNumber};
+use crate::repeats::Shifter;
 use sluice_mapreduce::{ContentHash, Failure, Result};
-use sluice_pileups::pileup::Change;
+use sluice_pileups::pileup::{Allele, Change};
 use sluice_pileups::reference::{LastBlock, Reference, normalize_base};
 use sluice_pileups::selection::{Regions, hash, unknown_contig};
+use sluice_pileups::window::{WIDTH, Window};
 use std::collections::BTreeMap;
 use std::path::Path;
 
@@ -25,12 +27,20 @@ pub struct SiteRules<'a> {
     pub keep_ids: bool,
     pub skip_unusable: bool,
     pub genotypes: bool,
+    pub only_sites: bool,
 }
 
 impl SiteRules<'_> {
     pub(super) fn hash(self) -> ContentHash {
-        let SiteRules { reference, regions, keep_ids, skip_unusable, genotypes } = self;
-        hash(&(reference.hash(), regions, keep_ids, skip_unusable, genotypes))
+        let SiteRules { reference, regions, keep_ids, skip_unusable, genotypes, only_sites } = self;
+        hash(&(
+            reference.hash(),
+            regions,
+            keep_ids,
+            skip_unusable,
+            genotypes,
+            genotypes && only_sites,
+        ))
     }
 }
 
@@ -71,6 +81,9 @@ pub struct Vetting<'a> {
     usable: u64,
     /// For each reason, the number of alleles and the place of the first.
     skipped: BTreeMap<Reason, (u64, RowNumber)>,
+    /// The same for the indels that get a row, but may get no genotypes.
+    uncalled: Option<(u64, RowNumber)>,
+    shifter: Shifter<'a>,
     warnings: Vec<String>,
     /// The last row's contig, and its number in the reference.
     contig: (String, Option<u32>),
@@ -83,7 +96,20 @@ pub struct Vetting<'a> {
 impl<'a> Vetting<'a> {
     pub fn new(path: &'a Path, rules: SiteRules<'a>) -> Vetting<'a> {
         let (usable, skipped, warnings, contig, last_block, letters, allele) = Default::default();
-        Vetting { path, rules, usable, skipped, warnings, contig, last_block, letters, allele }
+        let shifter = Shifter::new(rules.reference);
+        Vetting {
+            path,
+            rules,
+            usable,
+            skipped,
+            uncalled: None,
+            shifter,
+            warnings,
+            contig,
+            last_block,
+            letters,
+            allele,
+        }
     }
 
     /// Calls `take` with the contig, the position from 0, the change and the ID of each site of a row.
@@ -127,6 +153,9 @@ impl<'a> Vetting<'a> {
             }
             self.usable += 1;
             if is_wanted {
+                if self.rules.genotypes && self.is_cut_off(contig, position, &change)? {
+                    self.uncalled.get_or_insert((0, row.number)).0 += 1;
+                }
                 take(contig, position, &change, id)?;
             }
         }
@@ -159,6 +188,20 @@ impl<'a> Vetting<'a> {
             self.letters.escape_ascii()
         );
         self.reject(row, Reason::WrongReference, all(), || problem).map(|()| None)
+    }
+
+    /// Whether an indel's repeat goes on in the next window, or beyond the regions.
+    fn is_cut_off(&mut self, contig: u32, position: u32, change: &Change) -> Result<bool> {
+        let allele = Allele { offset: (position % WIDTH) as u16, change: change.clone() };
+        let steps = self.shifter.steps_within(Window::of(contig, position), &allele)?;
+        let is_in_regions = |steps: u16| {
+            let positions = u64::from(position)..=u64::from(position) + u64::from(steps);
+            self.rules
+                .regions
+                .filter(|_| !self.rules.only_sites)
+                .is_none_or(|regions| regions.covers(contig, positions))
+        };
+        Ok(!steps.is_some_and(is_in_regions))
     }
 
     fn keeps_unshifted(&mut self, row: &Row<'_>) -> Result<bool> {
@@ -201,6 +244,12 @@ impl<'a> Vetting<'a> {
 
     /// Returns the warnings.
     pub fn finish(mut self) -> Result<Vec<String>> {
+        if let Some((indels, first)) = self.uncalled {
+            self.warnings.push(format!(
+                "--sites: {indels} indels get counts but no genotypes (first in {first}), since their repeats \
+                 cross a multiple of {WIDTH} or leave --regions"
+            ));
+        }
         let counts = self.skipped.iter().map(|(reason, (alleles, first))| {
             format!("{alleles} {} (first in {first})", reason.describe())
         });

@@ -34,7 +34,7 @@ pub fn map(
     records: &mut dyn Records,
     out: &mut dyn Append,
 ) -> Result<()> {
-    if options.only_sites && !options.refuses_unshifted_reads() {
+    if options.only_sites {
         return Ok(());
     }
     let (mut records, reader) = (Lookahead::new(records), LetterReader::new(reference));
@@ -97,7 +97,7 @@ pub fn reduce(
     records: &mut dyn Records,
     out: &mut dyn Append,
 ) -> Result<()> {
-    let mut candidates = Candidates::new(options, reference, partition);
+    let mut candidates = Candidates::new(options, partition);
     let mut out = Broadcaster::new(reference, partition, out)?;
     let mut pieces = SpillBuffer::new(partition.workspace);
     let (mut key, mut sum) = (Vec::new(), Vec::new());

@@ -56,7 +56,7 @@ impl Staged for Counting {
                 Ok(())
             }
             0 => alleles::map(&self.options, self.reference()?, partition, records, out),
-            _ => answers::map(self.reference()?, partition, records, broadcast, out),
+            _ => answers::map(&self.options, self.reference()?, partition, records, broadcast, out),
         }
     }
 

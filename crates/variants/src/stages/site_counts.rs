@@ -166,7 +166,7 @@ mod tests {
         prop::collection::btree_map(0..3072u16, site, 1..60).prop_map(|sites| {
             let rows = sites.into_iter().flat_map(|(offset, (depth, reference, alleles))| {
                 alleles.into_iter().map(move |allele| {
-                    let counts = Counts { site: Site { depth, reference }, allele };
+                    let counts = Counts::new(Site { depth, reference }, allele);
                     (Allele { offset, change: Change::Snv(0) }, counts)
                 })
             });

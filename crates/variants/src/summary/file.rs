@@ -38,6 +38,9 @@ pub struct Manifest {
     /// Whether each row is followed by its ID.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub has_ids: bool,
+    /// Whether each row also says [how it is called](crate::repeats::Calling).
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub has_callings: bool,
     /// The names of the contigs that the tables have, by their numbers.
     pub contigs: BTreeMap<u32, String>,
     pub sums: TableSize,
@@ -111,9 +114,8 @@ impl<'a> Summary<'a> {
             }
             let (mut chunk, mut annex) = (table.decode(body).map_err(failed)?, annex.start);
             while chunk.items_left() > 0 {
-                let row = chunk
-                    .row(window, annex, self.manifest.has_ids)
-                    .ok_or_else(|| failed(unreadable()))?;
+                let row =
+                    chunk.row(window, annex, &self.manifest).ok_or_else(|| failed(unreadable()))?;
                 annex = row.annex.end;
                 if wants(contig, row.position(), row.position()) {
                     visit(row)?;

@@ -5,11 +5,12 @@
 
 use super::file::{Manifest, RowsOf, Summary, Table, TableSize, TableWriter};
 use super::tally::{Detail, Side, Tally, Term};
-use super::{Pileups, Support, unreadable};
+use super::{Support, unreadable};
 use crate::Variants;
 use crate::output::preamble;
-use sluice_mapreduce::cohort::{Schema, Update};
-use sluice_mapreduce::{KeyRange, PartitionContext, Records, Result, disk, unwritable};
+use crate::repeats::Shifter;
+use sluice_mapreduce::cohort::Update;
+use sluice_mapreduce::{KeyRange, PartitionContext, Result, disk, unwritable};
 use sluice_pileups::pileup::{Sign, SiteSums};
 use sluice_pileups::reference::Reference;
 use sluice_pileups::window::{LetterReader, WIDTH, Window, WindowLetters};
@@ -42,7 +43,6 @@ pub fn summarize(
         let before = Side::new(options, workspace, Sign::Minus, before);
         pass.run(reference, span, &mut [before, Side::new(options, workspace, Sign::Plus, after)])?;
     }
-    check_unshifted(options, reference, partition, update, &pass.with_unshifted)?;
     let (sums, rows) = pass.finish(&mut contigs)?;
     spool.rewind().map_err(disk(&workspace.folder))?;
     io::copy(&mut spool, out).map_err(unwritable)?;
@@ -62,6 +62,7 @@ pub fn summarize(
         style: options.style.0.clone(),
         keys: partition.keys.clone(),
         has_ids: options.keeps_ids(),
+        has_callings: options.takes_spellings(),
         contigs: contigs.into_iter().map(named).collect(),
         sums,
         rows,
@@ -70,49 +71,11 @@ pub fn summarize(
     manifest.write(out).map_err(unwritable)
 }
 
-/// Whether unshifted reads change a genotype takes each sample's own counts. So the changed samples' rows are made
-/// in these windows, as a job without a store makes them, and are thrown away.
-fn check_unshifted(
-    options: &Variants,
-    reference: &Reference,
-    partition: &PartitionContext<'_>,
-    update: &Update<'_>,
-    windows: &BTreeSet<Window>,
-) -> Result<()> {
-    if windows.is_empty() {
-        return Ok(());
-    }
-    let mut options = options.clone();
-    (options.only_sites, options.thresholds.min_cohort_alt_reads) = (true, None);
-    for window in windows {
-        let next = Window { index: window.index + 1, ..*window };
-        let keys = &KeyRange { start: Some(window.key().into()), end: Some(next.key().into()) };
-        let (mut records, mut labels) = (update.after(keys)?, BTreeSet::new());
-        while let Some((key, _)) = records.next()? {
-            labels.insert(String::from_utf8_lossy(Pileups.label(key)?).into_owned());
-        }
-        let partition =
-            &PartitionContext { keys, ..PartitionContext::sole(&labels, partition.workspace) };
-        crate::rows::reduce(
-            &options,
-            reference,
-            partition,
-            &mut update.after(keys)?,
-            &mut io::sink(),
-        )?;
-    }
-    Ok(())
-}
-
 /// The runs of a range's windows that the job needs. With regions, the store may have many more.
 fn spans(options: &Variants, range: &KeyRange) -> Vec<KeyRange> {
     let Some(regions) = &options.prepared.0.regions else { return vec![KeyRange::ALL] };
-    // Reads may show a site's indel in the next window.
-    let reach = u64::from(options.refuses_unshifted_reads());
     let keys = regions.windows().map(|window| u64::from_be_bytes(window.key()));
-    let keys = keys.flat_map(|key| key..=key + reach);
-    let mut keys = Vec::from_iter(keys.filter(|key| range.contains(&key.to_be_bytes())));
-    keys.dedup();
+    let keys = Vec::from_iter(keys.filter(|key| range.contains(&key.to_be_bytes())));
     let bound = |key: u64| Some(key.to_be_bytes().into());
     let span = |run: &[u64]| KeyRange { start: bound(run[0]), end: bound(run[run.len() - 1] + 1) };
     keys.chunk_by(|key, next| *next <= key + 1).map(span).collect()
@@ -131,9 +94,6 @@ struct Pass<'a, S, R> {
     earlier_rows: Table<'a>,
     /// The windows whose given sites have no row yet. They get one even where no read lies.
     lacking_sites: BTreeSet<Window>,
-    detail: Detail,
-    /// The windows in which a sample's reads show a given indel further right.
-    with_unshifted: BTreeSet<Window>,
     tally: Tally<'a>,
     positions: Vec<SiteSums>,
     sums: TableWriter<S>,
@@ -147,8 +107,6 @@ impl<'a, S: Write, R: Write> Pass<'a, S, R> {
             earlier_sums: Table::default(),
             earlier_rows: Table::default(),
             lacking_sites: BTreeSet::new(),
-            detail,
-            with_unshifted: BTreeSet::new(),
             tally: Tally::new(options, detail),
             positions: vec![SiteSums::default(); WIDTH as usize],
             sums: TableWriter::new(sums),
@@ -198,18 +156,9 @@ impl<'a, S: Write, R: Write> Pass<'a, S, R> {
         letters: &WindowLetters,
         sides: &mut [Side<'_>],
     ) -> Result<()> {
-        let Pass {
-            options,
-            detail,
-            with_unshifted,
-            earlier_sums,
-            tally,
-            positions,
-            sums,
-            rows,
-            ..
-        } = self;
+        let Pass { options, earlier_sums, tally, positions, sums, rows, .. } = self;
         let window = letters.window;
+        let mut shifter = Shifter::new(reference);
         match earlier_sums.next_of(window)? {
             Some(chunk) => chunk.positions(positions).ok_or_else(unreadable)?,
             None => positions.fill(SiteSums::default()),
@@ -242,22 +191,15 @@ impl<'a, S: Write, R: Write> Pass<'a, S, R> {
                 }
             }
             let is_earned = meets_thresholds(options, support, site);
-            if is_earned
-                && *detail == Detail::All
-                && let Some(unshifted) = options.as_unshifted(reference, letters, allele)?
-            {
-                if options.thresholds.are_met_together(support.reads.iter().sum(), site.site.depth)
-                {
-                    return Err(unshifted.refusal("some sample"));
-                }
-                with_unshifted.insert(window);
-            }
             if sum.is_given || (is_earned && options.finds_alleles_at(window, allele.offset)) {
                 let inside = letters.spell(allele, reference, |annex| rows.write_annex(annex))?;
                 rows.chunk.push_row(allele, inside, (site, support));
                 if options.keeps_ids() {
                     let id = given.as_ref().and_then(|sites| sites.find(window, allele));
                     rows.chunk.push_id(id.unwrap_or_default());
+                }
+                if options.takes_spellings() {
+                    rows.chunk.push_calling(options.calling_of(&mut shifter, window, allele)?);
                 }
                 if rows.chunk.is_full() {
                     rows.end_chunk(window)?;

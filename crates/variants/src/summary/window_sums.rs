@@ -56,7 +56,7 @@ impl WindowSums {
         let found = here.find(|(other, _)| *other == allele).map(|(_, support)| *support);
         let Support { reads, share, .. } = found.unwrap_or_default();
         let SiteSums { samples, site } = self.positions[usize::from(allele.offset)];
-        let info = Info { samples, sums: Counts { site, allele: reads }, share };
+        let info = Info { samples, sums: Counts::new(site, reads), share };
         let (inside, beyond) = allele.reference_lengths();
         let letters = letters[..letters.len().min(inside + beyond as usize)].into();
         SummedRow {
@@ -66,6 +66,7 @@ impl WindowSums {
             annex: 0..0,
             info,
             id: Default::default(),
+            calling: Default::default(),
         }
     }
 }

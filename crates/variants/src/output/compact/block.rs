@@ -4,7 +4,8 @@ use super::counts::{Decoder, Encoder, STREAMS};
 use super::damaged;
 use crate::output::{AlleleCount, Info};
 use serde::{Deserialize, Serialize};
-use sluice_pileups::pileup::{Change, Counts, Letters, Site};
+use sluice_pileups::pileup::{Change, Counts, Elsewhere, Letters, Site};
+use std::collections::BTreeMap;
 use std::io;
 use zstd::stream::raw::CParameter;
 
@@ -30,7 +31,7 @@ pub struct Sums {
 
 impl Sums {
     pub fn new(Info { samples, sums, share }: Info, frequencies: &[AlleleCount]) -> Sums {
-        let Counts { site: Site { depth, reference }, allele } = sums;
+        let Counts { site: Site { depth, reference }, allele, .. } = sums;
         let numbers = [samples, depth, reference[0], reference[1], allele[0], allele[1], share];
         Sums { numbers, frequencies: frequencies.into() }
     }
@@ -38,7 +39,7 @@ impl Sums {
     pub fn info(&self) -> Info {
         let [samples, depth, forward, reverse, allele @ .., share] = self.numbers;
         let site = Site { depth, reference: [forward, reverse] };
-        Info { samples, sums: Counts { site, allele }, share }
+        Info { samples, sums: Counts::new(site, allele), share }
     }
 
     /// What follows the body of a block whose rows have these, which is nothing if they have none.
@@ -52,6 +53,53 @@ impl Sums {
             [] => Ok(Vec::new()),
             _ => postcard::from_bytes(&zstd::decode_all(bytes)?).map_err(|_| damaged()),
         }
+    }
+}
+
+/// What each sample has [`Elsewhere`], by the number of the row, in the rows where that was sought.
+#[derive(Default)]
+pub struct Strays(BTreeMap<usize, Vec<Elsewhere>>);
+
+impl Strays {
+    pub fn push(&mut self, row: usize, counts: &[Counts]) {
+        // It is sought for all cells of a row, or for none.
+        if counts.first().is_some_and(|first| first.elsewhere != Elsewhere::NotSought) {
+            self.0.insert(row, counts.iter().map(|cell| cell.elsewhere).collect());
+        }
+    }
+
+    pub fn encode(&self) -> io::Result<Option<Vec<u8>>> {
+        let plain = postcard::to_stdvec(&self.0).map_err(io::Error::other)?;
+        (!self.0.is_empty()).then(|| zstd::bulk::compress(&plain, LEVEL)).transpose()
+    }
+
+    pub fn decode(bytes: &[u8]) -> io::Result<Strays> {
+        postcard::from_bytes(&zstd::decode_all(bytes)?).map(Strays).map_err(|_| damaged())
+    }
+}
+
+/// Gives the cells of a block, row by row.
+pub struct CellReader {
+    counts: Decoder,
+    strays: Strays,
+    row: usize,
+}
+
+impl CellReader {
+    pub fn new(counts: Decoder, strays: Strays) -> CellReader {
+        CellReader { counts, strays, row: 0 }
+    }
+
+    /// Replaces `cells` with those of the next row.
+    pub fn next(&mut self, cells: &mut [Counts]) -> Option<()> {
+        self.counts.next(cells)?;
+        for (cell, elsewhere) in
+            cells.iter_mut().zip(self.strays.0.remove(&self.row).unwrap_or_default())
+        {
+            cell.elsewhere = elsewhere;
+        }
+        self.row += 1;
+        Some(())
     }
 }
 

@@ -124,7 +124,7 @@ impl Fit {
 }
 
 #[inline]
-fn coverage(Counts { site, allele }: &Counts) -> Strands {
+fn coverage(Counts { site, allele, .. }: &Counts) -> Strands {
     [0, 1].map(|strand| site.reference[strand].wrapping_add(allele[strand]))
 }
 
@@ -228,7 +228,7 @@ impl Decoder {
             let reference = [0, 1].map(|strand| corrected(expected[strand], errors[strand]));
             history.add(reference, rate);
             let depth = reference[0].wrapping_add(reference[1]);
-            *counts = Counts { site: Site { depth, reference }, allele: [0, 0] };
+            *counts = Counts::new(Site { depth, reference }, [0, 0]);
         }
         while let Some(counts) = row.get_mut(*next_allele as usize) {
             take_allele(streams, counts)?;
@@ -318,7 +318,7 @@ mod tests {
         (any::<bool>(), proptest::array::uniform5(count)).prop_map(|(is_usual, [a, b, c, d, e])| {
             let depth = if is_usual { a.wrapping_add(b) } else { e };
             let allele = if is_usual { [0, 0] } else { [c, d] };
-            Counts { site: Site { depth, reference: [a, b] }, allele }
+            Counts::new(Site { depth, reference: [a, b] }, allele)
         })
     }
 

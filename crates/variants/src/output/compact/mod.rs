@@ -3,7 +3,7 @@
 //!
 //! ```text
 //! part     = text, block…, manifest, the manifest's length, MAGIC
-//! block    = annex, body, perhaps sums, perhaps IDs
+//! block    = annex, body, perhaps sums, perhaps IDs, perhaps strays
 //! ```
 //!
 //! - The *text* is BGZF blocks of VCF, and goes into the file as it is. It is the header in the
@@ -11,6 +11,7 @@
 //! - A [block] has a few hundred thousand cells, and can be read alone. Its *annex* has the
 //!   letters by which deletions reach past their windows, which may be gigabytes. Its *IDs* are
 //!   compressed lines, one for each row, and are left out if no row has one.
+//! - Its [`block::Strays`] are what the genotypes of listed indels need beside the counts.
 //! - The answer to a look-up may lack some samples. Its blocks then end with each row's [`block::Sums`].
 //! - The [`Manifest`] names the samples, and says which positions each block covers.
 //!
@@ -63,11 +64,17 @@ struct BlockEntry {
     body_bytes: u64,
     #[serde(default, skip_serializing_if = "Option::is_none")]
     ids_bytes: Option<u64>,
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    strays_bytes: Option<u64>,
     spans: Vec<Span>,
 }
 
 impl BlockEntry {
     fn bytes(&self) -> u64 {
+        self.bytes_before_strays() + self.strays_bytes.unwrap_or(0)
+    }
+
+    fn bytes_before_strays(&self) -> u64 {
         self.annex_bytes + self.body_bytes + self.ids_bytes.unwrap_or(0)
     }
 }

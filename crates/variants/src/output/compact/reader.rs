@@ -1,7 +1,6 @@
 //! Reads a part.
 
-use super::block::{Body, RowHead, Sums};
-use super::counts::Decoder;
+use super::block::{Body, CellReader, RowHead, Strays, Sums};
 use super::{BlockEntry, MAGIC, Manifest, Span, damaged};
 use crate::output::cells::Cells;
 use crate::output::select::Places;
@@ -105,7 +104,7 @@ pub struct PartRows<'a> {
     next_offset: u64,
     /// What is left of the last block that was begun.
     heads: std::vec::IntoIter<PlacedHead>,
-    counts: Option<Decoder>,
+    counts: Option<CellReader>,
 }
 
 /// A row's span, by its index in the block, its position from 1, and its head.
@@ -163,7 +162,13 @@ impl Block<'_> {
         zstd::decode_all(&self.part.bytes.read(self.body_end()..self.body_end() + bytes)?[..])
     }
 
-    fn open(&self) -> io::Result<(Vec<PlacedHead>, Decoder, Vec<Sums>)> {
+    fn strays(&self) -> io::Result<Strays> {
+        let Some(bytes) = self.entry.strays_bytes else { return Ok(Strays::default()) };
+        let start = self.offset + self.entry.bytes_before_strays();
+        Strays::decode(&self.part.bytes.read(start..start + bytes)?)
+    }
+
+    fn open(&self) -> io::Result<(Vec<PlacedHead>, CellReader, Vec<Sums>)> {
         let body = self.offset + self.entry.annex_bytes..self.body_end();
         let stored = self.part.bytes.read(body)?;
         let (body, sums) = postcard::take_from_bytes::<Body>(&stored).map_err(|_| damaged())?;
@@ -176,7 +181,8 @@ impl Block<'_> {
             Ok((span, position, head))
         };
         let heads = body.heads()?.into_iter().map(place).collect::<io::Result<_>>()?;
-        Ok((heads, body.counts(self.part.manifest.samples.len())?, Sums::decode(sums)?))
+        let cells = CellReader::new(body.counts(self.part.manifest.samples.len())?, self.strays()?);
+        Ok((heads, cells, Sums::decode(sums)?))
     }
 }
 

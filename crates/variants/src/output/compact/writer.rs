@@ -1,6 +1,6 @@
 //! Writes a part, and holds one block at most.
 
-use super::block::{Body, RowHead, Sums};
+use super::block::{Body, RowHead, Strays, Sums};
 use super::counts::Encoder;
 use super::{BlockEntry, Manifest, Span};
 use crate::output::Style;
@@ -39,14 +39,15 @@ pub struct Writer<W> {
     counts: Option<(Encoder, usize)>,
     sums: Vec<Sums>,
     ids: Vec<u8>,
+    strays: Strays,
 }
 
 impl<W: Write> Writer<W> {
     /// Continues a part whose `text_bytes` have been written to `out`.
     pub fn new(out: W, text_bytes: u64, samples: Vec<String>, style: Style) -> Writer<W> {
         let manifest = Manifest { samples, style, text_bytes, ..Manifest::default() };
-        let (entry, rows, heads, counts, sums, ids) = Default::default();
-        Writer { out, manifest, entry, rows, heads, counts, sums, ids }
+        let (entry, rows, heads, counts, sums, ids, strays) = Default::default();
+        Writer { out, manifest, entry, rows, heads, counts, sums, ids, strays }
     }
 
     /// The same for a part that is [joined](Writer::join) to another, or named [at its end](Writer::finish_as).
@@ -129,6 +130,7 @@ impl<W: Write> Writer<W> {
             .0
             .push(counts);
         self.ids.push(b'\n');
+        self.strays.push(self.rows, counts);
         self.rows += 1;
         let is_full = self.rows >= MIN_BLOCK_ROWS && self.rows * counts.len() >= BLOCK_CELLS;
         if is_full || self.heads.len() >= MAX_HEADS_BYTES { self.end_block() } else { Ok(()) }
@@ -140,13 +142,16 @@ impl<W: Write> Writer<W> {
         let ids = Some(take(&mut self.ids)).filter(|lines| lines.len() > self.rows);
         let ids = ids.map(|lines| zstd::bulk::compress(&lines, 1)).transpose()?;
         self.entry.ids_bytes = ids.as_ref().map(|ids| ids.len() as u64);
+        let strays = take(&mut self.strays).encode()?;
+        self.entry.strays_bytes = strays.as_ref().map(|strays| strays.len() as u64);
         let body = Body::new(&take(&mut self.heads), [take(&mut self.rows), samples], counts)?;
         let mut body = postcard::to_stdvec(&body).map_err(io::Error::other)?;
         body.extend(Sums::encode(&take(&mut self.sums))?);
         let body_bytes = body.len() as u64;
         self.manifest.blocks.push(BlockEntry { body_bytes, ..take(&mut self.entry) });
         self.out.write_all(&body)?;
-        self.out.write_all(&ids.unwrap_or_default())
+        self.out.write_all(&ids.unwrap_or_default())?;
+        self.out.write_all(&strays.unwrap_or_default())
     }
 
     /// Ends a part that has these samples, and frequencies in these groups.

@@ -46,7 +46,7 @@ fn part_that_declares(definitions: &str, samples: usize, rows: u64) -> Vec<u8> {
             *last = last.map(|reads| reads / 2 + below(level));
             let allele = [[0, 0], [0, 0], [0, 1], last.map(|it| it / 2), *last][below(5) as usize];
             let reference = [0, 1].map(|strand| last[strand].saturating_sub(allele[strand]));
-            Counts { site: Site { depth: last[0] + last[1] + below(9) / 8, reference }, allele }
+            Counts::new(Site { depth: last[0] + last[1] + below(9) / 8, reference }, allele)
         }));
         let change = match row % 3 {
             0 => Change::Snv(2),

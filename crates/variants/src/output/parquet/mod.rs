@@ -105,7 +105,7 @@ fn optional((name, kind, _): Column) -> Column {
 
 /// The values of the columns [`COUNTS`].
 #[inline]
-fn numbers_of(Counts { site, allele }: &Counts) -> [u64; COUNTS.len()] {
+fn numbers_of(Counts { site, allele, .. }: &Counts) -> [u64; COUNTS.len()] {
     [site.depth, site.reference[0], site.reference[1], allele[0], allele[1]]
 }
 

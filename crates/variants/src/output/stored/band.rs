@@ -8,6 +8,7 @@ use super::Columns;
 use super::tile::{Tile, Uncounted};
 use crate::output::cells::Cells;
 use crate::output::table::{Annex, Block, Row, RowVisitor};
+use crate::repeats::Repeats;
 use crate::summary::{Pileups, RowsOf, Summary, SummedRow};
 use rayon::iter::{ParallelBridge, ParallelIterator};
 use rustc_hash::FxHashMap;
@@ -56,6 +57,7 @@ struct Stretch {
     window: Window,
     first_row: usize,
     alleles: Vec<Allele>,
+    repeats: Repeats,
     tiles: Vec<Tile>,
 }
 
@@ -66,12 +68,21 @@ struct Carrier {
     reads: Strands,
 }
 
+/// Some of one sample's reads for another spelling of a row's indel.
+struct Stray {
+    row: usize,
+    column: u32,
+    reads: u64,
+}
+
 pub struct Band {
     rows: Vec<SummedRow>,
     samples: usize,
     stretches: Vec<Stretch>,
     /// By row.
     carriers: Vec<Carrier>,
+    /// By row.
+    strays: Vec<Stray>,
 }
 
 impl Band {
@@ -83,7 +94,15 @@ impl Band {
         let (samples, mut stretches, mut first_row) = (columns.names.len(), Vec::new(), 0);
         for same in rows.chunk_by(|one, next| one.window == next.window) {
             let alleles = same.iter().map(|row| row.allele.clone()).collect();
-            stretches.push(Stretch { window: same[0].window, first_row, alleles, tiles: vec![] });
+            let mut repeats = Repeats::default();
+            same.iter().for_each(|row| repeats.push(&row.allele, row.calling));
+            stretches.push(Stretch {
+                window: same[0].window,
+                first_row,
+                alleles,
+                repeats,
+                tiles: vec![],
+            });
             first_row += same.len();
         }
         let is_near = |one: &Stretch, next: &Stretch| {
@@ -92,10 +111,12 @@ impl Band {
                 && between() * (samples as u64) < PILEUPS_PER_SCAN
         };
         let mut carriers = Vec::new();
+        let mut strays = Vec::new();
         for near in stretches.chunk_by_mut(is_near).filter(|_| samples > 0) {
-            scan(version, columns, near, &mut carriers)?;
+            scan(version, columns, near, &mut carriers, &mut strays)?;
         }
-        Ok(Band { rows, samples, stretches, carriers })
+        strays.sort_unstable_by_key(|stray| stray.row);
+        Ok(Band { rows, samples, stretches, carriers, strays })
     }
 
     pub fn blocks<'a>(
@@ -124,6 +145,11 @@ impl Band {
         for carrier in self.carriers[from..].iter().take_while(|next| next.row == row as u32) {
             counts[carrier.column as usize].allele = carrier.reads;
         }
+        let from = self.strays.partition_point(|stray| stray.row < row);
+        for stray in self.strays[from..].iter().take_while(|next| next.row == row) {
+            counts[stray.column as usize].elsewhere.add(stray.reads);
+        }
+        self.rows[row].calling.mark(counts);
     }
 }
 
@@ -133,6 +159,7 @@ fn scan(
     columns: &Columns<'_>,
     stretches: &mut [Stretch],
     carriers: &mut Vec<Carrier>,
+    strays: &mut Vec<Stray>,
 ) -> Result<()> {
     let start = stretches.first().map(|first| first.window.key().to_vec());
     let end = stretches.last().map(|last| last.window.place(0).to_vec());
@@ -144,7 +171,8 @@ fn scan(
         long_indels.extend(long.map(|(allele, row)| ((*window, allele.clone()), row)));
     }
     let (held, next_name) = (None, 0);
-    let mut reader = Reader { records, columns, stretches, long_indels, carriers, held, next_name };
+    let mut reader =
+        Reader { records, columns, stretches, long_indels, carriers, strays, held, next_name };
     let count = |read: Result<(usize, Uncounted)>| {
         let (stretch, pileups) = read?;
         Ok((stretch, pileups.count(&stretches[stretch].alleles).ok_or_else(undecodable)?))
@@ -164,6 +192,7 @@ struct Reader<'a, R> {
     /// The row of each.
     long_indels: FxHashMap<(Window, Allele), u32>,
     carriers: &'a mut Vec<Carrier>,
+    strays: &'a mut Vec<Stray>,
     /// The tile that is being filled, and its stretch.
     held: Option<(usize, Uncounted)>,
     /// The place in [`Columns::by_name`] after that of the last record.
@@ -184,6 +213,10 @@ impl<R: Records> Reader<'_, R> {
             let (_, column) = by_name[self.next_name];
             self.next_name += 1;
 
+            let Stretch { first_row, repeats, .. } = &self.stretches[stretch];
+            repeats.for_each_stray(key, value, |number, _, reads| {
+                self.strays.push(Stray { row: first_row + number, column, reads });
+            })?;
             if Key::is_pileup(key) {
                 let done = self.held.take_if(|(of, pileups)| *of != stretch || pileups.is_full());
                 let (_, pileups) = self.held.get_or_insert((stretch, Uncounted::default()));

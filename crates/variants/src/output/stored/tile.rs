@@ -45,7 +45,9 @@ impl Uncounted {
         let (mut lookup, mut start) = (Lookup::new(alleles), 0);
         for (sample, end) in ends.into_iter().enumerate() {
             let (counts, _) = lookup.count(&values[std::mem::replace(&mut start, end)..end])?;
-            for (row, &mut Counts { site, allele }) in cells.chunks_mut(columns.len()).zip(counts) {
+            for (row, &mut Counts { site, allele, .. }) in
+                cells.chunks_mut(columns.len()).zip(counts)
+            {
                 let [forward, reverse] = site.reference;
                 let others = site.depth.wrapping_sub(forward + reverse + allele[0] + allele[1]);
                 let numbers = [forward, reverse, allele[0], allele[1], others];
@@ -78,7 +80,7 @@ impl Tile {
             };
             let depth = numbers.into_iter().fold(0, u64::wrapping_add);
             let site = Site { depth, reference: [numbers[0], numbers[1]] };
-            counts[*column as usize] = Counts { site, allele: [numbers[2], numbers[3]] };
+            counts[*column as usize] = Counts::new(site, [numbers[2], numbers[3]]);
         }
     }
 }

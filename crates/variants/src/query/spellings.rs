@@ -1,0 +1,316 @@
+//! Finds the reads that show an indel of `--alleles` further right in its [repeat](crate::repeats).
+//!
+//! The client asks for the other spellings as for any alleles, and adds up each sample's reads. It then repeats its
+//! question with those sums, so that genotypes, frequencies and carriers all take them.
+//!
+//! Only a cohort store has every read. A spelling without a row may hide as many as stay under the thresholds, and
+//! one that the job has not counted may hide any number. A sample whose genotype those could change gets none.
+
+use super::alleles::{AlleleKey, Findings, NamedAllele};
+use super::client::{for_each_row, options_of};
+use super::names::SampleNames;
+use super::partial::IfPartial;
+use super::{Query, Question};
+use crate::Variants;
+use crate::output::{Caller, Row};
+use crate::repeats::Shifter;
+use rustc_hash::{FxHashMap, FxHashSet};
+use sluice_mapreduce::{Holders, Reach, Result, StoredRecords};
+use sluice_pileups::pileup::{Change, Counts, Elsewhere};
+use sluice_pileups::reference::Reference;
+use sluice_pileups::window::{WIDTH, Window};
+
+/// Alleles are asked for in lists of about so many bytes, which fit in a request to the workers.
+const LIST_BYTES: usize = 512 << 10;
+/// Other spellings are looked for so far. Beyond that, any number of reads may be unseen.
+const MAX_STEPS: u16 = WIDTH as u16;
+
+/// An indel that is asked for.
+struct Indel<'a> {
+    asked: &'a NamedAllele,
+    others: Vec<Spelling>,
+    /// Whether those are all of its spellings further right.
+    has_all: bool,
+}
+
+struct Spelling {
+    allele: NamedAllele,
+    /// Whether a cohort store has all reads for it.
+    is_mapped: bool,
+    /// Whether enough reads would have given it a row.
+    can_earn_a_row: bool,
+}
+
+/// What has been found for some indels.
+#[derive(Default)]
+struct Found {
+    /// Each sample's reads, for the rows whose cells are to be changed.
+    cells: FxHashMap<AlleleKey, Vec<Elsewhere>>,
+    /// Whether unseen reads have cost any sample its genotype.
+    has_doubts: bool,
+    /// An indel of which such a sample may be a carrier that is not listed.
+    lacks_carriers: Option<NamedAllele>,
+}
+
+/// Returns the [`Query::elsewhere`] of a query whose alleles the holders can answer for with this reach.
+pub(super) fn find(
+    holders: &mut dyn Holders,
+    reach: Reach,
+    query: &Query,
+    if_partial: IfPartial,
+) -> Result<Vec<Vec<Elsewhere>>> {
+    let alleles = query.alleles.as_deref().unwrap_or_default();
+    let mut keys = FxHashSet::default();
+    let is_indel = |allele: &&NamedAllele| !matches!(allele.change, Change::Snv(_));
+    let asked =
+        Vec::from_iter(alleles.iter().filter(is_indel).filter(|allele| keys.insert(allele.key())));
+    if asked.is_empty() {
+        return Ok(Vec::new());
+    }
+    let options = options_of(holders)?;
+    let reference = Reference::of_user(&options.reference, options.prepared.0.reference);
+    if let Err(failure) = &reference {
+        let lack = format!(
+            "--alleles: reads may show these indels at other positions, which only the job's reference can tell \
+             ({failure}); put it on this machine"
+        );
+        if_partial.apply(holders, &lack)?;
+    }
+    let indels = match &reference {
+        Ok(reference) => spell(&options, reference, &asked)?,
+        Err(_) => {
+            asked.iter().map(|asked| Indel { asked, others: Vec::new(), has_all: false }).collect()
+        }
+    };
+    let has_calls =
+        options.genotypes && (query.question == Question::Rows || query.frequencies.is_some());
+    if !has_calls && query.question != Question::Carriers {
+        return warn_of_strays(holders, reach, &indels, &keys).map(|()| Vec::new());
+    }
+
+    let mut found = add_up(holders, reach, &options, query, &indels)?;
+    if found.has_doubts
+        && reach == Reach::Rows
+        && matches!(holders.records(), StoredRecords::Coming)
+    {
+        // The store may have moved on by the time that it has filled. The rows' answer then stands.
+        found = add_up(holders, Reach::Records, &options, query, &indels).unwrap_or(found);
+    }
+    if let Some(indel) = found.lacks_carriers.filter(|_| query.question == Question::Carriers) {
+        let lack = format!(
+            "--alleles {indel}: a carrier's reads may show this indel at other positions, which have no row; \
+             ask a job that has counted all of its repeat on a cohort store"
+        );
+        if_partial.apply(holders, &lack)?;
+    }
+    Ok(alleles
+        .iter()
+        .map(|allele| found.cells.get(&allele.key()).cloned().unwrap_or_default())
+        .collect())
+}
+
+/// Finds the other spellings of those indels that are shifted left.
+fn spell<'a>(
+    options: &Variants,
+    reference: &Reference,
+    asked: &[&'a NamedAllele],
+) -> Result<Vec<Indel<'a>>> {
+    let mut shifter = Shifter::new(reference);
+    let with_spellings = |&asked: &&'a NamedAllele| {
+        let contig = asked.contig_in(reference)?;
+        let steps = match asked.is_shifted_left() {
+            true => shifter.steps(contig, asked.position - 1, &asked.change, MAX_STEPS)?,
+            false => 0,
+        };
+        let judge = |allele: NamedAllele| {
+            let position = allele.position - 1;
+            let window = Window::of(contig, position as u32);
+            Spelling {
+                is_mapped: options.maps_all_of(contig, position..=position),
+                can_earn_a_row: options
+                    .finds_alleles_at(window, (position - window.start()) as u16),
+                allele,
+            }
+        };
+        let others = asked.further_right(reference, steps)?.into_iter().map(judge).collect();
+        Ok(Indel { asked, others, has_all: steps < MAX_STEPS })
+    };
+    asked.iter().map(with_spellings).collect()
+}
+
+/// The other spellings about which the holders can be asked.
+fn askable(indels: &[Indel<'_>], reach: Reach) -> Vec<NamedAllele> {
+    let others = indels.iter().flat_map(|indel| &indel.others);
+    let askable = others.filter(|other| reach == Reach::Rows || other.is_mapped);
+    askable.map(|other| other.allele.clone()).collect()
+}
+
+/// An answer that has only counts is right as it is, but its user may want those of the other spellings too.
+fn warn_of_strays(
+    holders: &mut dyn Holders,
+    reach: Reach,
+    indels: &[Indel<'_>],
+    asked: &FxHashSet<AlleleKey>,
+) -> Result<()> {
+    let mut others = askable(indels, reach);
+    others.retain(|other| !asked.contains(&other.key()));
+    let shown = with_reads(holders, reach, &others)?;
+    others.retain(|other| shown.contains(&other.key()));
+    if !others.is_empty() {
+        let names = Vec::from_iter(others.iter().map(NamedAllele::to_string)).join(",");
+        holders.warn(&format!(
+            "--alleles: reads also show these indels further right, and are counted at {names}"
+        ));
+    }
+    Ok(())
+}
+
+/// Asks for the cells of the other spellings that have reads, and then for those of the rows that they bear on.
+fn add_up(
+    holders: &mut dyn Holders,
+    reach: Reach,
+    options: &Variants,
+    query: &Query,
+    indels: &[Indel<'_>],
+) -> Result<Found> {
+    let mut others = askable(indels, reach);
+    let with_rows = totals_of(holders, reach, &others)?;
+    others.retain(|other| with_rows.get(&other.key()).is_some_and(|reads| *reads > 0));
+    let of_indel = |indel: &Indel<'_>| {
+        Vec::from_iter(indel.others.iter().map(|other| (other.allele.key(), indel.asked.key())))
+    };
+    let leftmost = FxHashMap::from_iter(indels.iter().flat_map(of_indel));
+    let mut strays = FxHashMap::<&AlleleKey, Vec<Elsewhere>>::default();
+    for_each_row_of(holders, reach, Question::Rows, &query.samples, &others, |key, row| {
+        let Some(site) = leftmost.get(&key) else { return };
+        let sums = strays.entry(site).or_default();
+        sums.resize(row.counts.len(), Elsewhere::Reads(0));
+        sums.iter_mut().zip(row.counts).for_each(|(sum, cell)| sum.add(cell.allele_reads()));
+    })?;
+
+    let mut unseen = FxHashMap::default();
+    let mut affected = Vec::new();
+    for indel in indels {
+        let reads = most_unseen_reads(options, indel, &with_rows);
+        if reads > 0 || strays.contains_key(&indel.asked.key()) || !indel.asked.is_shifted_left() {
+            unseen.insert(indel.asked.key(), (indel.asked, reads));
+            affected.push(indel.asked.clone());
+        }
+    }
+    let mut found = Found::default();
+    for_each_row_of(holders, reach, Question::Rows, &query.samples, &affected, |key, row| {
+        let Some(&(asked, unseen)) = unseen.get(&key) else { return };
+        // A job that lists the indel has had all of its reads.
+        if row.counts.iter().all(|cell| matches!(cell.elsewhere, Elsewhere::Reads(_))) {
+            return;
+        }
+        let cells = match asked.is_shifted_left() {
+            true => found.judge(
+                options,
+                asked,
+                row,
+                strays.get(&key).map_or(&[], Vec::as_slice),
+                unseen,
+            ),
+            false => vec![Elsewhere::Uncalled(0); row.counts.len()],
+        };
+        found.cells.insert(key, cells);
+    })?;
+    Ok(found)
+}
+
+/// How many reads one sample may have for those of an indel's spellings that the holders have given no row.
+fn most_unseen_reads(
+    options: &Variants,
+    indel: &Indel<'_>,
+    with_rows: &FxHashMap<AlleleKey, u64>,
+) -> u64 {
+    let bound = options.thresholds.most_reads_without_a_row();
+    let at = |other: &Spelling| bound.filter(|_| other.can_earn_a_row).unwrap_or(u64::MAX);
+    let rowless = indel.others.iter().filter(|other| !with_rows.contains_key(&other.allele.key()));
+    rowless.map(at).fold(if indel.has_all { 0 } else { u64::MAX }, u64::saturating_add)
+}
+
+impl Found {
+    /// What each sample of a row has elsewhere, given its `strays`, if any has some, and so many `unseen` reads at most.
+    fn judge(
+        &mut self,
+        options: &Variants,
+        asked: &NamedAllele,
+        row: &Row<'_>,
+        strays: &[Elsewhere],
+        unseen: u64,
+    ) -> Vec<Elsewhere> {
+        let caller = Caller::of(row.change);
+        let judge = |(sample, cell): (usize, &Counts)| {
+            let elsewhere = strays.get(sample).copied().unwrap_or(Elsewhere::Reads(0));
+            let least = Counts { elsewhere, ..*cell };
+            let reads = least.reads_in_any_spelling().saturating_add(unseen);
+            let most = Counts::new(cell.site, [reads.min(cell.site.depth), 0]);
+            let ploidy = row.cells.ploidy_of((row.contig, row.position), sample).unwrap_or(2);
+            if caller.call(&least, ploidy).name == caller.call(&most, ploidy).name {
+                return elsewhere;
+            }
+            self.has_doubts = true;
+            if options.thresholds.make_a_carrier(&most)
+                && !options.thresholds.make_a_carrier(&least)
+            {
+                self.lacks_carriers.get_or_insert_with(|| asked.clone());
+            }
+            Elsewhere::Uncalled(elsewhere.reads())
+        };
+        row.counts.iter().enumerate().map(judge).collect()
+    }
+}
+
+/// Those of some alleles that any sample has a read of.
+pub(super) fn with_reads(
+    holders: &mut dyn Holders,
+    reach: Reach,
+    alleles: &[NamedAllele],
+) -> Result<FxHashSet<AlleleKey>> {
+    let totals = totals_of(holders, reach, alleles)?;
+    Ok(totals.into_iter().filter_map(|(key, reads)| (reads > 0).then_some(key)).collect())
+}
+
+/// All samples' reads for each of some alleles that the holders give a row.
+fn totals_of(
+    holders: &mut dyn Holders,
+    reach: Reach,
+    alleles: &[NamedAllele],
+) -> Result<FxHashMap<AlleleKey, u64>> {
+    let mut totals = FxHashMap::default();
+    let everyone = &SampleNames::default();
+    for_each_row_of(holders, reach, Question::Sites, everyone, alleles, |key, row| {
+        totals.insert(key, row.info().sums.allele_reads());
+    })?;
+    Ok(totals)
+}
+
+/// Visits the rows that the holders give for some alleles.
+fn for_each_row_of(
+    holders: &mut dyn Holders,
+    reach: Reach,
+    question: Question,
+    samples: &SampleNames,
+    alleles: &[NamedAllele],
+    mut visit: impl FnMut(AlleleKey, &Row<'_>),
+) -> Result<()> {
+    let mut bytes = 0;
+    let lists = alleles.split_inclusive(|allele| {
+        bytes = if bytes >= LIST_BYTES { 0 } else { bytes } + 2 * allele.to_string().len();
+        bytes >= LIST_BYTES
+    });
+    for list in lists {
+        let query = Query {
+            question: question.clone(),
+            alleles: Some(list.into()),
+            samples: samples.clone(),
+            ..Query::default()
+        };
+        let mut answers = holders.ask(reach, query.selection())?;
+        Findings::take_from(&mut answers)?;
+        for_each_row(&answers, |row| visit(NamedAllele::of(row).key(), row))?;
+    }
+    Ok(())
+}
