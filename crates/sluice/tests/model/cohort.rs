@@ -49,6 +49,8 @@ impl Variant {
 }
 
 pub struct Genome {
+    /// The leftmost spellings of some indels that reads show at several positions.
+    pub repeats: Vec<Allele>,
     pub contigs: Vec<Contig>,
     pub spots: Vec<Site>,
     /// What any sample may carry.
@@ -60,6 +62,48 @@ impl Genome {
         Genome::with_lengths(&[30, 500, WINDOW, WINDOW + 1, 3 * WINDOW + 70, 7 * WINDOW], rng)
     }
 
+    /// One that has a tandem repeat near most of its spots.
+    pub fn with_repeats(rng: &mut StdRng) -> Genome {
+        let mut genome = Genome::with_lengths(&[500, WINDOW + 200, 3 * WINDOW + 70], rng);
+        let mut planted = Vec::new();
+        for Site { contig, position } in genome.spots.clone() {
+            // Indels of the longer units are records of their own.
+            let unit = pick(rng, &[1, 2, 5, 34]);
+            let span = pick(rng, &[2 * unit, 2 * unit + 9, 3 * unit]);
+            let position = position.saturating_sub(rng.random_range(0..=span + 9)).max(1);
+            let letters = genome.contigs[contig].letters.iter_mut().skip(position).take(span);
+            for (letter, repeated) in letters.zip(pick_letters(rng, "ACGT", unit).iter().cycle()) {
+                *letter = *repeated;
+            }
+            planted.push((Site { contig, position }, unit));
+        }
+        for (site, unit) in planted {
+            let letters = |more| {
+                let positions = site.position..=site.position + more;
+                spell(&Vec::from_iter(
+                    positions.map(|at| genome.contigs[site.contig].letter_at(at)),
+                ))
+            };
+            let [short, long] = [letters(0), letters(unit)];
+            let deletion = Allele { site, reference: long.clone(), alternative: short.clone() };
+            let insertion = Allele { site, reference: short, alternative: long };
+            for indel in [deletion, insertion].into_iter().filter(|indel| !indel.can_shift_left()) {
+                let spellings =
+                    [vec![indel.clone()], indel.further_right(&genome.contigs)].concat();
+                for _ in 0..6 {
+                    let Allele { site, alternative, .. } = pick(rng, &spellings);
+                    let variant = match alternative.len() {
+                        1 => Variant::Deletion(unit),
+                        _ => Variant::Insertion(alternative.chars().skip(1).collect()),
+                    };
+                    genome.variants.push((site, variant));
+                }
+                genome.repeats.push(indel);
+            }
+        }
+        genome
+    }
+
     /// One with over a hundred spots.
     pub fn wide(rng: &mut StdRng) -> Genome {
         let mut genomes = std::iter::repeat_with(|| Genome::with_lengths(&[100 * WINDOW], rng));
@@ -67,7 +111,12 @@ impl Genome {
     }
 
     fn with_lengths(lengths: &[usize], rng: &mut StdRng) -> Genome {
-        let mut genome = Genome { contigs: Vec::new(), spots: Vec::new(), variants: Vec::new() };
+        let mut genome = Genome {
+            contigs: Vec::new(),
+            spots: Vec::new(),
+            variants: Vec::new(),
+            repeats: Vec::new(),
+        };
         for (contig, name) in CONTIGS[..rng.random_range(1..=3)].iter().enumerate() {
             let length = pick(rng, lengths);
             let alphabet = pick(rng, &["ACGT", "ACGTacgt", "AAAC", "AACCGGTTacgtNNnRYk"]);

@@ -2,8 +2,8 @@
 //! counting [rules], on random cohorts and with random options.
 //!
 //! Each case runs on one machine in both formats, and on a real cluster in one stage and in two.
-//! Its rows, counts and counters must be the model's. Genotypes, which the model does not know,
-//! must be the same under every plan. A second test does the same for [nights] that follow one
+//! Its rows, counts, counters and [calls] must be the model's, and its text must be the same under
+//! every plan. A second test does the same for [nights] that follow one
 //! another on a cluster, which reuses what it can. A third has larger cases, for workers of [many_threads].
 //!
 //! ```sh
@@ -14,6 +14,7 @@
 //!
 //! A seed fixes the input, the options and the cluster's shape, but not the timing on the cluster.
 
+mod calls;
 mod cohort;
 mod many_threads;
 mod nights;
@@ -24,7 +25,6 @@ mod rules;
 mod sam;
 #[path = "../sandbox/mod.rs"]
 mod sandbox;
-mod unshifted;
 
 use cohort::{Genome, SAMPLES, pick};
 use rand::{Rng, SeedableRng, rngs::StdRng};
@@ -67,6 +67,20 @@ fn every_plan_gives_the_models_table() {
         assert!(tally.of("early waves") > tally.of("cases") / 20, "too few waves ended early");
         assert!(tally.of("mixed waves") > tally.of("cases") / 20, "too few plans changed");
         assert!(tally.of("divided partitions") > tally.of("cases") / 4, "too few were divided");
+    }
+}
+
+/// Few random sites lie in a repeat whose reads show them at several positions.
+#[test]
+fn every_plan_calls_a_listed_indel_from_all_of_its_spellings() {
+    let tally = explore(75, 25, |sandbox, seed, tally| {
+        check_plans_on(Genome::with_repeats, sandbox, seed, tally)
+    });
+    if tally.of("cases") >= 75 {
+        for what in ["calls with strays", "of long indels", "withheld calls", "divided partitions"]
+        {
+            assert!(tally.of(what) > 20, "too few {what}");
+        }
     }
 }
 
@@ -171,11 +185,9 @@ struct Expected<'a> {
     repeats: Refused,
     /// The files that have only some reads in common. A job that samples those is refused, and must name such a pair.
     sharing: BTreeSet<[String; 2]>,
-    /// For reads that show a given indel further right.
-    unshifted: Refused,
-    /// Whether the last job was refused for those, and was then told to allow them.
-    allows_unshifted: bool,
-    /// How much the last job that was refused for them had taken from kept pileups.
+    /// What the genotypes of each row are called from, if the job calls any.
+    evidence: Vec<Vec<calls::Evidence>>,
+    /// How much the last job that was refused for repeated reads had taken from kept pileups.
     refused_reused_bytes: u64,
     /// Why a night was refused until it was given `--since none`.
     question: Option<String>,
@@ -221,9 +233,9 @@ impl<'a> Expected<'a> {
             _ => Refused::InSomePlans,
         };
         let sharing = refusals::sharing_reads(&genome.contigs, files, &whole);
-        let unshifted = match genotypes.is_empty() || options.sites.is_empty() {
-            true => Refused::Never,
-            false => unshifted::verdict(&genome.contigs, files, options),
+        let evidence = match genotypes.is_empty() {
+            true => Vec::new(),
+            false => calls::evidence(&genome.contigs, files, options, &table),
         };
         let options = options::command_line(options, genome, sandbox);
         let command = format!("run variants {options} {genotypes} --overwrite -o case/out");
@@ -236,8 +248,7 @@ impl<'a> Expected<'a> {
             is_partial,
             repeats,
             sharing,
-            unshifted,
-            allows_unshifted: false,
+            evidence,
             refused_reused_bytes: 0,
             question: None,
             command,
@@ -249,13 +260,12 @@ impl<'a> Expected<'a> {
     /// Runs a command until its job commits. Checks its refusals and its counters. On a cluster, it has a number.
     fn commit(&mut self, command: &str) -> (Option<u64>, JobReport) {
         let what = format!("{}: sluice {command}", self.story);
-        let (mut allows_repeats, mut allows_unshifted) = (false, false);
+        let mut allows_repeats = false;
         let may_ask = command.contains("--deliver changes") && !command.contains("--since");
         self.question = None;
         let mut answer = loop {
             let mut line = command.to_owned();
             line.extend(allows_repeats.then_some(" --allow-duplicates"));
-            line.extend(allows_unshifted.then_some(" --allow-unshifted-reads"));
             line.extend(self.question.as_ref().map(|_| " --since none"));
             let answer = self.sandbox.start(&line).ends();
             let Some(error) = answer["error"].as_str() else { break answer };
@@ -266,22 +276,13 @@ impl<'a> Expected<'a> {
                 assert!(has_cause, "{what}: {error}");
                 self.refused_reused_bytes = answer["report"]["reused_bytes"].as_u64().unwrap_or(0);
                 allows_repeats = true;
-            } else if !allows_unshifted && error.contains("--allow-unshifted-reads") {
-                assert!(self.unshifted != Refused::Never, "{what}: {error}");
-                // With other options it may have no cause to ask.
-                (allows_unshifted, self.question) = (true, None);
             } else {
                 // A night that cannot tell what its user has asks her. The caller judges whether it had cause to.
                 let is_first = self.question.replace(error.into()).is_none();
                 assert!(may_ask && is_first && error.contains("give --since"), "{what}: {answer}");
             }
         };
-        for (due, was_refused) in
-            [(self.repeats, allows_repeats), (self.unshifted, allows_unshifted)]
-        {
-            assert!(was_refused || due != Refused::InAnyPlan, "{what}: it was not refused");
-        }
-        self.allows_unshifted = allows_unshifted;
+        assert!(allows_repeats || self.repeats != Refused::InAnyPlan, "{what}: it was not refused");
         let mut report: JobReport = serde_json::from_value(answer["report"].take()).unwrap();
         // Pileups of whole files cannot give the counters of regions.
         if !(self.is_partial && report.reused_bytes > 0 && report.counters.is_empty()) {
@@ -291,12 +292,16 @@ impl<'a> Expected<'a> {
         (answer["job"].as_u64(), report)
     }
 
-    fn tally_unshifted(&self, tally: &Tally) {
-        tally.add("nights with unshifted reads", self.unshifted == Refused::InAnyPlan);
-        tally.add(
-            "and with harmless ones",
-            self.unshifted != Refused::Never && !self.allows_unshifted,
-        );
+    fn tally_spellings(&self, tally: &Tally) {
+        for ((allele, cells), row) in self.table.rows.iter().zip(&self.evidence) {
+            let is_long = allele.alternative.len() > 4 || allele.reference.len() > 33;
+            for (cell, evidence) in cells.iter().zip(row) {
+                let has_strays = evidence.with > cell.allele.iter().sum();
+                tally.add("calls with strays", has_strays);
+                tally.add("of long indels", has_strays && is_long);
+                tally.add("withheld calls", evidence.depth < cell.depth);
+            }
+        }
     }
 
     /// Runs the job with these further words, and checks all that it gives.
@@ -315,14 +320,19 @@ impl<'a> Expected<'a> {
             assert_eq!(output.table.samples, self.table.samples, "{what}");
         }
         assert_same_rows(&output.table, &self.table, &what);
+        calls::assert_calls(&output.calls, &self.table, &self.evidence, &what);
         let first = self.texts.entry(format).or_insert_with(|| output.text.clone());
         assert!(output.text == *first, "{what}: the output differs from one machine's");
     }
 }
 
 fn check_plans(sandbox: &Sandbox, seed: u64, tally: &Tally) {
+    check_plans_on(Genome::random, sandbox, seed, tally)
+}
+
+fn check_plans_on(genome: fn(&mut StdRng) -> Genome, sandbox: &Sandbox, seed: u64, tally: &Tally) {
     let rng = &mut StdRng::seed_from_u64(seed);
-    let genome = Genome::random(rng);
+    let genome = genome(rng);
     sandbox.write("case/ref.fa", genome.fasta());
     let stems = &["lane0", "lane1", "lane.2", "Lane3", "lane4"][..rng.random_range(1..=5)];
     let write = |stem: &&str| {
@@ -330,10 +340,16 @@ fn check_plans(sandbox: &Sandbox, seed: u64, tally: &Tally) {
         draft.write(sandbox, "case/reads", &format!("{stem}.{}", draft.extension))
     };
     let files = Vec::from_iter(stems.iter().map(write));
-    let options = options::random(&genome, &files, rng);
-    let (genotypes, story) = (pick(rng, &["", "--genotypes"]), format!("seed {seed}"));
+    let mut options = options::random(&genome, &files, rng);
+    let (mut genotypes, story) = (pick(rng, &["", "--genotypes"]), format!("seed {seed}"));
+    if !genome.repeats.is_empty() {
+        options.sites.extend(genome.repeats.iter().cloned());
+        options.only_sites = rng.random_bool(0.3);
+        genotypes = "--genotypes";
+    }
     let mut expected = Expected::new((sandbox, &genome), &files, &options, genotypes, story);
     tally.add("rows", expected.table.rows.len() as u64);
+    expected.tally_spellings(tally);
 
     let mut input_bytes = 0;
     for format in ["vcf", "parquet"] {

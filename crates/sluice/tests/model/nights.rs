@@ -6,8 +6,8 @@ mod confusions;
 mod look_ups;
 mod repeats;
 mod samples;
+mod spellings;
 mod store;
-mod unshifted;
 
 use crate::cohort::{self, Draft, Genome, pick};
 use crate::rules::Options;
@@ -106,8 +106,19 @@ impl<'a> Study<'a> {
         seed: u64,
         tally: &'a Tally,
     ) -> Study<'a> {
+        Study::begin_on(Genome::random, places, sandbox, seed, tally)
+    }
+
+    /// The same on another kind of genome.
+    fn begin_on(
+        genome: fn(&mut StdRng) -> Genome,
+        places: &[&'static [Place]],
+        sandbox: &'a Sandbox,
+        seed: u64,
+        tally: &'a Tally,
+    ) -> Study<'a> {
         let mut rng = StdRng::seed_from_u64(seed);
-        let genome = Genome::random(&mut rng);
+        let genome = genome(&mut rng);
         sandbox.write("case/ref.fa", genome.fasta());
         let mut options = options::random(&genome, &[], &mut rng);
         if rng.random_bool(0.6) {
@@ -174,7 +185,7 @@ impl<'a> Study<'a> {
         self.tally.add("nights on a base", settled > 0);
         self.tally.add("with new samples", (1..labels).contains(&settled));
         self.tally.add("nights", true);
-        expected.tally_unshifted(self.tally);
+        expected.tally_spellings(self.tally);
         if expected.repeats == Refused::InAnyPlan {
             self.tally.add("nights with repeated reads", true);
             self.tally.add("of which some were kept", expected.refused_reused_bytes > 0);

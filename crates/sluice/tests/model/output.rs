@@ -1,5 +1,6 @@
 //! Reads what the engine wrote back into a table.
 
+use crate::calls::Call;
 use crate::rules::{Allele, Cell, Contig, Site, Table};
 use crate::sandbox::Sandbox;
 use parquet::file::reader::SerializedFileReader;
@@ -9,6 +10,8 @@ use std::fmt::Write;
 
 pub struct Output {
     pub table: Table,
+    /// Those of each row, if genotypes are called.
+    pub calls: Vec<Vec<Call>>,
     /// All that the files say, genotypes included.
     pub text: String,
 }
@@ -31,8 +34,12 @@ pub fn read(format: &str, sandbox: &Sandbox, folder: &str, reference: &[Contig])
 pub fn parse_vcf(text: String, reference: &[Contig]) -> Output {
     let mut lines = text.lines().skip_while(|line| line.starts_with("##"));
     let samples = lines.next().unwrap().split('\t').skip(9).map(String::from).collect();
+    let mut calls = Vec::new();
     let row = |line: &str| {
         let fields = Vec::from_iter(line.split('\t'));
+        if fields[8].starts_with("GT:") {
+            calls.push(fields[9..].iter().map(|cell| vcf_call(cell)).collect());
+        }
         let cells = Vec::from_iter(
             fields[9..]
                 .iter()
@@ -51,7 +58,16 @@ pub fn parse_vcf(text: String, reference: &[Contig]) -> Output {
         assert_eq!(vcf_cell(info), sums, "{line}");
         (allele(reference, [fields[0], fields[1], fields[3], fields[4]]), cells)
     };
-    Output { table: Table { samples, rows: lines.map(row).collect() }, text }
+    let rows = lines.map(row).collect();
+    Output { table: Table { samples, rows }, calls, text }
+}
+
+/// `GT` is the first field, and `PL` the last.
+fn vcf_call(cell: &str) -> Call {
+    let (name, _) = cell.split_once(':').unwrap();
+    let (_, likelihoods) = cell.rsplit_once(':').unwrap();
+    let likelihoods = Vec::from_iter(likelihoods.split(',').map(|number| number.parse().unwrap()));
+    Call { name: name.into(), likelihoods: likelihoods.try_into().unwrap() }
 }
 
 fn vcf_cell(fields: HashMap<&str, &str>) -> Cell {
@@ -68,6 +84,7 @@ fn read_parquet(sandbox: &Sandbox, folder: &str, reference: &[Contig]) -> Output
     let files = sandbox.names(&folder).into_iter().filter(|name| name.ends_with(".parquet"));
     let open = |name| SerializedFileReader::try_from(sandbox.path(&folder).join(name).as_path());
     let (mut table, mut text) = (Table::default(), String::new());
+    let mut calls = Vec::<Vec<Call>>::new();
     for record in files.flat_map(|name| open(name).unwrap()) {
         let record = record.unwrap();
         writeln!(text, "{record}").unwrap();
@@ -86,6 +103,12 @@ fn read_parquet(sandbox: &Sandbox, folder: &str, reference: &[Contig]) -> Output
         if table.rows.len() == 1 {
             table.samples.push(field("sample"));
         }
+        if fields.contains_key("genotype") {
+            let likelihoods =
+                ["pl_hom_ref", "pl_het", "pl_hom_alt"].map(|name| field(name).parse().unwrap());
+            calls.resize_with(table.rows.len(), Vec::new);
+            calls.last_mut().unwrap().push(Call { name: field("genotype"), likelihoods });
+        }
         let (_, cells) = table.rows.last_mut().unwrap();
         assert_eq!(table.samples[cells.len()], field("sample"));
         cells.push(Cell {
@@ -94,5 +117,5 @@ fn read_parquet(sandbox: &Sandbox, folder: &str, reference: &[Contig]) -> Output
             allele: ["alt_forward", "alt_reverse"].map(number),
         });
     }
-    Output { table, text }
+    Output { table, calls, text }
 }

@@ -84,6 +84,29 @@ impl Allele {
             && !longer.ends_with('N')
             && site.position > 1
     }
+
+    /// The indels at the following positions that make the same sequence of the reference.
+    pub fn further_right(&self, reference: &[Contig]) -> Vec<Allele> {
+        let next = |Allele { site, reference: before, alternative: after }: &Allele| {
+            let following = reference[site.contig].letter_at(site.position + before.len());
+            let [before, after] =
+                [before, after].map(|letters| letters[1..].to_owned() + &spell(&[following]));
+            let is_anchored = before[..1] == after[..1] && !before.starts_with('N');
+            let site = Site { position: site.position + 1, ..*site };
+            (is_anchored && before != after).then_some(Allele {
+                site,
+                reference: before,
+                alternative: after,
+            })
+        };
+        std::iter::successors(next(self), next).collect()
+    }
+
+    /// Whether no multiple of 3,072 lies between it and these.
+    pub fn has_in_its_window(&self, others: &[Allele]) -> bool {
+        let window = |allele: &Allele| (allele.site.position - 1) / 3072;
+        others.iter().all(|other| window(other) == window(self))
+    }
 }
 
 /// Reads on the forward and on the reverse strand.
@@ -120,7 +143,7 @@ pub fn count(
         }
         for read in &file.reads {
             let contig = reference.iter().position(|contig| contig.name == read.contig);
-            if !is_reported(read, contig, options) {
+            if !is_reported(read, contig, reference, options) {
                 continue;
             }
             let counter = match placed_on(contig, read, reference, options) {
@@ -274,23 +297,39 @@ pub fn declared_samples(file: &SamFile, options: &Options) -> Vec<String> {
 /// The contig on which a read counts, if it does.
 pub fn counts_on(read: &Read, reference: &[Contig], options: &Options) -> Option<usize> {
     let contig = reference.iter().position(|contig| contig.name == read.contig);
-    placed_on(contig, read, reference, options).ok().filter(|_| is_reported(read, contig, options))
+    placed_on(contig, read, reference, options)
+        .ok()
+        .filter(|_| is_reported(read, contig, reference, options))
 }
 
-/// Reads that lie outside the regions, or away from the only sites, are not even reported.
-fn is_reported(read: &Read, contig: Option<usize>, options: &Options) -> bool {
+/// Reads that lie outside the regions, or away from the only sites and their repeats, are not even reported.
+fn is_reported(
+    read: &Read,
+    contig: Option<usize>,
+    reference: &[Contig],
+    options: &Options,
+) -> bool {
     if options.regions.is_none() && !options.only_sites {
         return true;
     }
     let Some(contig) = contig.filter(|_| read.flags & UNMAPPED == 0) else { return false };
-    let is_wanted = |site: Site| {
-        is_in_regions(site, options)
-            && (!options.only_sites || options.sites.iter().any(|allele| allele.site == site))
+    let mut listed = BTreeSet::new();
+    let sites = options.sites.iter().filter(|allele| is_in_regions(allele.site, options));
+    for allele in sites.filter(|allele| options.only_sites && allele.site.contig == contig) {
+        listed.insert(allele.site);
+        let others = allele.further_right(reference);
+        if allele.has_in_its_window(&others) {
+            listed.extend(others.iter().map(|other| other.site));
+        }
+    }
+    let is_wanted = |site: Site| match options.only_sites {
+        true => listed.contains(&site),
+        false => is_in_regions(site, options),
     };
     entries(read).iter().any(|entry| is_wanted(Site { contig, position: entry.position }))
 }
 
-fn is_in_regions(site: Site, options: &Options) -> bool {
+pub fn is_in_regions(site: Site, options: &Options) -> bool {
     let holds = |it: &Region| it.contig == site.contig && it.positions.contains(&site.position);
     options.regions.as_ref().is_none_or(|regions| regions.iter().any(holds))
 }

@@ -1,11 +1,12 @@
 //! Random look-ups in a night's output, whose answers the model knows.
 
 use super::Study;
+use crate::calls::{self, AllReads, Evidence};
 use crate::rules::{self, Allele, Cell, Options, Table, Threshold};
 use crate::{assert_same_rows, options, output};
 use rand::seq::IteratorRandom;
 use rand::{Rng, SeedableRng, rngs::StdRng};
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 /// An output that is kept.
 pub struct Kept<'a> {
@@ -28,6 +29,7 @@ impl Study<'_> {
             |vcf: &str| vcf.lines().find(|line| line.starts_with("##reference=")).map(String::from);
         let comparable =
             earlier.iter().filter(|night| reference(night.vcf) == reference(tonight.vcf));
+        let listed = self.reads_of_listed_indels(options, &table);
         let (mut words, mut rows) = ("--carriers".to_owned(), table.rows);
         words.extend(
             (options.regions.is_some() || options.only_sites).then_some(" --allow-partial"),
@@ -52,8 +54,12 @@ impl Study<'_> {
         }
         let mut expected = Vec::new();
         for (allele, cells) in &rows {
-            let cells = table.samples.iter().zip(cells);
-            let carriers = cells.filter(|(_, cell)| options.sample_threshold.is_met_by(&[**cell]));
+            let is_carrier = |sample: usize| {
+                let reads = listed.get(allele).map_or(cells[sample].allele, |row| [row[sample], 0]);
+                options.sample_threshold.is_met_by(&[Cell { allele: reads, ..cells[sample] }])
+            };
+            let carriers = (0..cells.len()).filter(|sample| is_carrier(*sample));
+            let carriers = carriers.map(|sample| (&table.samples[sample], &cells[sample]));
             expected.extend(carriers.map(
                 |(sample, Cell { depth, reference: [a, b], allele: [c, d] })| {
                     format!("{}\t{sample}\t{depth}\t{a}\t{b}\t{c}\t{d}", self.spelt(allele, "\t"))
@@ -66,10 +72,30 @@ impl Study<'_> {
         self.tally.add("carriers", expected.len() as u64);
     }
 
+    /// Each sample's reads for all spellings of the listed indels that are called from those.
+    fn reads_of_listed_indels(
+        &self,
+        options: &Options,
+        table: &Table,
+    ) -> BTreeMap<Allele, Vec<u64>> {
+        if self.genotypes.is_empty() || options.sites.is_empty() {
+            return BTreeMap::new();
+        }
+        let contigs = &self.genome.contigs;
+        let all = AllReads::count(contigs, &self.files(), options);
+        let rows = table.rows.iter().filter(|(allele, _)| options.sites.contains(allele));
+        let with_reads = |(allele, cells): &(Allele, Vec<Cell>)| {
+            let others = calls::spellings_taken(contigs, options, allele)?;
+            Some((allele.clone(), all.sums(cells, &others)))
+        };
+        rows.filter_map(with_reads).collect()
+    }
+
     /// Asks for alleles that have rows, that have too few reads for one, and that have none.
     fn look_up_alleles(&self, job: u64, options: &Options, table: &Table, rng: &mut StdRng) {
         let (contigs, files) = (&self.genome.contigs, self.files());
-        let sites = (0..8).filter_map(|_| self.genome.allele(rng)).collect();
+        let drawn = (0..8).filter_map(|_| self.genome.allele(rng));
+        let sites = drawn.chain(self.genome.repeats.iter().cloned()).collect();
         let sample_threshold = Threshold { reads: 1, percent_of_depth: 0 };
         let lenient = Options { sites, sample_threshold, ..options.clone() };
         let (mut expected, _) = rules::count(contigs, &files, &lenient);
@@ -86,11 +112,27 @@ impl Study<'_> {
         let names =
             Vec::from_iter(expected.rows.iter().rev().map(|(allele, _)| self.spelt(allele, ":")));
         if !names.is_empty() {
-            let found = self.sandbox.shell(&format!(
-                "sluice fetch {job} --allow-partial --alleles '{}'",
-                names.join(",")
-            ));
-            assert_same_rows(&output::parse_vcf(found, contigs).table, &expected, &self.story);
+            let found =
+                self.sandbox.shell(&format!("sluice fetch {job} --alleles '{}'", names.join(",")));
+            let found = output::parse_vcf(found, contigs);
+            assert_same_rows(&found.table, &expected, &self.story);
+            if !self.genotypes.is_empty() {
+                // A store has every read, so only an indel that is not shifted left gets no call.
+                let all = AllReads::count(contigs, &files, options);
+                let of_row = |(allele, cells): &(Allele, Vec<Cell>)| {
+                    if allele.can_shift_left() {
+                        return vec![Evidence::default(); cells.len()];
+                    }
+                    let others = allele.further_right(contigs);
+                    self.tally.add(
+                        "asked calls with strays",
+                        all.sums(cells, &others) != all.sums(cells, &[]),
+                    );
+                    all.evidence(cells, &others)
+                };
+                let due = Vec::from_iter(expected.rows.iter().map(of_row));
+                calls::assert_calls(&found.calls, &expected, &due, &self.story);
+            }
         }
         let without_rows = expected.rows.iter().filter(|(allele, _)| !with_rows.contains(allele));
         self.tally.add("alleles without rows", without_rows.count() as u64);

@@ -130,7 +130,6 @@ pub(super) struct Night {
     /// Jobs that have the same share a store.
     filters: String,
     has_sheet: bool,
-    allows_unshifted: bool,
     is_version: bool,
     is_delivered: bool,
     is_kept: bool,
@@ -144,7 +143,6 @@ impl Night {
     /// The header records all options that decide the rows and their text.
     fn has_the_options_of(&self, other: &Night) -> bool {
         self.vcf.split("\n#CHROM").next() == other.vcf.split("\n#CHROM").next()
-            && self.allows_unshifted == other.allows_unshifted
     }
 }
 
@@ -298,7 +296,7 @@ impl Study<'_> {
         command.extend(since.map(|night| format!(" --since {}", night.job)));
         command += pick(&mut self.rng, &["", " --split-size 3kB"]);
         let (job, report) = expected.commit(&command);
-        expected.tally_unshifted(self.tally);
+        expected.tally_spellings(self.tally);
         let (job, question) = (job.unwrap(), expected.question.take());
         if delivery == "all" {
             expected.check_output(format, &command);
@@ -323,7 +321,6 @@ impl Study<'_> {
             sources: files.iter().map(|file| Source::of(file, contigs, &options)).collect(),
             filters,
             has_sheet: !options.sample_sheet.is_empty(),
-            allows_unshifted: expected.allows_unshifted,
             is_version,
             is_delivered: !delivery.is_empty(),
             is_kept: true,
