@@ -43,7 +43,7 @@ fn a_wrong_ref_is_refused_though_a_row_has_the_same_change() {
 }
 
 #[test]
-fn an_indel_that_reads_show_at_another_position_gets_no_zeros() {
+fn an_indel_that_reads_show_at_another_position_has_its_carriers_and_a_warning() {
     let samples = [
         ("left", "4M1D5M", "GACGTTTGG"),
         ("right", "7M1D3M", "GACGTTTGGA"),
@@ -51,20 +51,21 @@ fn an_indel_that_reads_show_at_another_position_gets_no_zeros() {
     ];
     for (options, jobs) in [("", &[1, 2][..]), ("--min-alt-reads 9", &[2])] {
         let sandbox = counted_twice(&samples, options);
+        let warnings =
+            |words: &str| sandbox.shell(&format!("sluice fetch {words} 2>&1 >/dev/null"));
         for job in jobs {
-            sandbox.fails(&format!("fetch {job} --alleles c:4:GT:G -o none"), "for c:7:TT:T too");
-            let mut fetch = format!("fetch {job} --alleles c:4:GT:G,c:7:TT:T");
-            if *job == 1 {
-                // The rows are the same if the third sample's reads have it between those two.
-                sandbox.fails(&format!("{fetch} -o none"), "c:4:GT:G: enough reads");
-                fetch += " --allow-partial";
-            }
-            let both = sandbox.shell(&format!("sluice {fetch}"));
+            assert!(warnings(&format!("{job} --alleles c:4:GT:G")).contains("counted at c:7:TT:T"));
+            let both = format!("{job} --alleles c:4:GT:G,c:7:TT:T");
+            assert_eq!(warnings(&both), "");
+            let both = sandbox.shell(&format!("sluice fetch {both}"));
             assert_eq!(both.matches(":0,3:0,3:0,0").count(), 2, "{both}");
-            sandbox.ok(&format!("fetch {job} --alleles c:4:GT:G --allow-partial -o part-{job}"));
         }
-        sandbox.fails("fetch 2 --alleles c:10:G:GAC -o none", "for c:13:A:ACA too");
+        assert!(warnings("2 --alleles c:10:G:GAC").contains("counted at c:13:A:ACA"));
         assert_eq!(carriers(&sandbox, "2 --alleles c:10:GAC:G,c:4:G:GT,c:4:GTT:G"), "");
+        if options.is_empty() {
+            let found = carriers(&sandbox, "2 --alleles c:4:GT:G,c:10:G:GAC");
+            assert_eq!(found, "4\tleft\n4\tright\n10\tinserts\n");
+        }
     }
 }
 
@@ -147,105 +148,111 @@ fn deleting(name: &str, before: usize, cigars: &[(usize, &str)]) -> String {
 const LEFT: &str = "4M1D6M";
 const RIGHT: &str = "7M1D3M";
 
-/// Job 1 has no store. `spread` is heterozygous by all of her reads, and `deep` has one stray read.
-fn with_reads_under_the_thresholds() -> Sandbox {
+/// Each row's position, and each sample's `GT` and `AD`.
+fn calls(sandbox: &Sandbox, words: &str) -> String {
+    sandbox.shell(&format!("sluice fetch {words} | bcftools query -f '%POS[ %GT:%AD]\\n'"))
+}
+
+/// `spread` is heterozygous by all of its reads, `right` homozygous, and `deep` has one stray read.
+fn with_reads_all_over_a_repeat() -> Sandbox {
     let sandbox = Sandbox::with_cluster("--threads 1 --schedulers 1 --workers 2");
     sandbox.write("cohort/reference.fa", format!(">c\n{REFERENCE}\n"));
+    sandbox.write("sites.vcf", "c\t4\t.\tGT\tG\n");
     let spread = [(6, "10M"), (2, "5M1D5M"), (2, "6M1D4M"), (2, RIGHT)];
     sandbox.write("spread.sam", deleting("spread", 0, &spread));
     sandbox.write("left.sam", deleting("left", 0, &[(20, LEFT)]));
+    sandbox.write("right.sam", deleting("right", 0, &[(30, RIGHT)]));
     sandbox.write("deep.sam", deleting("deep", 0, &[(100, "10M"), (1, RIGHT)]));
-    sandbox.ok(&format!("run {VARIANTS} --genotypes left.sam spread.sam deep.sam"));
     sandbox
 }
 
 #[test]
-fn without_a_store_an_indel_is_refused_just_if_unseen_reads_could_change_a_genotype() {
-    let sandbox = with_reads_under_the_thresholds();
-    for question in ["", "--carriers", "--no-samples --frequencies"] {
-        let fetch = format!("fetch 1 --alleles c:4:GT:G {question}");
-        sandbox.fails(&format!("{fetch} -o none"), "change a sample's genotype");
-        sandbox.shell(&format!(
-            "sluice {fetch} --samples left,deep && sluice {fetch} --allow-partial"
-        ));
+fn without_a_store_a_genotype_is_missing_just_if_unseen_reads_could_change_it() {
+    let sandbox = with_reads_all_over_a_repeat();
+    sandbox.ok(&format!("run {VARIANTS} --genotypes left.sam spread.sam deep.sam"));
+    assert_eq!(calls(&sandbox, "1 --alleles c:4:GT:G"), "4 0/0:101,0 1/1:0,20 ./.:12,0\n");
+    let sums = sandbox.shell("sluice fetch 1 --alleles c:4:GT:G --no-samples --frequencies");
+    assert!(sums.contains(";AC=2;AN=4;"), "{sums}");
+    // A list of carriers has no way to say that one is unknown.
+    sandbox.fails("fetch 1 --alleles c:4:GT:G --carriers -o none", "which have no row");
+    for words in ["--samples left,deep", "--allow-partial"] {
+        assert_eq!(carriers(&sandbox, &format!("1 --alleles c:4:GT:G {words}")), "4\tleft\n");
     }
-    sandbox.shell("sluice fetch 1 --alleles c:4:GT:G --no-samples");
+    // Here the last spelling has a row, and the two before it may still hide reads.
+    sandbox.ok(&format!("run {VARIANTS} --genotypes left.sam right.sam"));
+    let both = calls(&sandbox, "2 --alleles c:4:GT:G,c:7:TT:T --samples right,left");
+    assert_eq!(both, "4 1/1:30,0 1/1:0,20\n7 ./.:0,30 ./.:20,0\n");
     // Under these thresholds no read is unseen.
-    sandbox.write("thin.sam", deleting("thin", 0, &[(2, "10M")]));
     for option in ["--min-alt-reads 1", "--min-cohort-alt-reads 1"] {
-        let job = &sandbox.ok(&format!("run {VARIANTS} {option} left.sam thin.sam"))["job"];
-        sandbox.shell(&format!("sluice fetch {job} --alleles c:4:GT:G"));
+        let job =
+            &sandbox.ok(&format!("run {VARIANTS} --genotypes {option} left.sam spread.sam"))["job"];
+        assert_eq!(calls(&sandbox, &format!("{job} --alleles c:4:GT:G")), "4 1/1:0,20 0/1:12,0\n");
     }
 }
 
-/// This is expected to fail: see the known issues.
 #[test]
-#[should_panic = "--samples deep -o none"]
-fn without_a_store_a_zero_hides_not_even_a_read_that_changes_no_genotype() {
-    let fetch = "fetch 1 --alleles c:4:GT:G --samples deep -o none";
-    with_reads_under_the_thresholds().fails(fetch, "another position");
-}
-
-/// This is expected to fail: see the known issues.
-#[test]
-#[should_panic = "--sites sites.vcf spread.sam"]
-fn a_listed_indel_is_not_denied_where_reads_are_spread_over_its_repeat() {
-    let sandbox = with_reads_under_the_thresholds();
-    sandbox.write("sites.vcf", "c\t4\t.\tGT\tG\n");
-    sandbox.fails(
-        &format!("run {VARIANTS} --genotypes --sites sites.vcf spread.sam"),
-        "further right",
-    );
-}
-
-#[test]
-fn an_indel_gets_no_zeros_though_its_other_position_has_no_row() {
-    let sandbox = Sandbox::with_cluster("--threads 1 --schedulers 1 --workers 2");
-    sandbox.write("cohort/reference.fa", format!(">c\n{REFERENCE}\n"));
-    for (name, reads, cigar) in [("left", 3, "4M1D6M"), ("right", 2, "7M1D3M")] {
-        let read =
-            |number| format!("{name}{number}\t0\tc\t1\t60\t{cigar}\t*\t0\t0\tGACGTTTGGA\t*\n");
-        let reads = String::from_iter((0..reads).map(read));
-        sandbox.write(&format!("cohort/{name}.sam"), format!("@SQ\tSN:c\tLN:24\n{reads}"));
-    }
-    let job = &sandbox.ok(&format!("run {VARIANTS} cohort/*.sam"))["job"];
-    sandbox.fails(&format!("fetch {job} --alleles c:4:GT:G -o none"), "that has no row");
-    // A carrier would have earned a row.
-    assert_eq!(carriers(&sandbox, &format!("{job} --alleles c:4:GT:G")), "4\tleft\n");
-}
-
-#[test]
-fn a_store_adds_up_the_reads_that_are_spread_over_a_repeat() {
-    let sandbox = Sandbox::with_cluster("--threads 1 --schedulers 1 --workers 2");
-    sandbox.write("cohort/reference.fa", format!(">c\n{REFERENCE}\n"));
-    sandbox.write("sites.vcf", "c\t4\t.\tGT\tG\n");
-    sandbox.write("left.sam", deleting("left", 0, &[(20, LEFT)]));
-    for own in [0, 3] {
-        let spread = [(own, LEFT), (2, "5M1D5M"), (2, "6M1D4M"), (2, RIGHT)];
-        sandbox.write("spread.sam", deleting("spread", 0, &spread));
-        sandbox.ok(&format!("data put reads{own} left.sam spread.sam"));
-        for options in ["", "--sites sites.vcf --only-sites"] {
-            let night = format!("--genotypes {options} --deliver changes --since none");
-            let job = &sandbox.ok(&format!("run {VARIANTS} {night} data:reads{own}"))["job"];
-            for question in ["", "--carriers"] {
-                let fetch = format!("fetch {job} --alleles c:4:GT:G {question} -o none");
-                sandbox.fails(&fetch, "reads show this indel at another position");
+fn a_listed_indel_is_called_from_reads_that_are_spread_over_its_repeat() {
+    let sandbox = with_reads_all_over_a_repeat();
+    sandbox.ok("data put reads left.sam spread.sam deep.sam right.sam");
+    let listed = "4 0/0:101,0 1/1:0,20 1/1:30,0 0/1:12,0\n";
+    let other = "7 ./.:100,1 ./.:20,0 ./.:0,30 ./.:8,2\n";
+    for plan in [
+        "--stages 1 data:reads",
+        "--stages 2 data:reads",
+        "--deliver changes --since none data:reads",
+    ] {
+        for (options, rest) in [("", other), ("--only-sites --allow-unshifted-reads", "")] {
+            let run = format!("run {VARIANTS} --genotypes --sites sites.vcf {options} {plan}");
+            let job = &sandbox.ok(&run)["job"];
+            for format in ["vcf", "bcf"] {
+                let all = calls(
+                    &sandbox,
+                    &format!("{job} --format {format} --regions c:4-4,c:7-7 --allow-partial"),
+                );
+                assert_eq!(all, listed.to_owned() + rest, "{run}");
+            }
+            for which in ["--alleles c:4:GT:G", "--regions c:4-4"] {
+                assert_eq!(calls(&sandbox, &format!("{job} {which}")), listed, "{run}");
+                let found = carriers(&sandbox, &format!("{job} {which}"));
+                assert_eq!(found, "4\tleft\n4\tright\n4\tspread\n", "{run}");
+                let sums = sandbox
+                    .shell(&format!("sluice fetch {job} {which} --no-samples --frequencies"));
+                assert!(sums.contains(";AC=5;AN=8;"), "{run}: {sums}");
             }
         }
     }
 }
 
 #[test]
-fn reads_further_right_are_refused_if_a_corrected_sex_would_make_them_matter() {
+fn a_store_gives_an_indel_that_is_asked_for_the_row_of_a_listed_one() {
+    let sandbox = with_reads_all_over_a_repeat();
+    sandbox.ok("data put reads left.sam spread.sam deep.sam");
+    sandbox.ok(&format!(
+        "run {VARIANTS} --genotypes --terse --sites sites.vcf left.sam spread.sam deep.sam"
+    ));
+    sandbox.ok(&format!("run {VARIANTS} --genotypes --terse --deliver changes data:reads"));
+    for question in ["", "--carriers", "--frequencies --samples spread,deep"] {
+        let [listed, asked] = ["1 --regions c:4-4", "2 --alleles c:4:GT:G"].map(|words| {
+            sandbox.shell(&format!("sluice fetch {words} {question} | grep -v '^##'"))
+        });
+        assert_eq!(asked, listed);
+        assert!(asked.contains("\t0/1"), "{asked}");
+    }
+}
+
+#[test]
+fn reads_further_right_count_for_a_carrier_whose_sex_is_corrected() {
     let sandbox = Sandbox::with_cluster("--threads 1 --schedulers 1 --workers 2");
     sandbox.write("cohort/reference.fa", format!(">c\n{REFERENCE}\n"));
     sandbox.write("sites.vcf", "c\t4\t.\tGT\tG\n");
     sandbox.write("mix.sam", deleting("mix", 0, &[(18, LEFT), (12, "10M"), (10, RIGHT)]));
     sandbox.ok("data put reads mix.sam");
-    for sex in ["F", "M"] {
+    for (sex, call) in [("F", "0/1"), ("M", "1")] {
         sandbox.write("sexes", format!("mix {sex}\n"));
-        let options = "--genotypes --sites sites.vcf --ploidy X --sexes sexes --deliver changes";
-        sandbox.fails(&format!("run {VARIANTS} {options} data:reads"), "further right");
+        let options =
+            "--genotypes --sites sites.vcf --ploidy X --sexes sexes --deliver changes --since none";
+        let job = &sandbox.ok(&format!("run {VARIANTS} {options} data:reads"))["job"];
+        assert_eq!(calls(&sandbox, &format!("{job} --regions c:4-4")), format!("4 {call}:22,18\n"));
     }
 }
 
@@ -257,19 +264,18 @@ fn the_row_of_an_indel_in_a_repeat_is_given_with_and_without_a_store() {
     sandbox.write("sites.vcf", "c\t4\t.\tGT\tG\n");
     sandbox.ok("data put reads ann.sam");
     for input in ["ann.sam", "--deliver changes --since none data:reads"] {
-        for options in ["", "--sites sites.vcf --only-sites --genotypes"] {
+        for options in
+            ["", "--sites sites.vcf --only-sites", "--sites sites.vcf --only-sites --genotypes"]
+        {
             let job = &sandbox.ok(&format!("run {VARIANTS} {options} {input}"))["job"];
             let fetch = |words: &str| sandbox.shell(&format!("sluice fetch {job} {words}"));
             assert_eq!(fetch("--alleles c:4:GT:G"), fetch("--regions c:4-4"));
         }
     }
-    // This job has not looked at the rest of the repeat.
-    let job = &sandbox.ok(&format!("run {VARIANTS} --sites sites.vcf --only-sites ann.sam"))["job"];
-    sandbox.fails(&format!("fetch {job} --alleles c:4:GT:G -o none"), "all of its repeat");
 }
 
 #[test]
-fn a_store_sees_the_reads_of_an_indel_in_a_window_beyond_its_regions() {
+fn no_carrier_is_passed_over_whose_reads_show_an_indel_beyond_the_regions() {
     let sandbox = Sandbox::with_cluster("--threads 1 --schedulers 1 --workers 2");
     sandbox.write("cohort/reference.fa", format!(">c\n{}{REFERENCE}\n", "C".repeat(3067)));
     sandbox.write("sites.vcf", "c\t3071\t.\tGT\tG\n");
@@ -283,7 +289,8 @@ fn a_store_sees_the_reads_of_an_indel_in_a_window_beyond_its_regions() {
             match cigar {
                 LEFT => assert_eq!(carriers(&sandbox, &question), "3071\tleft\n"),
                 _ => {
-                    _ = sandbox.fails(&format!("fetch {question} -o none"), "count c:3074:TT:T too")
+                    _ = sandbox
+                        .fails(&format!("fetch {question} --carriers -o none"), "all of its repeat")
                 }
             }
             // The next store is filled from the pileups that this job keeps.
@@ -293,54 +300,53 @@ fn a_store_sees_the_reads_of_an_indel_in_a_window_beyond_its_regions() {
 }
 
 #[test]
-fn reads_further_right_stop_no_night_unless_they_change_a_genotype() {
+fn reads_further_right_stop_no_night() {
     let sandbox = Sandbox::with_cluster("--threads 1 --schedulers 1 --workers 2");
     sandbox.write("cohort/reference.fa", format!(">c\n{REFERENCE}\n"));
     sandbox.write("sites.vcf", "c\t4\t.\tGT\tG\n");
-    for (name, left, edit) in [("ann", 40, "put"), ("bea", 50, "add"), ("cat", 3, "add")] {
+    let mut expected = String::from("4");
+    for (name, left, edit) in [("ann", 40, "put"), ("bea", 0, "add"), ("cat", 3, "add")] {
         sandbox.write(&format!("{name}.sam"), deleting(name, 0, &[(left, LEFT), (3, RIGHT)]));
         sandbox.ok(&format!("data {edit} reads {name}.sam"));
+        write!(expected, " 1/1:3,{left}").unwrap();
         for plan in ["--stages 1", "--stages 2", "--deliver changes --since none"] {
             for only in ["", "--only-sites"] {
-                let run = format!(
-                    "run {VARIANTS} --genotypes --sites sites.vcf {only} {plan} data:reads"
-                );
-                if name == "cat" {
-                    sandbox.fails(&run, "\"cat\" show c:4:GT:G further right");
-                    continue;
-                }
-                let job = &sandbox.ok(&run)["job"];
-                let last =
-                    format!("sluice fetch {job} --regions c:4-4 --carriers | tail -1 | cut -f5,11");
-                assert_eq!(sandbox.shell(&last), format!("{name}\t1/1\n"));
+                let options = format!("--genotypes --sites sites.vcf {only} {plan}");
+                let job = &sandbox.ok(&format!("run {VARIANTS} {options} data:reads"))["job"];
+                assert_eq!(calls(&sandbox, &format!("{job} --regions c:4-4")).trim(), expected);
             }
         }
     }
 }
 
 #[test]
-fn no_plan_genotypes_a_site_that_reads_show_further_right_even_in_the_next_window() {
+fn a_repeat_that_goes_on_in_the_next_window_is_called_only_when_it_is_asked_for() {
     let sandbox = Sandbox::with_cluster("--threads 1 --schedulers 1 --workers 2");
     sandbox.write("cohort/reference.fa", format!(">c\n{}{REFERENCE}\n", "C".repeat(3067)));
-    for (name, cigar, bases, site) in [
-        ("deletes", "7M1D3M", "GACGTTTGGA", "GT\tG"),
-        ("inserts", "8M1I3M", "GACGTTTTTGGA", "G\tGT"),
+    for (name, cigar, bases, [before, after]) in [
+        ("deletes", "7M1D3M", "GACGTTTGGA", ["GT", "G"]),
+        ("inserts", "8M1I3M", "GACGTTTTTGGA", ["G", "GT"]),
     ] {
         let read = |number| format!("r{number}\t0\tc\t3068\t60\t{cigar}\t*\t0\t0\t{bases}\t*\n");
-        let plain = "plain\t0\tc\t3068\t60\t10M\t*\t0\t0\tGACGTTTTGG\t*\n";
-        let reads = String::from_iter((0..3).map(read));
-        sandbox.write(&format!("{name}.sam"), format!("@SQ\tSN:c\tLN:3091\n{reads}{plain}"));
-        sandbox.write("sites.vcf", format!("c\t3071\t.\t{site}\n"));
+        let reads = String::from_iter((0..9).map(read));
+        sandbox.write(&format!("{name}.sam"), format!("@SQ\tSN:c\tLN:3091\n{reads}"));
+        sandbox.write("sites.vcf", format!("c\t3071\t.\t{before}\t{after}\n"));
         sandbox.ok(&format!("data put {name} {name}.sam"));
-        let run = format!("run {VARIANTS} --genotypes --sites sites.vcf --only-sites data:{name}");
-        for plan in ["--stages 1", "--stages 2", "--deliver changes"] {
-            let too_few = "--min-alt-reads 4 --min-cohort-alt-reads 4";
-            for flag in ["--min-alt-fraction 0.9", "--allow-unshifted-reads", too_few] {
-                let job = &sandbox.ok(&format!("{run} {plan} {flag}"))["job"];
-                assert_eq!(sandbox.shell(&format!("sluice fetch {job} | grep -cv '^#'")), "1\n");
-            }
-            for thresholds in ["", "--min-alt-reads 4 --min-cohort-alt-reads 3"] {
-                sandbox.fails(&format!("{run} {plan} {thresholds}"), "further right");
+        for plan in ["--stages 1", "--stages 2", "--deliver changes --since none"] {
+            for only in ["--only-sites", ""] {
+                let options = format!("--genotypes --sites sites.vcf {only} {plan}");
+                let answer = sandbox.ok(&format!("run {VARIANTS} {options} data:{name}"));
+                assert!(
+                    answer["report"]["warnings"].to_string().contains("no genotypes"),
+                    "{answer}"
+                );
+                let job = &answer["job"];
+                let all = calls(&sandbox, &job.to_string());
+                assert!(all.starts_with("3071 ./.:9,0\n") && !all.contains("/1"), "{all}");
+                if only.is_empty() {
+                    let asked = format!("{job} --alleles c:3071:{before}:{after}");
+                    assert_eq!(calls(&sandbox, &asked), "3071 1/1:9,0\n");
+                }
             }
         }
     }

@@ -33,6 +33,14 @@ struct Indel<'a> {
     has_all: bool,
 }
 
+impl Indel<'_> {
+    /// Whether a job that lists it has given it no genotypes, though it may have counted all of its repeat.
+    fn leaves_its_window(&self) -> bool {
+        let window = |allele: &NamedAllele| (allele.position - 1) / u64::from(WIDTH);
+        self.others.last().is_some_and(|last| window(&last.allele) != window(self.asked))
+    }
+}
+
 struct Spelling {
     allele: NamedAllele,
     /// Whether a cohort store has all reads for it.
@@ -192,7 +200,8 @@ fn add_up(
     let mut affected = Vec::new();
     for indel in indels {
         let reads = most_unseen_reads(options, indel, &with_rows);
-        if reads > 0 || strays.contains_key(&indel.asked.key()) || !indel.asked.is_shifted_left() {
+        let may_have_strays = reads > 0 || strays.contains_key(&indel.asked.key());
+        if may_have_strays || indel.leaves_its_window() || !indel.asked.is_shifted_left() {
             unseen.insert(indel.asked.key(), (indel.asked, reads));
             affected.push(indel.asked.clone());
         }

@@ -329,48 +329,40 @@ fn agreement_at_several_depths_and_read_lengths() {
     });
 }
 
-#[test]
-fn a_listed_indel_is_not_denied_where_reads_show_it_further_right() {
-    let Some(bench) = Bench::new() else { return };
-    // Each read lacks one of the five C, and has its gap at the last.
-    bench.write("s.sam", small_sam(&["0 two 1 9M1D5M GGGGGCCCCAAAAA IIIIIIIIIIIIII"; 9]));
+/// Each row's position and its one sample's `GT`, for reads that lack one of the five `C` of the contig `two`.
+fn calls_in_a_repeat(bench: &Bench, reads: &[(usize, &str)], options: &str) -> String {
+    let line =
+        |(times, cigar): &(usize, &str)| vec![format!("0 two 1 {cigar} GGGGGCCCCAAAAA *"); *times];
+    let lines = Vec::from_iter(reads.iter().flat_map(line));
+    bench.write("s.sam", small_sam(&Vec::from_iter(lines.iter().map(String::as_str))));
     bench.write("sites.vcf", "two\t5\t.\tGC\tG\n");
     bench.write("others.vcf", "two\t5\t.\tGCC\tG\n");
-    let run = |flags: &str| bench.run(&format!("--genotypes --sites {flags}"), &["s.sam"]);
-    for flags in ["@sites.vcf", "@sites.vcf --only-sites", "@sites.vcf --regions two:1-6"] {
-        let refusal = run(flags).err().expect("a carrier is called 0/0").to_string();
-        assert!(refusal.contains("two:5:GC:G further right, at two:9"), "{refusal}");
-    }
-    for flags in
-        ["@others.vcf", "@sites.vcf --allow-unshifted-reads", "@sites.vcf --min-alt-reads 1000"]
-    {
-        assert_eq!(run(&format!("{flags} --only-sites")).unwrap().rows().len(), 1);
-    }
+    bench.run(&format!("--genotypes --sites {options}"), &["s.sam"]).unwrap();
+    bench.shell("bcftools query -f '%POS[ %GT];' out/variants.vcf.gz")
 }
 
 #[test]
-fn a_listed_indel_is_not_denied_where_only_the_whole_cohort_shows_it_further_right() {
+fn a_listed_indel_is_not_denied_where_reads_show_it_further_right() {
     let bench = bench!();
-    bench.write("s.sam", small_sam(&["0 two 1 9M1D5M GGGGGCCCCAAAAA IIIIIIIIIIIIII"; 9]));
-    bench.write("sites.vcf", "two\t5\t.\tGC\tG\n");
-    for only in ["", "--only-sites"] {
-        let flags = format!("--genotypes --sites @sites.vcf --min-alt-reads 1000 {only}");
-        let run = |reads| bench.run(&format!("{flags} --min-cohort-alt-reads {reads}"), &["s.sam"]);
-        let refusal = run(9).err().expect("a carrier is called 0/0").to_string();
-        assert!(refusal.contains("further right, at two:9, so she may be called"), "{refusal}");
-        // The planner's trial has each read four times, and must not fail on this bench.
-        assert_eq!(run(37).unwrap().rows().len(), 1);
+    for (options, calls) in [
+        ("@sites.vcf", "5 1/1;9 ./.;"),
+        ("@sites.vcf --allow-unshifted-reads", "5 1/1;9 ./.;"),
+        ("@sites.vcf --only-sites", "5 1/1;"),
+        ("@sites.vcf --min-alt-reads 1000", "5 1/1;"),
+        ("@sites.vcf --min-alt-reads 1000 --min-cohort-alt-reads 9", "5 1/1;9 ./.;"),
+        ("@sites.vcf --regions two:1-6", "5 ./.;"),
+        ("@sites.vcf --regions two:1-6 --only-sites", "5 1/1;"),
+        ("@others.vcf", "5 0/0;9 1/1;"),
+    ] {
+        assert_eq!(calls_in_a_repeat(&bench, &[(9, "9M1D5M")], options), calls, "{options}");
     }
+    let job = bench.job("--genotypes --sites @sites.vcf --regions two:1-6").unwrap();
+    assert!(job.cautions().warnings.concat().contains("1 indels get counts but no genotypes"));
 }
 
-/// This is expected to fail: see the known issues.
 #[test]
-#[should_panic = "further right"]
 fn a_few_reads_further_right_pass_under_a_cohorts_threshold() {
-    let bench = Bench::new().expect("without the tools, no read can lie further right");
-    let [left, right] =
-        ["5M1D9M", "9M1D5M"].map(|cigar| format!("0 two 1 {cigar} GGGGGCCCCAAAAA *"));
-    bench.write("s.sam", small_sam(&[vec![&left[..]; 40], vec![&right[..]; 3]].concat()));
-    bench.write("sites.vcf", "two\t5\t.\tGC\tG\n");
-    bench.run("--genotypes --sites @sites.vcf --min-cohort-alt-reads 3", &["s.sam"]).unwrap();
+    let reads = [(40, "5M1D9M"), (3, "9M1D5M")];
+    let calls = calls_in_a_repeat(&bench!(), &reads, "@sites.vcf --min-cohort-alt-reads 3");
+    assert_eq!(calls, "5 1/1;9 ./.;");
 }
