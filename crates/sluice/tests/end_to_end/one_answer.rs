@@ -211,6 +211,12 @@ fn a_listed_indel_is_called_from_reads_that_are_spread_over_its_repeat() {
                 );
                 assert_eq!(all, listed.to_owned() + rest, "{run}");
             }
+            // Without those reads in `QS`, bcftools would not consider the allele.
+            let again = format!(
+                "sluice fetch {job} --regions c:4-4 | tee row | bcftools call -m | tail -1"
+            );
+            assert!(sandbox.shell(&again).contains(";AC=5;AN=8"), "{run}");
+            assert!(sandbox.shell("cat row").contains(";QS=1.4901,2.5099\t"), "{run}");
             for which in ["--alleles c:4:GT:G", "--regions c:4-4"] {
                 assert_eq!(calls(&sandbox, &format!("{job} {which}")), listed, "{run}");
                 let found = carriers(&sandbox, &format!("{job} {which}"));
@@ -231,12 +237,12 @@ fn a_store_gives_an_indel_that_is_asked_for_the_row_of_a_listed_one() {
         "run {VARIANTS} --genotypes --terse --sites sites.vcf left.sam spread.sam deep.sam"
     ));
     sandbox.ok(&format!("run {VARIANTS} --genotypes --terse --deliver changes data:reads"));
-    for question in ["", "--carriers", "--frequencies --samples spread,deep"] {
+    for question in ["", "--carriers", "--no-samples", "--frequencies --samples spread,deep"] {
         let [listed, asked] = ["1 --regions c:4-4", "2 --alleles c:4:GT:G"].map(|words| {
             sandbox.shell(&format!("sluice fetch {words} {question} | grep -v '^##'"))
         });
         assert_eq!(asked, listed);
-        assert!(asked.contains("\t0/1"), "{asked}");
+        assert!(asked.contains("\t0/1") || question == "--no-samples", "{asked}");
     }
 }
 

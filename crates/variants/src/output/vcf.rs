@@ -56,7 +56,7 @@ pub struct Info {
     /// How many have any depth.
     pub samples: u64,
     pub sums: Counts,
-    /// The sum of the allele's [`share`] in each, if genotypes are called.
+    /// The sum of the allele's [`share`] in each, if genotypes are called. Like those, it takes other spellings.
     pub share: u64,
 }
 
@@ -77,7 +77,7 @@ impl Info {
                 info.sums.allele[strand] += allele[strand];
             }
             if genotypes {
-                info.share += share(counts.allele_reads(), site.depth);
+                info.share += share(counts.reads_in_any_spelling(), site.depth);
             }
         }
         info

@@ -8,6 +8,7 @@
 //! ends its answer with [`Findings`], from which the client learns what is left for it to check.
 
 use super::mistake;
+use super::spellings::Amendment;
 use crate::Variants;
 use crate::output::{Places, Row};
 use crate::repeats::shifted_right;
@@ -16,7 +17,7 @@ use crate::summary::{RowsOf, Summary, SummedRow};
 use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
 use sluice_mapreduce::{Failure, PartFile, Result, disk};
-use sluice_pileups::pileup::{Allele, Change, Elsewhere};
+use sluice_pileups::pileup::{Allele, Change};
 use sluice_pileups::reference::Reference;
 use sluice_pileups::selection::{Region, unknown_contig};
 use sluice_pileups::window::{WIDTH, Window, read_normalized};
@@ -111,7 +112,7 @@ impl NamedAllele {
         self,
         numbers: &FxHashMap<&str, u32>,
         contigs: &[(&str, u64)],
-        elsewhere: Vec<Elsewhere>,
+        amendment: Amendment,
     ) -> Result<PlacedAllele> {
         let contig = numbers.get(&*self.contig).copied();
         let contig = contig.ok_or_else(|| self.refusal(unknown_contig(&self.contig)))?;
@@ -119,7 +120,7 @@ impl NamedAllele {
             contig,
             contig_length: contigs[contig as usize].1,
             named: self,
-            elsewhere,
+            amendment,
         })
     }
 
@@ -176,8 +177,7 @@ pub struct PlacedAllele {
     /// Only a read that hangs over the end can have earned a row beyond it.
     contig_length: u64,
     pub named: NamedAllele,
-    /// What the client has found at its other spellings, for each sample that is meant. It may be empty.
-    pub elsewhere: Vec<Elsewhere>,
+    pub amendment: Amendment,
 }
 
 impl PlacedAllele {

@@ -196,7 +196,7 @@ impl FetchOptions {
             regions,
             region_files,
             alleles,
-            elsewhere: Vec::new(),
+            amendments: Vec::new(),
             samples,
             frequencies,
         })

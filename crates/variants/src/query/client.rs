@@ -4,7 +4,7 @@ use super::alleles::{Findings, NamedAllele};
 use super::args::AnswerFormat;
 use super::frame::TableFile;
 use super::partial::IfPartial;
-use super::spellings::{self, with_reads};
+use super::spellings::{self, Amendment, with_reads};
 use super::{MAX_PLANNED_REGIONS, Query, Question, quality};
 use crate::Variants;
 use crate::options::Format;
@@ -126,11 +126,11 @@ impl Asked {
         match (&self.query.alleles, self.since) {
             (Some(alleles), _) => {
                 let (answers, reach) = ask_alleles(holders, &self.query, alleles)?;
-                let elsewhere = spellings::find(holders, reach, &self.query, self.if_partial)?;
-                if elsewhere.iter().all(Vec::is_empty) {
+                let amendments = spellings::find(holders, reach, &self.query, self.if_partial)?;
+                if amendments.iter().all(Amendment::is_empty) {
                     return Ok(answers);
                 }
-                let query = Query { elsewhere, ..self.query.clone() };
+                let query = Query { amendments, ..self.query.clone() };
                 let mut answers = holders.ask(reach, query.selection())?;
                 Findings::take_from(&mut answers).map(|_| answers)
             }

@@ -44,7 +44,7 @@ use names::SampleNames;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use sluice_mapreduce::{Failure, Selection};
-use sluice_pileups::pileup::Elsewhere;
+use spellings::Amendment;
 use std::io::{self, Read};
 use std::path::Path;
 
@@ -80,8 +80,8 @@ struct Query {
     region_files: Vec<String>,
     /// If present, only these alleles are meant.
     alleles: Option<Vec<NamedAllele>>,
-    /// For each of those, what its samples have at other spellings. A row stays as it is if that is empty or absent.
-    elsewhere: Vec<Vec<Elsewhere>>,
+    /// For each of those, or for none, what has been found at its other spellings.
+    amendments: Vec<Amendment>,
     samples: SampleNames,
     /// Present if each row is to have `AC`, `AN` and `AF`, of all those samples and of these groups.
     frequencies: Option<Groups>,

@@ -7,16 +7,17 @@ use super::alleles::{Findings, PlacedAllele, rows_for};
 use super::names::Samples;
 use super::plan::Plan;
 use super::quality::Markers;
+use super::spellings::Amendment;
 use super::{Question, mistake};
 use crate::output::{
-    Block, Cells, Header, Part, Places, Row, RowVisitor, Scope, Style, Table, View,
+    Block, Cells, Header, Info, Part, Places, Row, RowVisitor, Scope, Style, Table, View,
 };
 use crate::summary::{RowsOf, Summary, SummedRow};
 use rayon::iter::{IntoParallelRefIterator, ParallelIterator};
 use rustc_hash::{FxHashMap, FxHashSet};
 use sluice_mapreduce::cohort::{Subset, Version};
 use sluice_mapreduce::{PartBytes, Reach};
-use sluice_pileups::pileup::{Change, Elsewhere};
+use sluice_pileups::pileup::Change;
 use std::io;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
@@ -218,8 +219,8 @@ impl Run<'_> {
     pub fn for_each_row(&self, visit: &mut RowVisitor<'_>) -> io::Result<()> {
         let mut counts = Vec::new();
         let mut cut = |row: Row<'_>| {
-            let Some(elsewhere) = self.find(&row)? else { return Ok(()) };
-            if self.picks.is_none() && elsewhere.is_empty() {
+            let Some(amendment) = self.find(&row)? else { return Ok(()) };
+            if self.picks.is_none() && amendment.is_empty() {
                 return visit(row);
             }
             counts.clear();
@@ -232,24 +233,31 @@ impl Run<'_> {
                 }
                 None => counts.extend_from_slice(row.counts),
             }
-            counts.iter_mut().zip(elsewhere).for_each(|(cell, found)| cell.elsewhere = *found);
+            for (cell, elsewhere) in counts.iter_mut().zip(&amendment.cells) {
+                cell.elsewhere = *elsewhere;
+            }
+            if let Some(share) = amendment.share {
+                row.info = row.info.map(|info| Info { share, ..info });
+            }
             visit(Row { counts: &counts, ..row })
         };
         self.blocks.iter().try_for_each(|block| block.for_each_row(&mut cut))
     }
 
-    /// If a row is meant, returns what the client has found [elsewhere](PlacedAllele::elsewhere). Fails if it is
-    /// asked for with another `REF`.
+    /// If a row is meant, returns what is to be changed in it. Fails if it is asked for with another `REF`.
     fn find(
         &self,
         row @ &Row { contig, position, change, .. }: &Row<'_>,
-    ) -> io::Result<Option<&[Elsewhere]>> {
+    ) -> io::Result<Option<&Amendment>> {
         let Some(wanted): Option<&Wanted<'_>> = self.wanted else {
-            return Ok(self.places.has_any(contig.as_bytes(), position, position).then_some(&[]));
+            return Ok(self
+                .places
+                .has_any(contig.as_bytes(), position, position)
+                .then_some(Amendment::NONE));
         };
         let Some((met, asking)) = wanted.get(&(contig, position, change)) else { return Ok(None) };
         met.store(true, Relaxed);
         asking.iter().try_for_each(|(_, allele)| allele.named.check_row(row))?;
-        Ok(asking.first().map(|(_, allele)| &allele.elsewhere[..]))
+        Ok(asking.first().map(|(_, allele)| &allele.amendment))
     }
 }

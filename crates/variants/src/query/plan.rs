@@ -63,9 +63,9 @@ impl Plan {
             return Err(Failure::Input(format!("--regions: {problem}")));
         }
         let mut warnings = Vec::new();
-        let mut elsewhere = query.elsewhere.into_iter();
+        let mut amendments = query.amendments.into_iter();
         let place = |allele: NamedAllele| {
-            allele.place(&numbers, &contigs, elsewhere.next().unwrap_or_default())
+            allele.place(&numbers, &contigs, amendments.next().unwrap_or_default())
         };
         let placed = query.alleles.map(|alleles| alleles.into_iter().map(place).collect());
         let alleles: Option<Vec<PlacedAllele>> = Option::<Result<_>>::transpose(placed)?;

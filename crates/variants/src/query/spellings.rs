@@ -12,9 +12,10 @@ use super::names::SampleNames;
 use super::partial::IfPartial;
 use super::{Query, Question};
 use crate::Variants;
-use crate::output::{Caller, Row};
+use crate::output::{Caller, Info, Row};
 use crate::repeats::Shifter;
 use rustc_hash::{FxHashMap, FxHashSet};
+use serde::{Deserialize, Serialize};
 use sluice_mapreduce::{Holders, Reach, Result, StoredRecords};
 use sluice_pileups::pileup::{Change, Counts, Elsewhere};
 use sluice_pileups::reference::Reference;
@@ -24,6 +25,23 @@ use sluice_pileups::window::{WIDTH, Window};
 const LIST_BYTES: usize = 512 << 10;
 /// Other spellings are looked for so far. Beyond that, any number of reads may be unseen.
 const MAX_STEPS: u16 = WIDTH as u16;
+
+/// What the reads for its other spellings change in the row of an indel.
+#[derive(Clone, Default, Serialize, Deserialize)]
+pub struct Amendment {
+    /// One for each sample that is meant, or none.
+    pub cells: Vec<Elsewhere>,
+    /// The [`Info::share`] of the whole cohort.
+    pub share: Option<u64>,
+}
+
+impl Amendment {
+    pub const NONE: &Amendment = &Amendment { cells: Vec::new(), share: None };
+
+    pub fn is_empty(&self) -> bool {
+        self.cells.is_empty() && self.share.is_none()
+    }
+}
 
 /// An indel that is asked for.
 struct Indel<'a> {
@@ -54,19 +72,21 @@ struct Spelling {
 struct Found {
     /// Each sample's reads, for the rows whose cells are to be changed.
     cells: FxHashMap<AlleleKey, Vec<Elsewhere>>,
+    /// Their shares together, for the rows that have reads elsewhere.
+    shares: FxHashMap<AlleleKey, u64>,
     /// Whether unseen reads have cost any sample its genotype.
     has_doubts: bool,
     /// An indel of which such a sample may be a carrier that is not listed.
     lacks_carriers: Option<NamedAllele>,
 }
 
-/// Returns the [`Query::elsewhere`] of a query whose alleles the holders can answer for with this reach.
+/// Returns the [`Query::amendments`] of a query whose alleles the holders can answer for with this reach.
 pub(super) fn find(
     holders: &mut dyn Holders,
-    reach: Reach,
+    mut reach: Reach,
     query: &Query,
     if_partial: IfPartial,
-) -> Result<Vec<Vec<Elsewhere>>> {
+) -> Result<Vec<Amendment>> {
     let alleles = query.alleles.as_deref().unwrap_or_default();
     let mut keys = FxHashSet::default();
     let is_indel = |allele: &&NamedAllele| !matches!(allele.change, Change::Snv(_));
@@ -84,7 +104,7 @@ pub(super) fn find(
         );
         if_partial.apply(holders, &lack)?;
     }
-    let indels = match &reference {
+    let mut indels = match &reference {
         Ok(reference) => spell(&options, reference, &asked)?,
         Err(_) => {
             asked.iter().map(|asked| Indel { asked, others: Vec::new(), has_all: false }).collect()
@@ -92,17 +112,29 @@ pub(super) fn find(
     };
     let has_calls =
         options.genotypes && (query.question == Question::Rows || query.frequencies.is_some());
-    if !has_calls && query.question != Question::Carriers {
-        return warn_of_strays(holders, reach, &indels, &keys).map(|()| Vec::new());
+    let wants_cells = has_calls || query.question == Question::Carriers;
+    let mut found = Found::default();
+    if wants_cells {
+        found = add_up(holders, reach, &options, &query.samples, &indels)?;
+    } else {
+        warn_of_strays(holders, reach, &indels, &keys)?;
     }
-
-    let mut found = add_up(holders, reach, &options, query, &indels)?;
+    let awaits_a_store = reach == Reach::Rows && matches!(holders.records(), StoredRecords::Coming);
+    // The store may have moved on by the time that it has filled. The rows' answer then stands.
     if found.has_doubts
-        && reach == Reach::Rows
-        && matches!(holders.records(), StoredRecords::Coming)
+        && awaits_a_store
+        && let Ok(exact) = add_up(holders, Reach::Records, &options, &query.samples, &indels)
     {
-        // The store may have moved on by the time that it has filled. The rows' answer then stands.
-        found = add_up(holders, Reach::Records, &options, query, &indels).unwrap_or(found);
+        found = exact;
+        reach = Reach::Records;
+    }
+    if !options.genotypes || query.question == Question::Carriers {
+        found.shares.clear();
+    } else if !wants_cells || !query.samples.are_all() {
+        // `INFO` is of the whole cohort.
+        let shown = with_reads(holders, reach, &askable(&indels, reach))?;
+        indels.retain(|indel| indel.others.iter().any(|other| shown.contains(&other.allele.key())));
+        found.shares = add_up(holders, reach, &options, &SampleNames::default(), &indels)?.shares;
     }
     if let Some(indel) = found.lacks_carriers.filter(|_| query.question == Question::Carriers) {
         let lack = format!(
@@ -111,10 +143,11 @@ pub(super) fn find(
         );
         if_partial.apply(holders, &lack)?;
     }
-    Ok(alleles
-        .iter()
-        .map(|allele| found.cells.get(&allele.key()).cloned().unwrap_or_default())
-        .collect())
+    let amendment = |allele: &NamedAllele| Amendment {
+        cells: found.cells.get(&allele.key()).cloned().unwrap_or_default(),
+        share: found.shares.get(&allele.key()).copied(),
+    };
+    Ok(alleles.iter().map(amendment).collect())
 }
 
 /// Finds the other spellings of those indels that are shifted left.
@@ -178,7 +211,7 @@ fn add_up(
     holders: &mut dyn Holders,
     reach: Reach,
     options: &Variants,
-    query: &Query,
+    samples: &SampleNames,
     indels: &[Indel<'_>],
 ) -> Result<Found> {
     let mut others = askable(indels, reach);
@@ -189,7 +222,7 @@ fn add_up(
     };
     let leftmost = FxHashMap::from_iter(indels.iter().flat_map(of_indel));
     let mut strays = FxHashMap::<&AlleleKey, Vec<Elsewhere>>::default();
-    for_each_row_of(holders, reach, Question::Rows, &query.samples, &others, |key, row| {
+    for_each_row_of(holders, reach, Question::Rows, samples, &others, |key, row| {
         let Some(site) = leftmost.get(&key) else { return };
         let sums = strays.entry(site).or_default();
         sums.resize(row.counts.len(), Elsewhere::Reads(0));
@@ -207,7 +240,7 @@ fn add_up(
         }
     }
     let mut found = Found::default();
-    for_each_row_of(holders, reach, Question::Rows, &query.samples, &affected, |key, row| {
+    for_each_row_of(holders, reach, Question::Rows, samples, &affected, |key, row| {
         let Some(&(asked, unseen)) = unseen.get(&key) else { return };
         // A job that lists the indel has had all of its reads.
         if row.counts.iter().all(|cell| matches!(cell.elsewhere, Elsewhere::Reads(_))) {
@@ -223,6 +256,11 @@ fn add_up(
             ),
             false => vec![Elsewhere::Uncalled(0); row.counts.len()],
         };
+        if strays.contains_key(&key) {
+            let amend = |(cell, &elsewhere): (&Counts, &Elsewhere)| Counts { elsewhere, ..*cell };
+            let amended = Vec::from_iter(row.counts.iter().zip(&cells).map(amend));
+            found.shares.insert(key.clone(), Info::of(&amended, true).share);
+        }
         found.cells.insert(key, cells);
     })?;
     Ok(found)

@@ -2,7 +2,7 @@
 
 use super::{Calling, shifted_right};
 use crate::rows::SpillBuffer;
-use rustc_hash::FxHashMap;
+use rustc_hash::{FxHashMap, FxHashSet};
 use sluice_mapreduce::{Result, Workspace};
 use sluice_pileups::lookahead::Lookahead;
 use sluice_pileups::pileup::{Allele, Counts, Pileup, Strands, decode_strands};
@@ -33,6 +33,10 @@ impl Repeats {
             self.most_steps = self.most_steps.max(steps);
         }
         self.alleles += 1;
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.repeats.is_empty()
     }
 
     /// The number and the allele of the site that an indel is another spelling of.
@@ -125,6 +129,11 @@ impl Strays {
             long_indels.push(key, value)?;
         }
         go_on(&self, &mut Lookahead::new(&mut long_indels.records()))
+    }
+
+    /// The sites that have any, each once.
+    pub fn sites(&self) -> impl Iterator<Item = &Allele> {
+        FxHashSet::from_iter(self.reads.values().flat_map(FxHashMap::keys)).into_iter()
     }
 
     /// Adds a sample's strays to its counts at some alleles, whose offsets do not fall.

@@ -7,6 +7,7 @@
 //! | module | has |
 //! |---|---|
 //! | `tally` | what some samples add to the sums of a window, or take from them |
+//! | `stray_shares` | what their reads further right in a repeat add to a listed indel's share |
 //! | `update` | making a summary from an earlier one |
 //! | `chunk` | the code of some sums or rows of one window |
 //! | `file` | how chunks make up a summary |
@@ -14,6 +15,7 @@
 
 mod chunk;
 mod file;
+mod stray_shares;
 mod tally;
 mod update;
 mod window_sums;

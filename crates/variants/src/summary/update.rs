@@ -4,6 +4,7 @@
 //! and the changes are merged in the order of the output, a chunk at a time.
 
 use super::file::{Manifest, RowsOf, Summary, Table, TableSize, TableWriter};
+use super::stray_shares::StrayShares;
 use super::tally::{Detail, Side, Tally, Term};
 use super::{Support, unreadable};
 use crate::Variants;
@@ -41,7 +42,17 @@ pub fn summarize(
     for span in &spans {
         let (before, after) = (&mut update.before(span)?, &mut update.after(span)?);
         let before = Side::new(options, workspace, Sign::Minus, before);
-        pass.run(reference, span, &mut [before, Side::new(options, workspace, Sign::Plus, after)])?;
+        let after = Side::new(options, workspace, Sign::Plus, after);
+        let mut again = match options.takes_spellings() {
+            true => Some((update.before(span)?, update.after(span)?)),
+            false => None,
+        };
+        let mut shares = Vec::new();
+        if let Some((before, after)) = &mut again {
+            shares.push(StrayShares::new(workspace, Sign::Minus, before));
+            shares.push(StrayShares::new(workspace, Sign::Plus, after));
+        }
+        pass.run(reference, span, &mut [before, after], &mut shares)?;
     }
     let (sums, rows) = pass.finish(&mut contigs)?;
     spool.rewind().map_err(disk(&workspace.folder))?;
@@ -51,7 +62,12 @@ pub fn summarize(
     pass.lacking_sites = with_sites()?;
     for span in &spans {
         if let Some(fresh) = &mut update.fresh(span)? {
-            pass.run(reference, span, &mut [Side::new(options, workspace, Sign::Plus, fresh)])?;
+            pass.run(
+                reference,
+                span,
+                &mut [Side::new(options, workspace, Sign::Plus, fresh)],
+                &mut [],
+            )?;
         }
     }
     let (_, fresh_rows) = pass.finish(&mut contigs)?;
@@ -119,6 +135,7 @@ impl<'a, S: Write, R: Write> Pass<'a, S, R> {
         reference: &Reference,
         span: &KeyRange,
         sides: &mut [Side<'_>],
+        shares: &mut [StrayShares<'_>],
     ) -> Result<()> {
         let letters = LetterReader::new(reference);
         loop {
@@ -134,7 +151,7 @@ impl<'a, S: Write, R: Write> Pass<'a, S, R> {
             self.copy_earlier(next)?;
             self.lacking_sites.remove(&window);
             self.earlier_rows.skip(window);
-            self.update_window(reference, &letters.read(window)?, sides)?;
+            self.update_window(reference, &letters.read(window)?, sides, shares)?;
         }
     }
 
@@ -155,6 +172,7 @@ impl<'a, S: Write, R: Write> Pass<'a, S, R> {
         reference: &Reference,
         letters: &WindowLetters,
         sides: &mut [Side<'_>],
+        shares: &mut [StrayShares<'_>],
     ) -> Result<()> {
         let Pass { options, earlier_sums, tally, positions, sums, rows, .. } = self;
         let window = letters.window;
@@ -172,6 +190,9 @@ impl<'a, S: Write, R: Write> Pass<'a, S, R> {
         for site in given.iter().flat_map(|sites| sites.in_window(window)) {
             let term = Term::new((site.clone(), Support::default()), letters);
             listed.push(Term { is_given: true, ..term });
+        }
+        for side in shares {
+            listed.extend(side.terms(letters, options.repeats_in(&mut shifter, window)?)?);
         }
         listed.sort_by(|one, other| one.row.cmp(&other.row));
         let mut sources: Vec<Source<'_>> = vec![
