@@ -4,13 +4,12 @@ import itertools
 import math
 from collections import Counter
 from collections.abc import Callable, Iterator
-from fractions import Fraction
 
 from .. import capture, judge
 from ..record import Call, Delivery, Erasure, Expiry, Fault, Holding, LookUp, Night, Record, Recovery, Withdrawal
 from . import interrupted, questions
 from .questions import Question
-from .truth import OPTIONS, Allele, Samples, Truth, digest_of, files_of, genotype, is_within, samples_of
+from .truth import OPTIONS, Allele, Samples, Truth, digest_of, files_of, samples_of
 
 # The promises of every other run that apply here too.
 GENERAL = [
@@ -80,8 +79,11 @@ class Case:
         """The digests that a look-up may give if its job counted these files, or None for a refusal."""
         night, question = self.nights[asked.job], Question(**asked.question)
         samples, options = counted_by(night, held), OPTIONS[night.options]
-        for old in self.rows(question.new_since) if question.new_since else [set()]:
-            text = questions.answer(question, self.truth, samples, options, old)
+        olds = self.rows(question.new_since) if question.new_since else [set()]
+        # The store of an ordinary output may have filled, or moved on.
+        reaches = [False] if asked.user == "guest" else [True] if asked.job in self.versions else [False, True]
+        for old, has_pileups in itertools.product(olds, reaches):
+            text = questions.answer(question, self.truth, samples, options, old, has_pileups)
             yield None if text is None else digest_of(text)
 
     def needs_pileups(self, asked: LookUp) -> list[bool]:
@@ -269,9 +271,7 @@ def no_look_up_fails_without_a_cause(case: Case) -> Iterator[str]:
         is_gone = case.is_removed(asked.job, asked.end) or case.is_removed(question.new_since, asked.end)
         is_invalid = any(None in case.answers(asked, held) for held in case.possible[asked.job])
         has_pileups = asked.job in case.versions and asked.user != "guest" and not question.leaves(region)
-        is_invalid |= any(is_shown_elsewhere(case, asked, held) for held in case.possible[asked.job])
-        is_invalid |= not has_pileups and any(may_hide_a_genotype(case, asked, held) for held in case.possible[asked.job])
-        if not is_gone and not is_invalid and (has_pileups or not (is_in_repeat(case, asked) or any(case.needs_pileups(asked)))):
+        if not is_gone and not is_invalid and (has_pileups or not any(case.needs_pileups(asked))):
             yield f"{asked} failed"
 
 
@@ -376,40 +376,6 @@ def only_outputs_that_are_too_old_expire(case: Case) -> Iterator[str]:
 def copies_return_and_drains_end_under_any_load(case: Case) -> Iterator[str]:
     for one in case.record.all(Recovery):
         yield from (f"{one.end - one.start:.0f} s after {one.cause} at {one.start:.1f} s, {lack}" for lack in one.lacks)
-
-
-def is_in_repeat(case: Case, asked: LookUp) -> bool:
-    """Whether it was rightly refused since an indel's repeat leaves the region that its job has counted."""
-    others, region = questions.parse(Question(**asked.question).spellings), OPTIONS[case.nights[asked.job].options].region
-    return "another position that has no row" in (asked.error or "") and not all(is_within(one, region) for one in others)
-
-
-def may_hide_a_genotype(case: Case, asked: LookUp, held: Holding) -> bool:
-    """Whether it was rightly refused since reads that earn no row in the rest of a repeat could change a genotype."""
-    night, question = case.nights[asked.job], Question(**asked.question)
-    named, is_for_that, _ = (asked.error or "").partition(": enough reads to change a sample's genotype")
-    if not is_for_that or (question.kind == "sites" and not question.frequencies):
-        return False
-    samples, options = counted_by(night, held), OPTIONS[night.options]
-    for allele in questions.parse(named.split()[-1:]) & questions.parse(question.alleles):
-        shape = (allele[0], len(allele[2]), len(allele[3]))
-        others = sum((one[0], len(one[2]), len(one[3])) == shape for one in questions.parse(question.spellings))
-        for name in question.columns(samples) or []:
-            cell = case.truth.cell(samples[name], allele)
-            least = max(options.min_reads, math.ceil(Fraction(options.min_fraction) * cell[0]))
-            most = cell[2] + cell[4] + min(cell[1] + cell[3], (least - 1) * others)
-            is_told = question.kind != "carriers" or most >= least
-            if is_told and genotype(allele, (cell[0], 0, most, 0, 0)) != genotype(allele, cell):
-                return True
-    return False
-
-
-def is_shown_elsewhere(case: Case, asked: LookUp, held: Holding) -> bool:
-    """Whether it was rightly refused since reads have an indel at a position that it does not name."""
-    others = questions.parse(Question(**asked.question).spellings)
-    lanes = {lane for own in counted_by(case.nights[asked.job], held).values() for lane in own}
-    is_shown = any(case.truth.alt_reads[lane][other] for lane in lanes for other in others)
-    return is_shown and "reads show this indel at another position" in (asked.error or "")
 
 
 def tries_before(case: Case, night: Night) -> list[Delivery]:

@@ -8,7 +8,8 @@ from random import Random
 from typing import NamedTuple
 
 from .. import cohort, pileup
-from .truth import LENGTHS, Allele, Options, Samples, Truth, genotype, is_within, text_of
+from .repeats import Caller
+from .truth import LENGTHS, Allele, Options, Samples, Truth, is_within, text_of
 
 THRESHOLDS = (1, 4, 30)
 CARRIERS = "CHROM POS REF ALT SAMPLE DEPTH REF_FORWARD REF_REVERSE ALT_FORWARD ALT_REVERSE".split()
@@ -151,21 +152,24 @@ def read_parquet(question: Question, files: list[Path]) -> bytes:
     return text_of([record[title] for title in judged if title in record] for record in records)
 
 
-def parquet_of(question: Question, truth: Truth, samples: Samples, options: Options, rows: set[Allele]) -> bytes:
+def parquet_of(question: Question, caller: Caller, rows: set[Allele]) -> bytes:
+    truth, samples, options = caller.truth, caller.samples, caller.options
     lines, columns = [], question.columns(samples)
     for allele in truth.in_order(rows):
         cells = {name: truth.cell(lanes, allele) for name, lanes in samples.items()}
         if question.kind == "sites":
-            frequencies = truth.frequencies(samples, allele, columns * question.frequencies).values()
+            frequencies = truth.frequencies(caller.call, allele, columns * question.frequencies).values()
             sums = map(sum, zip(*cells.values(), strict=True))
             lines.append([*allele, sum(cell[0] > 0 for cell in cells.values()), *sums, *frequencies])
         else:
             for name in columns:
-                lines.append([*allele, name, *cells[name], *[genotype(allele, cells[name])] * options.genotypes])
+                lines.append([*allele, name, *cells[name], *[caller.call(allele, name)] * options.genotypes])
     return text_of(lines)
 
 
-def answer(question: Question, truth: Truth, samples: Samples, options: Options, old: set[Allele]) -> bytes | None:
+def answer(
+    question: Question, truth: Truth, samples: Samples, options: Options, old: set[Allele], has_pileups: bool
+) -> bytes | None:
     """What `read` must give, or None for a refusal. `old` has the rows of the job `new_since`."""
     columns, rows = question.columns(samples), truth.rows(samples, options)
     # An indel that is not shifted left has a count if reads show it there.
@@ -186,17 +190,20 @@ def answer(question: Question, truth: Truth, samples: Samples, options: Options,
         return text_of(lines)
     if question.leaves(options.region):
         return None
+    caller = Caller(truth, samples, options, parse(question.alleles) | parse(question.spellings), rows, has_pileups)
     rows = {allele for allele in parse(question.alleles) or rows - old if is_within(allele, question.region)}
     if question.kind != "carriers" and question.format == "parquet":
-        return parquet_of(question, truth, samples, options, rows)
+        return parquet_of(question, caller, rows)
     if question.kind != "carriers":
         shown = [] if question.kind == "sites" else columns
-        return truth.table(samples, rows, shown, options.genotypes, columns * question.frequencies)
+        return truth.table(samples, rows, shown, caller.call if options.genotypes else None, columns * question.frequencies)
     lines = [CARRIERS + ["GENOTYPE"] * options.genotypes]
     for allele in truth.in_order(rows):
         for name in columns:
-            if allele in truth.earned(samples[name], options):
-                depth, ref_forward, alt_forward, ref_reverse, alt_reverse = cell = truth.cell(samples[name], allele)
-                call = [genotype(allele, cell)] * options.genotypes
+            if caller.may_be_carrier(allele, name):
+                return None
+            if caller.is_carrier(allele, name):
+                depth, ref_forward, alt_forward, ref_reverse, alt_reverse = truth.cell(samples[name], allele)
+                call = [caller.call(allele, name)] * options.genotypes
                 lines.append([*allele, name, depth, ref_forward, ref_reverse, alt_forward, alt_reverse, *call])
     return text_of(lines)

@@ -25,6 +25,7 @@ from ..record import (
 )
 from . import judge
 from .questions import CARRIERS, Question, spellings
+from .repeats import Caller
 from .truth import OPTIONS, Truth, digest_of, text_of
 
 
@@ -126,14 +127,12 @@ WITHOUT_BO = Holding("cohort", 70, 71, {"2": {"cy": "c"}})
 WITH_ANOTHER_BO = Holding("cohort", 70, 71, {"2": {"cy": "c"}, "3": {"bo": "a", "cy": "d"}})
 WITH_DI = Holding("cohort", 70, 71, {"2": {"cy": "c"}, "3": {"bo": "b", "cy": "d"}, "4": {"di": "a"}})
 IN_REPEAT = "reads may show this indel at another position that has no row"
-IN_DOUBT = "--alleles chr2:5000:A:AC: enough reads to change a sample's genotype may show this indel at another position"
 WITH_INDEL = [Holding("other", 0, 1, {"1": {"al": "e"}}), night(4, 2, cohort="other", tells_changes=False)]
 INDEL = Question("sites", alleles=["chr2:5000:A:AC"], spellings=["chr2:5001:C:CC"])
 RESTORE = Restoration(50, 80, [1, 2, 3], ["job-2", "job-3"], {"cohort": ["2", "3"]})
 SINCE_3 = [night(9, 76), delivery(9, 78, changes("job-3", ""))]
 # Each may follow the honest record.
 SEQUELS = [
-    [WITH_INDEL[0], replace(WITH_INDEL[1], options="region"), look_up(4, INDEL, None, error=IN_REPEAT)],
     [RESTORE, delivery(6, 82, None, status=1), Recovery("a loss", 82, 90, [])],
     [Expiry(["job-3"], [], 70, 10), delivery(3, 72, None, status=1)],
     [night(8, 72), delivery(8, 74, changes("job-3", "")), RESTORE, night(None, 82, error="give --since none")],
@@ -253,6 +252,7 @@ FORGERIES = {
         [look_up(1, SITES, None)],
         [look_up(3, DEPTH, None)],
         [*WITH_INDEL, look_up(4, INDEL, None, error=IN_REPEAT)],
+        [WITH_INDEL[0], replace(WITH_INDEL[1], options="region"), look_up(4, INDEL, None, error=IN_REPEAT)],
         [*WITH_INDEL, look_up(4, INDEL, None, error="reads show this indel at another position")],
     ],
     judge.a_share_of_an_output_gives_only_its_rows: [
@@ -333,27 +333,30 @@ class Judge(unittest.TestCase):
         self.assertTrue(is_broken(WITH_DI, version(1)))
         self.assertTrue(is_broken())
 
-    def test_an_indel_may_be_refused_only_if_unseen_reads_could_change_a_genotype_in_the_answer(self):
-        def site(depth, reads):
+    def test_an_indel_takes_all_spellings_and_only_its_carriers_may_be_refused(self) -> None:
+        def site(depth: int, reads: int, strays: int = 0) -> dict:
             counts = {"depth": depth, (REFERENCE, "forward"): depth - reads, (("A", "AC"), "forward"): reads}
-            return {("chr2", 5000): Counter(counts)}
+            return {("chr2", 5000): Counter(counts), ("chr2", 5001): Counter({(("C", "CC"), "forward"): strays})}
 
-        truth = Truth({"carrier": site(20, 20), "thin": site(4, 0), "deep": site(100, 0), "bare": {}})
+        truth = Truth({"carrier": site(20, 20), "thin": site(4, 0, 2), "deep": site(100, 0), "bare": {}})
         held = Holding("cohort", 0, 1, {name: {name: name} for name in truth.counts})
-        rows = INDEL._replace(kind="variants")
+        indel, other = ("chr2", 5000, "A", "AC"), ("chr2", 5001, "C", "CC")
+        samples = {name: frozenset([name]) for name in truth.counts}
+        for has_pileups, thin in (True, "0/1"), (False, "./."):
+            caller = Caller(truth, samples, OPTIONS["genotypes"], {indel, other}, {indel}, has_pileups)
+            self.assertEqual([caller.call(indel, name) for name in samples], ["1/1", thin, "0/0", "./."])
+            self.assertEqual(caller.call(other, "thin"), "./.")
+        carriers = INDEL._replace(kind="carriers", spellings=["chr2:5001:C:CC", "chr2:5002:C:CC"])
 
-        def is_excused(question, *events, error=IN_DOUBT, **rest):
-            record = Record([held, night(1, 2), *events, look_up(1, question, None, error=error, **rest)])
+        def is_excused(question: Question, *events: Call, user: str = "owner") -> bool:
+            record = Record([held, night(1, 2), *events, look_up(1, question, None, user=user)])
             return not any(judge.no_look_up_fails_without_a_cause(judge.Case(record, truth)))
 
-        self.assertTrue(is_excused(rows))
-        self.assertTrue(is_excused(rows, version(1), user="guest"))
-        self.assertTrue(is_excused(rows._replace(kind="carriers", spellings=["chr2:5001:C:CC", "chr2:5002:C:CC"])))
-        self.assertFalse(is_excused(rows, version(1)))
-        for change in {"kind": "sites"}, {"kind": "carriers"}, {"excluded": ["thin"]}, {"spellings": []}:
-            self.assertFalse(is_excused(rows._replace(**change)), change)
-        for error in None, "a blob is missing", IN_DOUBT.replace("5000", "4000"):
-            self.assertFalse(is_excused(rows, error=error), error)
+        self.assertTrue(is_excused(carriers))
+        self.assertTrue(is_excused(carriers, version(1), user="guest"))
+        self.assertFalse(is_excused(carriers, version(1)))
+        for change in {"kind": "sites"}, {"kind": "variants"}, {"excluded": ["thin"]}, {"spellings": INDEL.spellings}:
+            self.assertFalse(is_excused(carriers._replace(**change)), change)
 
     def test_a_withdrawal_may_remove_an_output_whose_sheet_names_her(self):
         removal = Withdrawal("cohort", ["al"], 80, 81, [{"job": 8, "removed": True}], True, ["2", "3"])

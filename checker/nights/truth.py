@@ -7,7 +7,7 @@ import hashlib
 import math
 import subprocess
 from collections import Counter
-from collections.abc import Iterable
+from collections.abc import Callable, Iterable
 from fractions import Fraction
 from functools import cache
 from pathlib import Path
@@ -22,6 +22,8 @@ PEOPLE = 12
 Allele = tuple[str, int, str, str]
 # The lanes of each sample.
 Samples = dict[str, frozenset[str]]
+# Gives the genotype of an allele in the sample of this name.
+Call = Callable[[Allele, str], str]
 
 
 class Options(NamedTuple):
@@ -138,7 +140,11 @@ class Truth:
         """Of these samples' table, or of a piece of it, in the form of `pileup.table_of_vcf`."""
         columns = sorted(samples) if columns is None else columns
         rows = {allele for allele in self.rows(samples, options) if is_within(allele, region)}
-        return digest_of(self.table(samples, rows, columns, options.genotypes))
+
+        def call(allele: Allele, name: str) -> str:
+            return genotype(allele, self.cell(samples[name], allele))
+
+        return digest_of(self.table(samples, rows, columns, call if options.genotypes else None))
 
     def rows(self, samples: Samples, options: Options) -> set[Allele]:
         return set().union(*(self.earned(lanes, options) for lanes in samples.values()))
@@ -147,26 +153,27 @@ class Truth:
     def in_order(alleles: set[Allele]) -> list[Allele]:
         return sorted(alleles, key=lambda allele: (list(LENGTHS).index(allele[0]), allele[1:]))
 
-    def frequencies(self, samples: Samples, allele: Allele, names: list[str]) -> dict[str, str]:
+    @staticmethod
+    def frequencies(call: Call, allele: Allele, names: list[str]) -> dict[str, str]:
         """AF is given as the count that it stands for."""
-        calls = "".join(genotype(allele, self.cell(samples[name], allele)) for name in names)
+        calls = "".join(call(allele, name) for name in names)
         alt, total = calls.count("1"), calls.count("0") + calls.count("1")
         return {"AC": str(alt), "AN": str(total), "AF": str(alt) if total else "."} if names else {}
 
     def table(
-        self, samples: Samples, rows: set[Allele], columns: list[str], genotypes: bool, among: list[str] | None = None
+        self, samples: Samples, rows: set[Allele], columns: list[str], call: Call | None, among: list[str] | None = None
     ) -> bytes:
-        """With the frequencies `among` these samples, if there are any."""
+        """With genotypes if there is a `call`, and with the frequencies `among` these samples if there are any."""
         lines = [columns]
         for allele in self.in_order(rows):
             cells = {name: self.cell(lanes, allele) for name, lanes in samples.items()}
             sums = fields(*map(sum, zip(*cells.values(), strict=True)))
             sums["NS"] = str(sum(cell[0] > 0 for cell in cells.values()))
-            sums |= self.frequencies(samples, allele, among or [])
+            sums |= self.frequencies(call, allele, among or []) if call else {}
             info = sorted(f"{key}={value}" for key, value in sums.items())
             shown = [fields(*cells[name]) for name in columns]
-            if genotypes:
-                shown = [{"GT": genotype(allele, cells[name])} | fields(*cells[name]) for name in columns]
+            if call:
+                shown = [{"GT": call(allele, name)} | fields(*cells[name]) for name in columns]
             texts = [":".join(cell.values()) for cell in shown]
             lines.append([*map(str, allele), *info, *map(":".join, shown[:1]), *texts])
         return text_of(lines)
