@@ -97,6 +97,7 @@ These ten, in this order, explain most of the design. They use today's names and
 - [Finding a bad input early](checking-input.md)
 - [Options for the next tool](options-for-the-next-tool.md): genotypes, overlapping mates and low coverage
 - [Genotypes that expect the aligner's bias](genotypes.md)
+- [An indel is called from all its spellings](spellings-of-an-indel.md)
 - [Sixteen cores on one machine](one-machine.md)
 - [Segments and merges](segments-and-merges.md), and [a worker's memory](worker-memory.md)
 - [Confining the programs of a `stream` job](confining-stream-programs.md)

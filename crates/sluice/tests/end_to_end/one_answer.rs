@@ -358,6 +358,39 @@ fn a_repeat_that_goes_on_in_the_next_window_is_called_only_when_it_is_asked_for(
     }
 }
 
+/// Counts a sample on the store of one list of sites, and then genotypes an indel at the same position.
+/// Half of the reads for that indel begin inside its repeat.
+fn assert_that_a_store_of_this_site_has_the_reads_inside_a_repeat(site: &str) {
+    let sandbox = Sandbox::with_cluster("--threads 1 --schedulers 1 --workers 2");
+    sandbox.write("cohort/reference.fa", format!(">c\n{REFERENCE}\n"));
+    let inside =
+        |number| format!("inside{number}\t0\tc\t5\t60\t2M1D4M\t*\t0\t0\tTTTGGA\t*\tRG:Z:g\n");
+    let reads =
+        deleting("ann", 0, &[(20, "10M"), (2, LEFT)]) + &String::from_iter((0..2).map(inside));
+    sandbox.write("ann.sam", reads);
+    sandbox.ok("data put reads ann.sam");
+    let run = format!("run {VARIANTS} --sites sites.vcf --only-sites data:reads");
+    sandbox.write("sites.vcf", format!("c\t4\t.\t{site}\n"));
+    sandbox.ok(&format!("{run} --deliver changes"));
+    sandbox.write("sites.vcf", "c\t4\t.\tGT\tG\n");
+    sandbox.ok(&format!("{run} --genotypes --deliver changes --since none"));
+    sandbox.ok(&format!("{run} --genotypes --reuse none"));
+    let [stored, read] = [2, 3].map(|job| sandbox.shell(&format!("sluice fetch {job} | tail -1")));
+    assert_eq!(stored, read, "the store lacks some reads");
+}
+
+#[test]
+fn a_store_that_was_filled_without_genotypes_has_the_reads_inside_a_repeat() {
+    assert_that_a_store_of_this_site_has_the_reads_inside_a_repeat("GT\tG");
+}
+
+/// This is expected to fail: see the known issues.
+#[test]
+#[should_panic = "the store lacks some reads"]
+fn a_store_of_another_allele_at_the_same_position_has_the_reads_inside_a_repeat() {
+    assert_that_a_store_of_this_site_has_the_reads_inside_a_repeat("G\tA");
+}
+
 #[test]
 fn a_table_of_groups_may_lack_a_new_sample_and_have_one_who_has_left() {
     let sandbox = counted_twice(&[("S001", "2M", "GT"), ("S003", "3M", "GTC")], "--genotypes");
