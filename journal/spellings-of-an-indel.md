@@ -22,6 +22,7 @@ Each cell has one more number, which is added up, kept in parts and copied from 
 
 - **`QS` was first left as a count.** `bcftools call -m` then turned `1/1` with a `PL` of 101,84,0 into `0/0`, since it drops an allele whose `QS` is 0. A night now reads its changed samples' pileups twice, in jobs with `--sites --genotypes`, to add up the shares. That was not timed.
 - **The reads that a job sees depended on its plan.** `--only-sites` skipped a read that begins inside a repeat, but pileups that were kept of whole files have it. No formula can leave it out again, since two sets of reads that differ in this give one pileup. So such a job now maps the repeats too.
+- **`--alleles` first gave no call to any indel that is not shifted left.** An older test asks for every row of an output by name, and lost sound genotypes. The leftmost spelling that is asked for now has the call.
 - The plain model found that a question about a listed repeat across two windows got a call only if somebody had a read further right.
 
 ## Tests
@@ -37,6 +38,7 @@ These tests expected a refusal. Each now expects the calls for such reads.
 | `an_indel_that_reads_show_at_another_position_gets_no_zeros` | `an_indel_that_reads_show_at_another_position_has_its_carriers_and_a_warning` |
 | `without_a_store_an_indel_is_refused_just_if_unseen_reads_could_change_a_genotype`, `an_indel_gets_no_zeros_though_its_other_position_has_no_row`, and the expected failure `without_a_store_a_zero_hides_not_even_a_read_that_changes_no_genotype`, whose zero is the right count | `without_a_store_a_genotype_is_missing_just_if_unseen_reads_could_change_it` |
 | the expected failure `a_listed_indel_is_not_denied_where_reads_are_spread_over_its_repeat` | `a_listed_indel_is_called_from_reads_that_are_spread_over_its_repeat` |
+| the last step of `every_answer_is_what_bcftools_finds_in_the_whole_of_an_ordinary_output_or_of_a_version`, which gave `--allow-partial` | the same step, in which a call without a store is either equal or missing |
 | `a_store_adds_up_the_reads_that_are_spread_over_a_repeat` | `a_store_gives_an_indel_that_is_asked_for_the_row_of_a_listed_one` |
 | `reads_further_right_are_refused_if_a_corrected_sex_would_make_them_matter` | `reads_further_right_count_for_a_carrier_whose_sex_is_corrected` |
 | `a_store_sees_the_reads_of_an_indel_in_a_window_beyond_its_regions` | `no_carrier_is_passed_over_whose_reads_show_an_indel_beyond_the_regions` |

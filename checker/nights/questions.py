@@ -190,7 +190,7 @@ def answer(
         return text_of(lines)
     if question.leaves(options.region):
         return None
-    caller = Caller(truth, samples, options, parse(question.alleles) | parse(question.spellings), rows, has_pileups)
+    caller = Caller(truth, samples, options, parse(question.alleles), parse(question.spellings), rows, has_pileups)
     rows = {allele for allele in parse(question.alleles) or rows - old if is_within(allele, question.region)}
     if question.kind != "carriers" and question.format == "parquet":
         return parquet_of(question, caller, rows)

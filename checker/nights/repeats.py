@@ -12,28 +12,31 @@ class Caller:
     truth: Truth
     samples: Samples
     options: Options
-    # The alleles that are asked for by name, and their other spellings.
-    named: set[Allele]
+    asked: set[Allele]
+    # The other ways to write those.
+    spellings: set[Allele]
     rows: set[Allele]
     has_pileups: bool
 
-    def further_right(self, allele: Allele) -> list[Allele]:
+    def neighbours(self, allele: Allele, step: int) -> list[Allele]:
+        """Its spellings further right if `step` is 1, and further left if it is -1."""
         contig, position, ref, alt = allele
         for base in "ACGT":
-            following = (contig, position + 1, ref[1:] + base, alt[1:] + base)
-            if len(ref) != len(alt) and following in self.named:
-                return [following, *self.further_right(following)]
+            moved = (ref[1:] + base, alt[1:] + base) if step > 0 else (base + ref[:-1], base + alt[:-1])
+            other = (contig, position + step, *moved)
+            can_move = len(ref) != len(alt) and (step > 0 or ref[-1] == alt[-1])
+            if can_move and other in self.asked | self.spellings:
+                return [other, *self.neighbours(other, step)]
         return []
 
-    def is_unshifted(self, allele: Allele) -> bool:
-        _, position, ref, alt = allele
-        return allele in self.named and position > 1 and ref[-1] == alt[-1]
+    def is_second(self, allele: Allele) -> bool:
+        return not self.asked.isdisjoint(self.neighbours(allele, -1))
 
     def bounds(self, allele: Allele, name: str) -> tuple[int, int, int]:
         """A sample's depth, and the fewest and the most reads that it can have for an allele in all spellings."""
         depth = self.truth.cell(self.samples[name], allele)[0]
         known, unseen = self.reads(allele, name), 0.0
-        for other in [] if self.is_unshifted(allele) else self.further_right(allele):
+        for other in [] if self.is_second(allele) else self.neighbours(allele, -1) + self.neighbours(allele, 1):
             is_counted = is_within(other, self.options.region)
             if other in self.rows or (self.has_pileups and is_counted):
                 known += self.reads(other, name)
@@ -50,7 +53,7 @@ class Caller:
     def call(self, allele: Allele, name: str) -> str:
         depth, *reads = self.bounds(allele, name)
         least, most = (genotype(allele, (depth, 0, min(depth, number), 0, 0)) for number in reads)
-        return least if least == most and not self.is_unshifted(allele) else "./."
+        return least if least == most and not self.is_second(allele) else "./."
 
     def are_enough(self, reads: int, depth: int) -> bool:
         return reads >= self.options.min_reads and reads >= Fraction(self.options.min_fraction) * depth

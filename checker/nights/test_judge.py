@@ -343,7 +343,7 @@ class Judge(unittest.TestCase):
         indel, other = ("chr2", 5000, "A", "AC"), ("chr2", 5001, "C", "CC")
         samples = {name: frozenset([name]) for name in truth.counts}
         for has_pileups, thin in (True, "0/1"), (False, "./."):
-            caller = Caller(truth, samples, OPTIONS["genotypes"], {indel, other}, {indel}, has_pileups)
+            caller = Caller(truth, samples, OPTIONS["genotypes"], {indel, other}, set(), {indel}, has_pileups)
             self.assertEqual([caller.call(indel, name) for name in samples], ["1/1", thin, "0/0", "./."])
             self.assertEqual(caller.call(other, "thin"), "./.")
         carriers = INDEL._replace(kind="carriers", spellings=["chr2:5001:C:CC", "chr2:5002:C:CC"])

@@ -182,6 +182,7 @@ fn without_a_store_a_genotype_is_missing_just_if_unseen_reads_could_change_it() 
     sandbox.ok(&format!("run {VARIANTS} --genotypes left.sam right.sam"));
     let both = calls(&sandbox, "2 --alleles c:4:GT:G,c:7:TT:T --samples right,left");
     assert_eq!(both, "4 1/1:30,0 1/1:0,20\n7 ./.:0,30 ./.:20,0\n");
+    assert_eq!(calls(&sandbox, "2 --alleles c:7:TT:T"), "7 1/1:20,0 1/1:0,30\n");
     // Under these thresholds no read is unseen.
     for option in ["--min-alt-reads 1", "--min-cohort-alt-reads 1"] {
         let job =

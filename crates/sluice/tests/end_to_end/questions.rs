@@ -63,11 +63,17 @@ fn every_answer_is_what_bcftools_finds_in_the_whole_of_an_ordinary_output_or_of_
             awk '$9 + $10 >= 3 && 10 * ($9 + $10) >= $6' | tr ' ' '\t' > due; same counted due
 
         alleles=$(bcftools query -f '%CHROM:%POS:%REF:%ALT\n' $all | tac | paste -sd,)
-        if ! ask --alleles $alleles 2> said; then
-            [ $JOB = 1 ]; grep -q "change a sample's genotype" said
-            ask --alleles $alleles --allow-partial
-        fi
-        zcat $all > due; same found due"#;
+        ask --alleles $alleles 2> said; zcat $all > due
+        # The first night's store has moved on, so in a repeat its rows may leave a call open.
+        if [ $JOB = 1 ]; then
+            grep -q "some genotypes are missing" said
+            cells() { bcftools query -f '[%CHROM %POS %REF %ALT %INFO/AD %QS %SAMPLE %DP %ADF %ADR %GT %GQ %PL\n]' $1; }
+            paste -d ' ' <(cells found) <(cells due) | awk '{
+                is_open = $11 ~ /^[.]/ && length($3) != length($4)
+                for (i = 1; i <= (is_open ? 10 : 13); i++) if ($i != $(i + 13)) { print > "/dev/stderr"; exit 1 } }'
+        else
+            same found due
+        fi"#;
     for job in [1, 3] {
         script(&sandbox, &format!("JOB={job}{questions}"));
     }

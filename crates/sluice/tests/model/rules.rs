@@ -85,6 +85,20 @@ impl Allele {
             && site.position > 1
     }
 
+    /// The same change to the reference, anchored as far left as it goes.
+    pub fn leftmost(&self, reference: &[Contig]) -> Allele {
+        let mut allele = self.clone();
+        while allele.can_shift_left() {
+            allele.site.position -= 1;
+            let before = spell(&[reference[allele.site.contig].letter_at(allele.site.position)]);
+            for letters in [&mut allele.reference, &mut allele.alternative] {
+                letters.pop();
+                letters.insert_str(0, &before);
+            }
+        }
+        allele
+    }
+
     /// The indels at the following positions that make the same sequence of the reference.
     pub fn further_right(&self, reference: &[Contig]) -> Vec<Allele> {
         let next = |Allele { site, reference: before, alternative: after }: &Allele| {

@@ -69,8 +69,8 @@ impl NamedAllele {
         (self.contig.clone(), self.position, self.change.clone())
     }
 
-    /// Its spellings at so many following positions, which its repeat must reach.
-    pub fn further_right(&self, reference: &Reference, steps: u16) -> Result<Vec<NamedAllele>> {
+    /// Its spellings at its own position and at so many following ones, which its repeat must reach.
+    pub fn spellings(&self, reference: &Reference, steps: u16) -> Result<Vec<NamedAllele>> {
         let deleted = if let Change::Deletion(length) = self.change { length as usize } else { 0 };
         let span = self.position - 1..self.position + u64::from(steps) + deleted as u64;
         let mut letters = Vec::new();
@@ -81,7 +81,7 @@ impl NamedAllele {
             reference: letters[step.into()..][..=deleted].into(),
             change: shifted_right(&self.change, step),
         };
-        Ok((1..=steps).map(spell).collect())
+        Ok((0..=steps).map(spell).collect())
     }
 
     /// The last position of its `REF`.

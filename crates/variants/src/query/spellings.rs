@@ -1,7 +1,8 @@
-//! Finds the reads that show an indel of `--alleles` further right in its [repeat](crate::repeats).
+//! Finds the reads that show an indel of `--alleles` elsewhere in its [repeat](crate::repeats).
 //!
 //! The client asks for the other spellings as for any alleles, and adds up each sample's reads. It then repeats its
-//! question with those sums, so that genotypes, frequencies and carriers all take them.
+//! question with those sums, so that genotypes, frequencies and carriers all take them. If several spellings of one
+//! indel are asked for, the leftmost of them gets the calls.
 //!
 //! Only a cohort store has every read. A spelling without a row may hide as many as stay under the thresholds, and
 //! one that the job has not counted may hide any number. A sample whose genotype those could change gets none.
@@ -17,7 +18,7 @@ use crate::repeats::Shifter;
 use rustc_hash::{FxHashMap, FxHashSet};
 use serde::{Deserialize, Serialize};
 use sluice_mapreduce::{Holders, Reach, Result, StoredRecords};
-use sluice_pileups::pileup::{Change, Counts, Elsewhere};
+use sluice_pileups::pileup::{Allele, Change, Counts, Elsewhere};
 use sluice_pileups::reference::Reference;
 use sluice_pileups::window::{WIDTH, Window};
 
@@ -47,8 +48,10 @@ impl Amendment {
 struct Indel<'a> {
     asked: &'a NamedAllele,
     others: Vec<Spelling>,
-    /// Whether those are all of its spellings further right.
+    /// Whether those are all of its other spellings.
     has_all: bool,
+    /// Whether one further left is asked for too. It then needs no others.
+    is_second: bool,
 }
 
 impl Indel<'_> {
@@ -106,9 +109,10 @@ pub(super) fn find(
     }
     let mut indels = match &reference {
         Ok(reference) => spell(&options, reference, &asked)?,
-        Err(_) => {
-            asked.iter().map(|asked| Indel { asked, others: Vec::new(), has_all: false }).collect()
-        }
+        Err(_) => asked
+            .iter()
+            .map(|asked| Indel { asked, others: Vec::new(), has_all: false, is_second: false })
+            .collect(),
     };
     let has_calls =
         options.genotypes && (query.question == Question::Rows || query.frequencies.is_some());
@@ -127,6 +131,12 @@ pub(super) fn find(
     {
         found = exact;
         reach = Reach::Records;
+    }
+    if found.has_doubts && has_calls {
+        holders.warn(
+            "--alleles: some genotypes are missing, since reads may show those indels at positions that have no row; \
+             ask a job that has counted their repeats on a cohort store",
+        );
     }
     if !options.genotypes || query.question == Question::Carriers {
         found.shares.clear();
@@ -150,19 +160,28 @@ pub(super) fn find(
     Ok(alleles.iter().map(amendment).collect())
 }
 
-/// Finds the other spellings of those indels that are shifted left.
+/// Finds the other spellings of some indels.
 fn spell<'a>(
     options: &Variants,
     reference: &Reference,
     asked: &[&'a NamedAllele],
 ) -> Result<Vec<Indel<'a>>> {
     let mut shifter = Shifter::new(reference);
+    let keys = FxHashSet::from_iter(asked.iter().map(|allele| allele.key()));
     let with_spellings = |&asked: &&'a NamedAllele| {
         let contig = asked.contig_in(reference)?;
-        let steps = match asked.is_shifted_left() {
-            true => shifter.steps(contig, asked.position - 1, &asked.change, MAX_STEPS)?,
-            false => 0,
-        };
+        let anchor = asked.position as u32 - 1;
+        let allele = Allele { offset: (anchor % WIDTH) as u16, change: asked.change.clone() };
+        let (home, Allele { offset, change }) =
+            shifter.leftmost(Window::of(contig, anchor), &allele)?;
+        let leftmost =
+            NamedAllele { position: home.start() + u64::from(offset) + 1, change, ..asked.clone() };
+        let steps = shifter.steps(contig, leftmost.position - 1, &leftmost.change, MAX_STEPS)?;
+        let mut others = leftmost.spellings(reference, steps)?;
+        let is_second = others
+            .iter()
+            .any(|other| other.position < asked.position && keys.contains(&other.key()));
+        others.retain(|other| !is_second && other.position != asked.position);
         let judge = |allele: NamedAllele| {
             let position = allele.position - 1;
             let window = Window::of(contig, position as u32);
@@ -173,8 +192,8 @@ fn spell<'a>(
                 allele,
             }
         };
-        let others = asked.further_right(reference, steps)?.into_iter().map(judge).collect();
-        Ok(Indel { asked, others, has_all: steps < MAX_STEPS })
+        let others = others.into_iter().map(judge).collect();
+        Ok(Indel { asked, others, has_all: steps < MAX_STEPS, is_second })
     };
     asked.iter().map(with_spellings).collect()
 }
@@ -200,7 +219,7 @@ fn warn_of_strays(
     if !others.is_empty() {
         let names = Vec::from_iter(others.iter().map(NamedAllele::to_string)).join(",");
         holders.warn(&format!(
-            "--alleles: reads also show these indels further right, and are counted at {names}"
+            "--alleles: reads also show these indels at other positions, and are counted at {names}"
         ));
     }
     Ok(())
@@ -234,27 +253,32 @@ fn add_up(
     for indel in indels {
         let reads = most_unseen_reads(options, indel, &with_rows);
         let may_have_strays = reads > 0 || strays.contains_key(&indel.asked.key());
-        if may_have_strays || indel.leaves_its_window() || !indel.asked.is_shifted_left() {
-            unseen.insert(indel.asked.key(), (indel.asked, reads));
+        if may_have_strays || indel.leaves_its_window() || indel.is_second {
+            unseen.insert(indel.asked.key(), (indel, reads));
             affected.push(indel.asked.clone());
         }
     }
     let mut found = Found::default();
     for_each_row_of(holders, reach, Question::Rows, samples, &affected, |key, row| {
-        let Some(&(asked, unseen)) = unseen.get(&key) else { return };
-        // A job that lists the indel has had all of its reads.
-        if row.counts.iter().all(|cell| matches!(cell.elsewhere, Elsewhere::Reads(_))) {
+        let Some(&(&Indel { asked, is_second, .. }, unseen)) = unseen.get(&key) else { return };
+        // A job that lists the indel has had all of its reads, and has called them in the leftmost row.
+        let is_settled = |cell: &Counts| match cell.elsewhere {
+            Elsewhere::NotSought => false,
+            Elsewhere::Reads(_) => true,
+            Elsewhere::Uncalled(_) => !asked.is_shifted_left(),
+        };
+        if row.counts.iter().all(is_settled) {
             return;
         }
-        let cells = match asked.is_shifted_left() {
-            true => found.judge(
+        let cells = match is_second {
+            true => vec![Elsewhere::Uncalled(0); row.counts.len()],
+            false => found.judge(
                 options,
                 asked,
                 row,
                 strays.get(&key).map_or(&[], Vec::as_slice),
                 unseen,
             ),
-            false => vec![Elsewhere::Uncalled(0); row.counts.len()],
         };
         if strays.contains_key(&key) {
             let amend = |(cell, &elsewhere): (&Counts, &Elsewhere)| Counts { elsewhere, ..*cell };

@@ -1,4 +1,4 @@
-//! What the reads for a listed indel's [other spellings](crate::repeats) add to its [share](crate::output::share).
+//! What the reads for a listed indel's [other spellings](crate::repeats) add to its [share].
 //!
 //! That takes each sample's reads at all spellings at once, whereas the other sums are made allele by allele. So
 //! it reads the records a second time.

@@ -117,13 +117,23 @@ impl Study<'_> {
             let found = output::parse_vcf(found, contigs);
             assert_same_rows(&found.table, &expected, &self.story);
             if !self.genotypes.is_empty() {
-                // A store has every read, so only an indel that is not shifted left gets no call.
+                // A store has every read, so an indel gets no call only if a row further left has it.
+                let asked = expected.rows.iter().map(|(allele, _)| allele);
+                let of_asked =
+                    BTreeSet::from_iter(asked.flat_map(|allele| allele.further_right(contigs)));
+                let of_listed = BTreeSet::from_iter(
+                    options.sites.iter().flat_map(|site| site.further_right(contigs)),
+                );
                 let all = AllReads::count(contigs, &files, options);
                 let of_row = |(allele, cells): &(Allele, Vec<Cell>)| {
-                    if allele.can_shift_left() {
+                    if of_asked.contains(allele)
+                        || of_listed.contains(allele) && with_rows.contains(allele)
+                    {
                         return vec![Evidence::default(); cells.len()];
                     }
-                    let others = allele.further_right(contigs);
+                    let leftmost = allele.leftmost(contigs);
+                    let mut others = [leftmost.further_right(contigs), vec![leftmost]].concat();
+                    others.retain(|other| other != allele);
                     self.tally.add(
                         "asked calls with strays",
                         all.sums(cells, &others) != all.sums(cells, &[]),
