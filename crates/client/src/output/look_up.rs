@@ -13,6 +13,7 @@ use sluice_mapreduce::{Answer, Holders, Host, LookUp, OutputFormat, Registry, as
 use sluice_protocol::{
     Failure, JobId, Reach, Reply, Request, Selection, StoredRecords, Topic, TopicOutput,
 };
+use std::collections::BTreeSet;
 use std::io::{self, Write};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
@@ -87,7 +88,7 @@ impl Client {
         let Some(look_up) = look_up else {
             self.restore_options(&mut output.program, &scratch).await?;
             let code = registry.open(&output.program, &host)?;
-            let asking = Asking { kind, revision, format: code.output_format().into(), scratch };
+            let asking = Asking::new(kind, revision, code.output_format(), scratch);
             let parts = asking.ask(self, output, Reach::Rows, Selection::default()).await?.parts;
             return Ok(Answer { format: code.output_format(), parts });
         };
@@ -99,7 +100,7 @@ impl Client {
             last_plan: None,
             calls,
         };
-        let asking = Asking { kind, revision, format: look_up.answered_by().into(), scratch };
+        let asking = Asking::new(kind, revision, look_up.answered_by(), scratch);
         let serve = async {
             while let Some(call) = called.recv().await {
                 asking.serve(self, &output, call).await?;
@@ -117,9 +118,21 @@ struct Asking {
     revision: u32,
     format: Arc<dyn OutputFormat>,
     scratch: PathBuf,
+    /// What their plans have warned of. A look-up may put its question more than once.
+    warnings: std::sync::Mutex<BTreeSet<String>>,
 }
 
 impl Asking {
+    fn new(kind: String, revision: u32, format: Box<dyn OutputFormat>, scratch: PathBuf) -> Asking {
+        Asking { kind, revision, format: format.into(), scratch, warnings: Default::default() }
+    }
+
+    fn warn_once(&self, warning: &str) {
+        if self.warnings.lock().is_ok_and(|mut given| given.insert(warning.into())) {
+            crate::warn(warning);
+        }
+    }
+
     async fn serve(&self, client: &mut Client, output: &TopicOutput, call: Call) -> Result<()> {
         match call {
             Call::Options(reply) => {
@@ -188,7 +201,7 @@ impl Asking {
                 .try_for_each(|(path, content)| check_download(path, content?))?;
         } else {
             let plan = client.plan_selection(output, selection).await?;
-            plan.warnings.iter().for_each(|warning| crate::warn(warning));
+            plan.warnings.iter().for_each(|warning| self.warn_once(warning));
             let asked = parts.with_keys(plan.keys.as_deref());
             paths.truncate(asked.len());
             context = Some(plan.context.clone());

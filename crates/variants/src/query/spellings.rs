@@ -126,6 +126,7 @@ pub(super) fn find(
     let awaits_a_store = reach == Reach::Rows && matches!(holders.records(), StoredRecords::Coming);
     // The store may have moved on by the time that it has filled. The rows' answer then stands.
     if found.has_doubts
+        && if_partial == IfPartial::Refuse
         && awaits_a_store
         && let Ok(exact) = add_up(holders, Reach::Records, &options, &query.samples, &indels)
     {
