@@ -22,6 +22,7 @@ pub mod duplicates;
 mod edits;
 mod file_index;
 mod input_paths;
+mod invariants;
 mod known_workers;
 mod lazy_adoption;
 pub mod limits;
