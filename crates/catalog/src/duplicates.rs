@@ -256,12 +256,7 @@ fn clues(data: &DataFile) -> Vec<(Clue<'_>, Option<Place<'_>>)> {
 /// Whether two files of one length, and of one name or path, would be copies of one file in one data set.
 fn are_copies(one: &DataFile, other: &DataFile) -> bool {
     let pairs = || one.adopted_copies().flat_map(|a| other.adopted_copies().map(move |b| (a, b)));
-    // A file that is never to be hashed is known only by its path.
-    let is_trusted = |file: &DataFile| file.hash.is_none() && file.unproved.copies.is_empty();
-    let are_equal = match is_trusted(one) || is_trusted(other) {
-        true => pairs().any(|(a, b)| a.1.path == b.1.path),
-        false => one.hash.is_some() && one.hash == other.hash,
-    };
+    let are_equal = one.hash.is_some() && one.hash == other.hash;
     // A worker that has both can tell whether they are one.
     are_equal && one.bytes > 0 && pairs().all(|(a, b)| a.0 != b.0)
 }

@@ -48,10 +48,6 @@ pub struct History {
     /// The [`name_hash`] of each [tail](tails) of the names of the files that were dropped. The names
     /// themselves are not kept, since a file may be dropped for privacy.
     pub(super) dropped: VecDeque<u64>,
-    /// The *depleted* files, which were adopted again with fewer copies than before. By its hash, each has
-    /// its length and the number of copies that it had.
-    #[serde(with = "encoding::since::Field::<7>")]
-    pub(super) depleted: BTreeMap<ContentHash, (u64, usize)>,
     /// Whether it dates from before version 6, when two copies were the default.
     #[serde(with = "encoding::since::Field::<7>")]
     pub(super) predates_third_copies: bool,
@@ -98,38 +94,6 @@ impl Entry {
         let has_old_default = self.history.predates_third_copies
             && self.dataset.copies == Copies::Exactly(Copies::MIN);
         if has_old_default { Copies::Default } else { self.dataset.copies }
-    }
-
-    /// How many copies of its own an adopted file should have. No later listing lowers that.
-    pub fn wanted_copies(&self, file: &DataFile) -> usize {
-        let earlier = file.hash.and_then(|hash| self.history.depleted.get(&hash));
-        file.adopted_copies().count().max(earlier.map_or(0, |(_, copies)| *copies))
-    }
-
-    /// The length and the hash of each file that should have more copies than it lists.
-    pub fn depleted(&self) -> impl Iterator<Item = (u64, ContentHash)> {
-        self.history.depleted.iter().map(|(hash, (bytes, _))| (*bytes, *hash))
-    }
-
-    /// Hands the wanted copies of the files that an edit takes out to those that it brings in their places.
-    fn keep_wanted_copies(&mut self, removed: &[(usize, DataFile)], added: &[DataFile]) {
-        let (mut by_hash, mut unhashed) = (BTreeMap::new(), BTreeMap::new());
-        for (_, file) in removed {
-            match file.hash {
-                Some(hash) => by_hash.insert(hash, self.wanted_copies(file)),
-                None => unhashed.insert((&file.name, file.bytes), self.wanted_copies(file)),
-            };
-        }
-        by_hash.keys().for_each(|hash| _ = self.history.depleted.remove(hash));
-        for file in added {
-            if let Some(hash) = file.hash
-                && let Some(&wanted) =
-                    by_hash.get(&hash).or(unhashed.get(&(&file.name, file.bytes)))
-                && (1..wanted).contains(&file.adopted_copies().count())
-            {
-                self.history.depleted.insert(hash, (file.bytes, wanted));
-            }
-        }
     }
 
     pub(super) fn kept_files_mut(&mut self) -> impl Iterator<Item = &mut DataFile> {
@@ -312,8 +276,19 @@ pub(crate) fn toggle(identity: ContentHash, file: &DataFile) -> ContentHash {
 
 impl DatasetEdit {
     fn displaced(&self, entry: &Entry) -> Result<BTreeSet<&String>, Refusal> {
-        let added = self.added.files.iter().map(|file| (&file.name, file.identity()));
-        entry.displaced_by(&self.edit, added)
+        let present = entry.files_named(self.added.files.iter().map(|file| &file.name));
+        // A file that has no hash yet is the same if one of its copies was found again, untouched.
+        let identity = |file: &DataFile| {
+            let is_found_again = |old: &&&DataFile| {
+                old.hash.is_none()
+                    && file.adopted_copies().any(|copy| old.unproved.copies.contains(copy))
+            };
+            present.get(&file.name).filter(is_found_again).unwrap_or(&file).identity()
+        };
+        entry.displaced_by(
+            &self.edit,
+            self.added.files.iter().map(|file| (&file.name, identity(file))),
+        )
     }
 }
 
@@ -361,13 +336,6 @@ impl MetaState {
             let Some(old) = uploaded.get(&file.name).filter(|old| old.bytes == file.bytes) else {
                 continue;
             };
-            if file.hash.is_none() {
-                return Err(Refusal::conflict(format!(
-                    "{name} has an uploaded file {}, and without reading the one on the workers \
-                     nothing says that it differs; leave out --trust-copies, or that file",
-                    file.name
-                )));
-            }
             spared.extend((file.hash == old.hash).then_some(&file.name));
         }
         let mut sparing = edit.clone();
@@ -408,7 +376,7 @@ impl MetaState {
     /// Makes an edit that has passed its check, unless it is a repeat.
     pub(super) fn edit(&mut self, edit: &DatasetEdit) {
         let Dataset { name, files: added, .. } = &edit.added;
-        let (is_of_an_old_log, keeps_wanted_copies) = (self.replays(5), !self.replays(6));
+        let is_of_an_old_log = self.replays(5);
         let (ends_adoption, is_version_6) = (self.replays(6), self.replays(6));
         let Some(entry) = self.datasets.get_mut(name) else { return };
         let (Ok(false), Ok(displaced)) =
@@ -425,9 +393,6 @@ impl MetaState {
         let removed = take_out(files, places.iter().copied());
         files.extend_from_slice(added);
         entry.index.edit(&removed, added);
-        if keeps_wanted_copies {
-            entry.keep_wanted_copies(&removed, added);
-        }
         let toggled = removed.iter().map(|(_, file)| file).chain(added);
         entry.identity = match was_lazy || is_of_an_old_log {
             true => dataset_identity(&entry.dataset),

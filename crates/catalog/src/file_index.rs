@@ -4,6 +4,7 @@
 //! submission is judged by sums. Both follow from the list, and neither is stored: each is made when it is first
 //! needed, follows every edit, and is dropped by any other change to the files.
 
+use crate::files::is_paired;
 use crate::limits::{plan_size, weight};
 use sluice_protocol::{ContentHash, DataFile, FileKind, Location, PlainFile, Unproved};
 use std::collections::{BTreeMap, BTreeSet};
@@ -14,6 +15,12 @@ use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 pub(crate) struct FileIndex {
     totals: OnceLock<Arc<Totals>>,
     places: OnceLock<Arc<Places>>,
+    /// The places of the files that have copies which are not known to be equal, in ascending order.
+    unsettled: OnceLock<Arc<Vec<usize>>>,
+}
+
+fn is_unsettled(file: &DataFile) -> bool {
+    file.unproved != Unproved::default()
 }
 
 /// It adds nothing to the list that it is of.
@@ -36,8 +43,25 @@ impl FileIndex {
         self.places.get_or_init(|| Places::of(files).into())
     }
 
+    fn unsettled(&self, files: &[DataFile]) -> &[usize] {
+        self.unsettled.get_or_init(|| {
+            Arc::new((0..files.len()).filter(|place| is_unsettled(&files[*place])).collect())
+        })
+    }
+
     /// Follows an edit that took files out of these ascending places, and appended others.
     pub fn edit(&mut self, removed: &[(usize, DataFile)], added: &[DataFile]) {
+        if added.iter().any(is_unsettled) {
+            self.unsettled.take();
+        } else if let Some(unsettled) = self.unsettled.get_mut().map(Arc::make_mut) {
+            unsettled.retain_mut(|place| {
+                let Err(before) = removed.binary_search_by_key(place, |(gone, _)| *gone) else {
+                    return false;
+                };
+                *place -= before;
+                true
+            });
+        }
         if let Some(totals) = self.totals.get_mut().map(Arc::make_mut) {
             removed.iter().for_each(|(_, file)| totals.count(file, -1));
             added.iter().for_each(|file| totals.count(file, 1));
@@ -49,7 +73,10 @@ impl FileIndex {
     }
 
     /// Follows a change to the file in one place.
-    pub fn replace(&mut self, place: usize, before: &DataFile, after: &DataFile) {
+    fn replace(&mut self, place: usize, before: &DataFile, after: &DataFile) {
+        if is_unsettled(before) != is_unsettled(after) {
+            self.unsettled.take();
+        }
         if let Some(totals) = self.totals.get_mut().map(Arc::make_mut) {
             totals.count(before, -1);
             totals.count(after, 1);
@@ -71,20 +98,27 @@ pub struct Totals {
     /// See [`plan_size`] and [`weight`].
     pub plan_size: u64,
     pub weight: u64,
-    /// The files of which a lazy adoption has left something open.
-    pub unsettled: u64,
+    /// The adopted files that have two copies, or are declared to.
+    pub(crate) paired: u64,
     /// The files that may be duplicates whatever their hashes say, since they have none or are gzipped.
     doubtful: u64,
     /// How many adopted copies lie in each folder, leaving out those that an operator has adopted.
     pub(crate) folders: BTreeMap<String, u64>,
-    /// Each list of workers that have a file's copies, and for how many files, by a hash of that list.
-    holders: BTreeMap<u64, (Vec<String>, u64)>,
+    /// By their keys.
+    holders: BTreeMap<u64, HolderGroup>,
+}
+
+/// The adopted files whose copies are on one list of workers, and that should have one number of them.
+#[derive(Clone, Debug, PartialEq)]
+pub struct HolderGroup {
+    pub workers: Vec<String>,
+    pub wanted_copies: usize,
+    pub files: u64,
 }
 
 impl Totals {
-    /// The workers that have the copies of an adopted file, and of how many. A list comes only once.
-    pub fn holders(&self) -> impl Iterator<Item = (&[String], u64)> {
-        self.holders.values().map(|(workers, files)| (&workers[..], *files))
+    pub fn holders(&self) -> impl Iterator<Item = &HolderGroup> {
+        self.holders.values()
     }
 
     /// Adds a file if the `sign` is 1, and takes it out if that is -1.
@@ -96,7 +130,7 @@ impl Totals {
         self.bytes = self.bytes.wrapping_add_signed(i128::from(sign) * i128::from(file.bytes));
         add(&mut self.plan_size, plan_size(file));
         add(&mut self.weight, weight(file));
-        add(&mut self.unsettled, (file.unproved != Unproved::default()).into());
+        add(&mut self.paired, is_paired(file).into());
         add(&mut self.doubtful, (file.hash.is_none() || file.name.ends_with(".gz")).into());
         if let Location::Blocks(blocks) = &file.location {
             add(&mut self.blocks, blocks.len() as u64);
@@ -109,10 +143,13 @@ impl Totals {
                 self.folders.remove(folder);
             }
         }
-        let (workers, key) = (holders_of(file), holders_key(holders_of(file)));
-        if add(&mut self.holders.entry(key).or_insert_with(|| (workers.cloned().collect(), 0)).1, 1)
-            == 0
-        {
+        let key = group_key(file);
+        let group = self.holders.entry(key).or_insert_with(|| HolderGroup {
+            workers: holders_of(file).cloned().collect(),
+            wanted_copies: file.wanted_copies(),
+            files: 0,
+        });
+        if add(&mut group.files, 1) == 0 {
             self.holders.remove(&key);
         }
     }
@@ -149,8 +186,12 @@ fn holders_of(file: &DataFile) -> impl Iterator<Item = &String> {
     file.adopted_copies().map(|(worker, _)| worker)
 }
 
-fn holders_key<'a>(workers: impl Iterator<Item = &'a String>) -> u64 {
-    workers.fold(0, |key, worker| xxh3_64_with_seed(worker.as_bytes(), key))
+fn group_key(file: &DataFile) -> u64 {
+    holders_key(holders_of(file), file.wanted_copies())
+}
+
+fn holders_key<'a>(workers: impl Iterator<Item = &'a String>, wanted_copies: usize) -> u64 {
+    workers.fold(wanted_copies as u64, |key, worker| xxh3_64_with_seed(worker.as_bytes(), key))
 }
 
 pub(crate) fn folder_of(copy: &PlainFile) -> &str {
@@ -169,7 +210,7 @@ impl Places {
         let mut places = Places {
             serials: (0..files.len() as u64).collect(),
             names: files.iter().map(|file| name_key(&file.name)).zip(0..).collect(),
-            holders: files.iter().map(|file| holders_key(holders_of(file))).zip(0..).collect(),
+            holders: files.iter().map(|file| group_key(file)).zip(0..).collect(),
             repeats: neighbours.filter(|(one, next)| one.0 == next.0).count(),
             contents,
             ..Places::default()
@@ -239,7 +280,7 @@ impl Places {
         self.repeats += usize::from(self.has_content_of(file));
         self.names.insert((name_key(&file.name), serial));
         self.contents.insert((content_key(file.bytes, file.hash), serial));
-        self.holders.insert((holders_key(holders_of(file)), serial));
+        self.holders.insert((group_key(file), serial));
         self.list_copies(serial, file);
     }
 
@@ -257,7 +298,7 @@ impl Places {
     fn unlist(&mut self, serial: u64, file: &DataFile) {
         self.names.remove(&(name_key(&file.name), serial));
         self.contents.remove(&(content_key(file.bytes, file.hash), serial));
-        self.holders.remove(&(holders_key(holders_of(file)), serial));
+        self.holders.remove(&(group_key(file), serial));
         self.unaligned.remove(&serial);
         self.repeats -= usize::from(self.has_content_of(file));
         for folder in file.adopted_copies().map(|(_, copy)| folder_of(copy)) {
@@ -290,17 +331,29 @@ impl crate::Entry {
         self.index.places(&self.dataset.files)
     }
 
-    /// Its files whose adopted copies are on exactly one of these lists of workers, or that have one of these
-    /// lengths and hashes. A few others may be among them.
+    /// Its files that have copies which are not known to be equal, without the retired ones.
+    pub fn unsettled_present_files(&self) -> impl Iterator<Item = &DataFile> + Clone {
+        self.index.unsettled(&self.dataset.files).iter().map(|place| &self.dataset.files[*place])
+    }
+
+    /// Its files that are in one of these groups, or have one of these lengths and hashes. A few others may be among them.
     pub fn files_by_holders_or_content<'a>(
         &self,
-        holders: impl Iterator<Item = &'a [String]>,
+        groups: impl Iterator<Item = &'a HolderGroup>,
         contents: impl Iterator<Item = (u64, ContentHash)>,
     ) -> impl Iterator<Item = &DataFile> {
-        let held =
-            holders.flat_map(|workers| self.places().of_holders(holders_key(workers.iter())));
+        let keys = groups.map(|group| holders_key(group.workers.iter(), group.wanted_copies));
+        let held = keys.flat_map(|key| self.places().of_holders(key));
         let equal = contents.flat_map(|(bytes, hash)| self.places().of_content(bytes, hash));
         BTreeSet::from_iter(held.chain(equal)).into_iter().map(|place| &self.dataset.files[place])
+    }
+
+    /// Changes the file in one place.
+    pub(crate) fn change_file(&mut self, place: usize, change: impl FnOnce(&mut DataFile)) {
+        let file = &mut Arc::make_mut(&mut self.dataset).files[place];
+        let before = file.clone();
+        change(file);
+        self.index.replace(place, &before, file);
     }
 
     /// Its files, for any change but an edit.
@@ -332,12 +385,10 @@ fn an_index_that_has_followed_edits_is_the_one_that_would_be_made_anew() {
             let (name, content) = (format!("{night}.{lane}"), random.random_range(0..30u8));
             let plain = PlainFile { path: format!("/{lane}/{name}"), ..PlainFile::default() };
             let location = Location::Adopted(vec![(format!("w{}", content % 5), plain)]);
-            DataFile::new(
-                name,
-                content.into(),
-                (content > 0).then(|| ContentHash::of(&[content])),
-                location,
-            )
+            let hash = (content > 0).then(|| ContentHash::of(&[content]));
+            let mut file = DataFile::new(name, content.into(), hash, location);
+            file.unproved.differing.extend((content % 7 == 1).then(|| "late".into()));
+            file
         }));
         index.edit(&take_out(&mut files, leaving.into_iter()), &added);
         files.extend(added);
@@ -349,6 +400,7 @@ fn an_index_that_has_followed_edits_is_the_one_that_would_be_made_anew() {
         assert!(
             files.iter().enumerate().all(|(place, file)| places.of_name(&file.name).eq([place]))
         );
+        assert_eq!(index.unsettled(&files), anew.unsettled(&files));
         let Places { names, contents, holders, unaligned, .. } = places;
         assert_eq!([names.len(), contents.len(), holders.len(), unaligned.len()], [files.len(); 4]);
         assert!(places.one_in_each_folder("").eq(anew.places(&files).one_in_each_folder("")));

@@ -10,6 +10,7 @@
 //! but cannot commit before the seal says that no file is missing. Each copy is
 //! [unproved](Unproved) until it has been hashed.
 
+use super::files::reject_copy;
 use super::limits::{MAX_LAZY_FILES, MAX_NOTED_DIFFERENCES, MAX_REMEMBERED_READERS};
 use super::{Change, Entry, MetaState, Origin, dataset_names, hash_of};
 use serde::{Deserialize, Serialize};
@@ -133,13 +134,16 @@ impl Entry {
             || self.unsettled_files().any(|file| !file.unproved.copies.is_empty())
     }
 
-    /// Those of its kept files of which a lazy adoption has left something open.
+    /// Those of its kept files that have copies which are not known to be equal.
     pub fn unsettled_files(&self) -> impl Iterator<Item = &DataFile> {
-        let present = if self.totals().unsettled > 0 { &self.dataset.files[..] } else { &[] };
-        present
-            .iter()
-            .chain(self.retired_files())
-            .filter(|file| file.unproved != Default::default())
+        let retired = self.retired_files().filter(|file| file.unproved != Unproved::default());
+        self.unsettled_present_files().chain(retired)
+    }
+
+    /// How many of its files are those of its lazy adoption. They come first.
+    pub(super) fn lazily_adopted(&self) -> usize {
+        let edited = self.adoption.as_ref().and_then(|adoption| adoption.edited);
+        edited.map_or(self.dataset.files.len(), |edited| edited.files)
     }
 
     /// Refuses what needs all of its files.
@@ -162,13 +166,14 @@ impl Entry {
 
     fn take_listings(&mut self, listings: &Listings, are_whole: bool) {
         let is_growing = self.is_growing();
+        let is_counted = self.has_been_counted;
+        let adopted = self.lazily_adopted();
         let Some(adoption) = self.adoption.as_mut() else { return };
+        let declared_copies = adoption.options.copies.unwrap_or_default();
         let (by_operator, mut found) = (adoption.by_operator, BTreeMap::<_, Vec<_>>::new());
-        let adopted = adoption.edited.map_or(usize::MAX, |edited| edited.files);
         for (worker, files) in listings.iter().filter(|it| !adoption.has_heard_all_of(it.0)) {
             files.iter().for_each(|it| found.entry(&it.name).or_default().push((worker, it)));
         }
-        // By now somebody may be copying a file there, so a shorter one is only left out.
         let asked_again = adoption.in_part.clone();
         adoption.in_part.retain(|worker| !are_whole || !listings.contains_key(worker));
         for worker in listings.keys() {
@@ -176,16 +181,24 @@ impl Entry {
                 adoption.in_part.insert(worker.clone());
             }
         }
-        let add_copies = |file: &mut DataFile, mut copies: Vec<(&String, &FoundFile)>| {
-            copies.retain(|(worker, copy)| {
-                !was_listed_by(file, worker)
-                    && (copy.bytes >= file.bytes || !asked_again.contains(*worker))
-            });
+        let add_copies = |file: &mut DataFile, copies: Vec<(&String, &FoundFile)>| {
             for (worker, copy) in copies {
+                if was_listed_by(file, worker, &copy.file) {
+                    continue;
+                }
                 file.ids.extend(copy.id.clone().map(|id| (worker.clone(), id)));
-                match copy.bytes == file.bytes {
-                    true => file.unproved.copies.push((worker.clone(), copy.file.clone())),
-                    false => file.unproved.differing.push(worker.clone()),
+                if copy.bytes == file.bytes {
+                    file.unproved.left_out.retain(|(other, _)| other != worker);
+                    file.unproved.copies.push((worker.clone(), copy.file.clone()));
+                } else {
+                    // By now somebody may be copying the file there.
+                    let may_be_unfinished = copy.bytes < file.bytes && asked_again.contains(worker);
+                    reject_copy(
+                        file,
+                        worker.clone(),
+                        copy.file.clone(),
+                        is_counted || may_be_unfinished,
+                    );
                 }
             }
         };
@@ -195,8 +208,11 @@ impl Entry {
         }
         for (name, copies) in found.into_iter().filter(|_| is_growing) {
             let (bytes, location) = (copies[0].1.bytes, Location::Adopted(Vec::new()));
-            let mut file =
-                DataFile { by_operator, ..DataFile::new(name.clone(), bytes, None, location) };
+            let mut file = DataFile {
+                by_operator,
+                declared_copies,
+                ..DataFile::new(name.clone(), bytes, None, location)
+            };
             add_copies(&mut file, copies);
             files.push(file);
         }
@@ -221,58 +237,13 @@ impl Entry {
     }
 }
 
-/// Whether a worker's copy of a file is known, whatever has been found of it.
-pub fn was_listed_by(file: &DataFile, worker: &String) -> bool {
+/// Whether a worker's copy of a file is known, whatever has been found of it. One that was left out is looked at
+/// again once it has changed.
+pub fn was_listed_by(file: &DataFile, worker: &String, copy: &PlainFile) -> bool {
     file.adopted_copies().any(|(holder, _)| holder == worker)
         || file.unproved.differing.contains(worker)
         || file.unproved.rewritten.iter().any(|(holder, ..)| holder == worker)
-}
-
-/// Compares a copy with the others, now that it is hashed.
-fn prove(file: &mut DataFile, worker: String, copy: &HashedCopy, has_others: bool) {
-    let HashedCopy { listed, found, bytes, hash, id, may_be_written } = copy;
-    let real_path = file.ids.get(&worker).and_then(|id| id.real_path.clone());
-    let with_link = id.clone().map(|id| sluice_protocol::FileId { real_path, ..id });
-    let before = with_link.and_then(|id| file.ids.insert(worker.clone(), id));
-    let is_replaced = before.zip(id.as_ref()).is_some_and(|(old, new)| old.inode != new.inode);
-    // What a copy held before it was written is lost. That is harmless if no job has counted it, and
-    // another copy can vouch for what it holds now.
-    let is_written = found.stamp.modified_ns() != listed.stamp.modified_ns()
-        || (found != listed && (is_replaced || *may_be_written));
-    // A full list may have lost the only job that read this copy. Old logs, whose hashes have no id,
-    // took no account of that, and must replay as they did.
-    let readers = &file.unproved.readers;
-    let is_full = readers.len() >= MAX_REMEMBERED_READERS && id.is_some();
-    let was_read = is_full || readers.iter().any(|(_, read)| *read == worker);
-    let found = PlainFile { path: listed.path.clone(), ..*found };
-    if *bytes != file.bytes || (is_written && (was_read || !has_others)) {
-        file.unproved.differing.push(worker);
-    } else if is_written && id.is_some() {
-        // Hashes without an id are from old logs, in which such a copy did not wait.
-        file.unproved.rewritten.push((worker, found, *hash));
-    } else {
-        compare(file, (worker, found, *hash));
-    }
-}
-
-/// The first copy to come here gives the file its hash.
-fn compare(file: &mut DataFile, (worker, copy, hash): (String, PlainFile, ContentHash)) {
-    match &mut file.location {
-        Location::Adopted(proved) if *file.hash.get_or_insert(hash) == hash => {
-            proved.push((worker, copy))
-        }
-        _ => file.unproved.differing.push(worker),
-    }
-}
-
-/// Judges the copies that were written, once the file has a hash or no copy is left to give it one.
-fn judge_rewritten(file: &mut DataFile) {
-    let Unproved { copies, differing, rewritten, .. } = &mut file.unproved;
-    if file.hash.is_some() {
-        std::mem::take(rewritten).into_iter().for_each(|copy| compare(file, copy));
-    } else if copies.is_empty() {
-        differing.extend(rewritten.drain(..).map(|(worker, ..)| worker));
-    }
+        || file.unproved.left_out.iter().any(|(holder, other)| holder == worker && other == copy)
 }
 
 impl MetaState {
@@ -359,36 +330,13 @@ impl MetaState {
         if let Some(entry) = open.find(|entry| entry.adopted_as() == *dataset) {
             let was_growing = entry.is_growing();
             change(entry);
+            entry.declare_listed_copies();
             let (name, is_whole) = (entry.dataset.name.clone(), entry.check_whole().is_ok());
             self.review_readers(&name);
             self.survey_stores(&name);
             if was_growing && is_whole {
                 self.finish_recalled_withdrawals(&name);
             }
-        }
-    }
-
-    fn take_hashes(&mut self, copies: &[(String, HashedCopy)]) {
-        let hashed = BTreeMap::from_iter(copies.iter().map(|(on, it)| ((on, &it.listed), it)));
-        let find = |(worker, listed): &(String, PlainFile)| hashed.get(&(worker, listed)).copied();
-        let has_any = |file: &DataFile| file.unproved.copies.iter().any(|it| find(it).is_some());
-        let mut changed = Vec::new();
-        for (name, entry) in self.datasets.iter_mut().filter(|it| it.1.kept_files().any(has_any)) {
-            for file in entry.kept_files_mut() {
-                let has_others = file.adopted_copies().nth(1).is_some();
-                for copy in std::mem::take(&mut file.unproved.copies) {
-                    match find(&copy) {
-                        Some(hashed) => prove(file, copy.0, hashed, has_others),
-                        None => file.unproved.copies.push(copy),
-                    }
-                }
-                judge_rewritten(file);
-            }
-            changed.push(name.clone());
-        }
-        for name in &changed {
-            self.review_readers(name);
-            self.survey_stores(name);
         }
     }
 
@@ -431,31 +379,33 @@ impl MetaState {
     /// forgets the readers of files that can no longer turn out to have any.
     pub(super) fn review_readers(&mut self, name: &str) {
         let Some(entry) = self.datasets.get_mut(name) else { return };
-        if entry
-            .unsettled_files()
-            .all(|file| file.unproved.readers.is_empty() && file.difference().is_none())
-        {
+        let has_needless_readers = |file: &DataFile| {
+            !file.unproved.readers.is_empty()
+                && file.unproved.copies.is_empty()
+                && file.difference().is_none()
+        };
+        if entry.adoption.is_none() && entry.unsettled_files().any(has_needless_readers) {
+            let settled = entry.kept_files_mut().filter(|file| has_needless_readers(file));
+            settled.for_each(|file| file.unproved.readers = Vec::new());
+        }
+        if entry.unsettled_files().all(|file| file.difference().is_none()) {
             return;
         }
-        let (may_gain_copies, mark) = (entry.adoption.is_some(), entry.mark_for_readers());
+        let mark = entry.mark_for_readers();
         let marked = self.jobs.iter().filter(|it| it.1.fingerprint.datasets.contains(&mark));
         let mut displaced = Vec::from_iter(marked.map(|(job, _)| *job));
         let is_night = |job: &JobId| {
             self.jobs[job].end.as_ref().is_some_and(|(.., report)| report.store.is_some())
         };
         let mut nights = Vec::from_iter(displaced.iter().copied().filter(is_night));
-        for file in entry.kept_files_mut() {
-            let Some(difference) = file.difference() else {
-                if file.unproved.copies.is_empty() && !may_gain_copies {
-                    file.unproved.readers = Vec::new();
-                }
-                continue;
-            };
+        for file in entry.unsettled_files() {
+            let Some(difference) = file.difference() else { continue };
             // Returns whether the job could be told of another.
             let mut tell = |job: &JobId, which: std::fmt::Arguments| {
                 let end = self.jobs.get_mut(job).and_then(|record| record.end.as_mut());
                 let Some((JobState::Committed, _, report)) = end else { return false };
-                let has_room = report.differing_files.len() < MAX_NOTED_DIFFERENCES;
+                let has_room = report.differing_files.len() < MAX_NOTED_DIFFERENCES
+                    || report.differing_files.contains_key(&file.name);
                 if has_room {
                     let what = format!("{difference}, and this job {which}");
                     report.differing_files.insert(file.name.clone(), what);
@@ -485,8 +435,9 @@ impl MetaState {
             if Some(name) != growing {
                 entry.check_whole()?;
             }
-            if entry.unsettled_files().next().is_some()
-                && let Some(difference) = entry.files_for(job).iter().find_map(|it| it.difference())
+            if entry.unsettled_files().any(DataFile::is_disputed)
+                && let Some(file) = entry.files_for(job).into_iter().find(|file| file.is_disputed())
+                && let Some(difference) = file.difference()
             {
                 return Err(Refusal::conflict(format!(
                     "{difference}; mend or delete the wrong copy, and then adopt the file again \
@@ -568,9 +519,9 @@ mod tests {
             meta.end(job, &crate::Ending::Committed(vec![]), &JobReport::default(), 0, &None);
         }
         for worker in ["a", "b"] {
-            let (listed, found, bytes, may_be_written) = Default::default();
+            let (listed, found, bytes, inspection) = Default::default();
             let (hash, id) = (ContentHash::of(worker.as_bytes()), Some(inode(1)));
-            let copy = HashedCopy { listed, found, bytes, hash, id, may_be_written };
+            let copy = HashedCopy { listed, found, bytes, hash, id, inspection };
             take(&mut meta, AdoptionStep::Hashed(vec![(worker.into(), copy)]));
         }
         for (job, record) in &meta.jobs {
@@ -582,7 +533,7 @@ mod tests {
 
     /// Job 1 reads one copy, and more jobs than are remembered read the other. The first is then found
     /// to have been written. Returns how many differing files job 1 is told of.
-    fn differing_after_many_readers(id: Option<FileId>) -> usize {
+    fn differing_after_many_readers() -> usize {
         let mut meta = sealed();
         for job in (1..=MAX_REMEMBERED_READERS as u64 + 1).map(JobId) {
             let inputs = vec![Input::Dataset("reads".into())];
@@ -593,9 +544,9 @@ mod tests {
             meta.end(job, &crate::Ending::Committed(vec![]), &JobReport::default(), 0, &None);
         }
         for (worker, modified_ns) in [("a", 1), ("b", 0)] {
-            let (listed, bytes, hash, may_be_written) = Default::default();
-            let (found, id) = (stamped(0, modified_ns), id.clone());
-            let copy = HashedCopy { listed, found, bytes, hash, id, may_be_written };
+            let (listed, bytes, hash, inspection) = Default::default();
+            let (found, id) = (stamped(0, modified_ns), Some(inode(1)));
+            let copy = HashedCopy { listed, found, bytes, hash, id, inspection };
             take(&mut meta, AdoptionStep::Hashed(vec![(worker.into(), copy)]));
         }
         meta.jobs[&JobId(1)].end.as_ref().unwrap().2.differing_files.len()
@@ -603,12 +554,7 @@ mod tests {
 
     #[test]
     fn a_job_is_told_that_its_copy_was_written_however_many_have_since_read_another() {
-        assert_eq!(differing_after_many_readers(Some(inode(1))), 1);
-    }
-
-    #[test]
-    fn a_log_of_version_4_with_a_full_list_of_readers_replays_as_it_did() {
-        assert_eq!(differing_after_many_readers(None), 0);
+        assert_eq!(differing_after_many_readers(), 1);
     }
 
     #[test]
@@ -620,31 +566,31 @@ mod tests {
             let (mut meta, hash) = (sealed(), ContentHash::of(b"same"));
             let files = meta.datasets.values_mut().flat_map(Entry::kept_files_mut);
             files.for_each(|file| file.unproved.readers.push((JobId(1), reader.into())));
-            let touched = stamped(1, 0);
-            for (worker, found, bytes) in [("a", written.clone(), bytes), ("b", touched, 0)] {
+            for (worker, found, bytes) in
+                [("a", written.clone(), bytes), ("b", PlainFile::default(), 0)]
+            {
                 let (listed, id) = (PlainFile::default(), Some(inode(1)));
-                let copy = HashedCopy { listed, found, bytes, hash, id, may_be_written: false };
+                let copy =
+                    HashedCopy { listed, found, bytes, hash, id, inspection: Inspection::Unknown };
                 take(&mut meta, AdoptionStep::Hashed(vec![(worker.into(), copy)]));
             }
             let file = &meta.datasets["reads"].dataset.files[0];
             assert_eq!(file.unproved.differing, differing);
             // What was made from a copy before it was touched is not taken for the file's.
-            let as_listed = file.identity_of_copy(&("b".into(), PlainFile::default()));
+            let as_listed = file.identity_of_copy(&("a".into(), PlainFile::default()));
             assert!(file.identities().all(|identity| identity != as_listed));
         }
     }
 
     #[test]
     fn a_copy_that_was_rewritten_counts_only_if_one_that_was_not_is_equal() {
-        let touched = stamped(1, 0);
-        let (listed, bytes, hash, may_be_written) = Default::default();
-        let sound =
-            HashedCopy { listed, found: touched, bytes, hash, id: Some(inode(1)), may_be_written };
+        let (listed, found, bytes, hash, inspection) = Default::default();
+        let sound = HashedCopy { listed, found, bytes, hash, id: Some(inode(1)), inspection };
         let later = stamped(1, 1);
         for rewritten in [
             HashedCopy { found: later, ..sound.clone() },
-            HashedCopy { id: Some(inode(2)), ..sound.clone() },
-            HashedCopy { may_be_written: true, ..sound.clone() },
+            HashedCopy { found: stamped(1, 0), id: Some(inode(2)), ..sound.clone() },
+            HashedCopy { found: stamped(1, 0), ..sound.clone() },
         ] {
             for (other, proved) in [(&sound, 2), (&rewritten, 0)] {
                 let mut meta = sealed();

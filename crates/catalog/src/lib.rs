@@ -21,6 +21,7 @@ mod descendants;
 pub mod duplicates;
 mod edits;
 mod file_index;
+mod files;
 mod input_paths;
 mod invariants;
 mod known_workers;
@@ -43,7 +44,8 @@ mod witnesses;
 
 pub use bases::Provenance;
 pub use edits::DatasetEdit;
-pub use file_index::Totals;
+pub use file_index::{HolderGroup, Totals};
+pub use files::{NewlyHashed, declare_copies};
 pub use known_workers::{KnownWorkers, Place, RosterChange, StatedSize};
 pub use lazy_adoption::{AdoptionState, Listings, Supposed, was_listed_by};
 pub use lazy_adoption::{AdoptionStep, LazyAdoption};
@@ -167,6 +169,8 @@ pub struct JobRecord {
     pub speaks_for: BTreeSet<String>,
     #[serde(with = "encoding::since::OptionalField::<7>")]
     pub handover: deliveries::Handover,
+    /// Its [`JobReport::unchecked_files`], until it ends. A later leader may not ask about its files again.
+    pub unchecked_files: Vec<String>,
 }
 
 /// What decides a job's output. The rest of what its token stands for stays in its spec.
@@ -226,6 +230,8 @@ pub struct Entry {
     withdrawals: Arc<withdrawals::Withdrawals>,
     /// The searches for copies on workers that were down at an adoption, the oldest first.
     pub searches: Vec<Arc<CopySearch>>,
+    /// Whether a job has committed on it. From then on a copy that differs from its file is no copy.
+    has_been_counted: bool,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -354,6 +360,8 @@ pub enum Change {
     RosterStored(u64),
     /// Dooms the unfinished jobs of a user who has been revoked.
     Dismiss(String, Role),
+    /// Notes the files of an unfinished job whose holders could not be asked whether they have changed.
+    Unchecked(JobId, Vec<String>),
 }
 
 impl Change {
@@ -423,6 +431,7 @@ impl Entry {
             sources: None,
             withdrawals: Arc::default(),
             searches: Vec::new(),
+            has_been_counted: false,
         }
     }
 
@@ -610,6 +619,11 @@ impl MetaState {
                 self.dismiss_jobs(user, *role, JobId(self.last_job));
                 self.remember([Fact::Dismissed(user.clone(), *role)])
             }
+            Change::Unchecked(job, files) => {
+                if let Some(record) = self.unfinished(*job) {
+                    record.unchecked_files.clone_from(files);
+                }
+            }
             Change::NumberSkipped => self.skip_a_number(),
             Change::RightsChecked(()) => {
                 self.repeat_lost_withdrawals(change);
@@ -652,9 +666,6 @@ impl MetaState {
                 self.change_service(worker, |meta| meta.workers.apply(change));
                 if !self.workers.contains(worker) {
                     self.forget_worker(worker);
-                    if !self.replays(6) {
-                        self.stop_seeking_on(worker);
-                    }
                 }
             }
             Change::Roster(change) => self.workers.apply(change),
@@ -947,6 +958,7 @@ impl MetaState {
             end: None,
             is_delivered: false,
             handover: self.new_handover(spec),
+            unchecked_files: Vec::new(),
             speaks_for: self.spoken_for_by(spec),
         };
         self.jobs.insert(JobId(self.last_job), record);
@@ -1001,7 +1013,8 @@ impl MetaState {
             Ending::Failed(reason) => (JobState::Failed, Some(reason.clone())),
             Ending::Cancelled => (JobState::Cancelled, None),
         };
-        record.end = Some((state, message, report.clone()));
+        let unchecked_files = std::mem::take(&mut record.unchecked_files);
+        record.end = Some((state, message, JobReport { unchecked_files, ..report.clone() }));
         record.checkpoint = Default::default();
         let names = record.spec.legend.names_for(record.plan.take().as_deref());
         // The large fields are no longer needed, and dropping the inputs lets them be removed.
@@ -1038,6 +1051,9 @@ impl MetaState {
         for name in dataset_names(&inputs) {
             if report.store.is_some() && state == JobState::Committed {
                 self.note_night(job, name);
+            }
+            if state == JobState::Committed {
+                self.note_counted(job, name);
             }
             self.review_readers(name);
             self.forget_old_versions(name);

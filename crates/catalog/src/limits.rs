@@ -233,7 +233,17 @@ fn check_export(Export { destination, setup, tasks, .. }: &Export) -> Result<(),
 /// is for the leader to find out. The pattern names every field, so that none can be added unchecked.
 fn check_input(input: &Input) -> Result<(), Refusal> {
     let Input::File(file) = input else { return Ok(()) };
-    let DataFile { name, bytes: _, hash: _, location, unproved, ids, by_operator, labels } = file;
+    let DataFile {
+        name,
+        bytes: _,
+        hash: _,
+        location,
+        unproved,
+        ids,
+        by_operator,
+        labels,
+        declared_copies: _,
+    } = file;
     check_path(name)?;
     // A false id or hash can only have the client's own job refused.
     let has_copies = *unproved != Unproved::default() || ids.keys().any(|it| it != FileId::CLIENT);

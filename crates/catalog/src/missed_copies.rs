@@ -2,16 +2,18 @@
 //!
 //! An adoption that names its files needs only one copy of each. It leaves a *search* for the others, which each
 //! absent worker answers when it is back. A copy is taken only if it has the hash of the file that then has its
-//! name. So a search never changes what a data set holds, however late it ends.
+//! name, and is otherwise noted as left out. So a search never changes what a data set holds, however late it ends.
 
 use crate::file_index::name_key;
-use crate::{Entry, MetaState, StandIns};
+use crate::files::reject_copy;
+use crate::{Entry, MetaState};
 use serde::{Deserialize, Serialize};
-use sluice_protocol::{ContentHash, DataFile, FoundFile, Location};
+use sluice_protocol::{DataFile, FoundFile, Location};
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
-/// Beyond so many searches of one data set, or so many files in them, the oldest are given up, and their files keep their stand-ins.
+/// Beyond so many searches of one data set, or so many files in them, the oldest are given up. That costs only room: their files keep
+/// their stand-ins.
 const MAX_SEARCHES: usize = 256;
 const MAX_FILES: usize = 50_000;
 /// A copy is compared with each file of equal content, so it is left out if there are more.
@@ -78,19 +80,25 @@ impl Entry {
         self.files_of(search).filter(move |file| may_gain_copy(file, search, worker))
     }
 
-    pub fn files_of(&self, search: &CopySearch) -> impl Iterator<Item = &DataFile> {
+    fn files_of(&self, search: &CopySearch) -> impl Iterator<Item = &DataFile> {
         let places = search.names.iter().flat_map(|name| self.places().of_name_key(*name));
         places.map(|place| &self.dataset.files[place])
     }
 
-    /// What to record of these files, so that those with one copy keep the stand-ins that they have.
-    fn second_copies<'a>(
-        &self,
-        files: impl Iterator<Item = &'a DataFile>,
-        stand_ins: &StandIns,
-    ) -> Vec<(ContentHash, (u64, usize))> {
-        let single = files.filter(|file| self.wanted_copies(file) == 1);
-        single.filter_map(|file| stand_ins.of(file)).map(|own| (own.hash, (own.bytes, 2))).collect()
+    /// Notes a copy that has the name of one of the search's files, and other content.
+    fn leave_out(&mut self, search: &CopySearch, worker: &str, copy: &FoundFile) {
+        let differs = |place: &usize| {
+            let file = &self.dataset.files[*place];
+            file.name == copy.name
+                && file.hash != Some(copy.hash)
+                && may_gain_copy(file, search, worker)
+        };
+        let place = self.places().of_name(&copy.name).find(differs);
+        if let Some(place) = place {
+            self.change_file(place, |file| {
+                reject_copy(file, worker.into(), copy.file.clone(), true)
+            });
+        }
     }
 
     fn add_copy(&mut self, search: &CopySearch, worker: &str, copy: &FoundFile) {
@@ -116,28 +124,27 @@ impl Entry {
         else {
             return;
         };
-        let file = &mut Arc::make_mut(&mut self.dataset).files[place];
-        let before = file.clone();
-        if (&file.name, file.hash) == (&copy.name, Some(copy.hash))
-            && may_gain_copy(file, search, worker)
-            && let Location::Adopted(copies) = &mut file.location
-        {
-            copies.push((worker.into(), copy.file.clone()));
-            file.ids.extend(copy.id.clone().map(|id| (worker.into(), id)));
-            self.index.replace(place, &before, file);
+        let file = &self.dataset.files[place];
+        if file.hash == Some(copy.hash) && may_gain_copy(file, search, worker) {
+            self.change_file(place, |file| {
+                let Location::Adopted(copies) = &mut file.location else { return };
+                copies.push((worker.into(), copy.file.clone()));
+                file.ids.extend(copy.id.clone().map(|id| (worker.into(), id)));
+                file.unproved.left_out.retain(|(other, _)| other != worker);
+            });
         }
     }
 }
 
 fn may_gain_copy(file: &DataFile, search: &CopySearch, worker: &str) -> bool {
     file.is_hashed()
+        && !file.proved_copies().is_empty()
         && file.by_operator == search.by_operator
         && file.adopted_copies().all(|(holder, _)| holder != worker)
 }
 
 impl MetaState {
     pub(super) fn take_search_step(&mut self, dataset: &str, step: &SearchStep) {
-        let is_old = self.replays(6);
         let Some(entry) = self.datasets.get_mut(dataset) else { return };
         match step {
             SearchStep::Begin { owner, .. } if *owner != entry.owner => {}
@@ -145,8 +152,7 @@ impl MetaState {
                 let mut search = search.clone();
                 // It keeps the new number, so that no answer which is under way can end it.
                 let joins = |last: &mut Arc<CopySearch>| {
-                    !is_old
-                        && last.places() == search.places()
+                    last.places() == search.places()
                         && last.names.len() + search.names.len() <= MAX_JOINED_FILES
                 };
                 if let Some(last) = entry.searches.pop_if(joins) {
@@ -158,12 +164,7 @@ impl MetaState {
                         files += older.names.len();
                         files <= MAX_FILES
                     });
-                let given_up =
-                    Vec::from_iter(entry.searches.drain(..entry.searches.len() - staying.count()));
-                let sought =
-                    given_up.iter().filter(|_| !is_old).flat_map(|search| entry.files_of(search));
-                let wanted = entry.second_copies(sought, &self.stand_ins);
-                entry.history.depleted.extend(wanted);
+                entry.searches.drain(..entry.searches.len() - staying.count());
                 entry.searches.push(search.into());
             }
             SearchStep::Answered { search, worker, found }
@@ -172,7 +173,10 @@ impl MetaState {
                     return;
                 };
                 let search = entry.searches[at].clone();
-                found.iter().for_each(|copy| entry.add_copy(&search, worker, copy));
+                for copy in found {
+                    entry.add_copy(&search, worker, copy);
+                    entry.leave_out(&search, worker, copy);
+                }
                 if matches!(step, SearchStep::Answered { .. }) {
                     Arc::make_mut(&mut entry.searches[at]).workers.remove(worker);
                 }
@@ -194,21 +198,6 @@ impl MetaState {
             let search = Arc::make_mut(search);
             search.vacancies -= 1;
             search.workers.insert(worker.clone());
-        }
-    }
-
-    /// A worker will never say which copies it had. The files that have stand-ins for its sake keep those.
-    pub(super) fn stop_seeking_on(&mut self, worker: &String) {
-        let contents = || self.stand_ins.iter().map(|own| (own.bytes, own.hash));
-        for entry in self.datasets.values_mut() {
-            let searches = entry.searches.iter().filter(|search| search.workers.contains(worker));
-            let is_unheard =
-                entry.adoption.as_ref().is_some_and(|lazy| !lazy.answered.contains(worker));
-            let sought = searches.flat_map(|search| entry.sought_on(search, worker));
-            let lazy = entry
-                .files_by_holders_or_content(std::iter::empty(), contents().filter(|_| is_unheard));
-            let wanted = entry.second_copies(sought.chain(lazy), &self.stand_ins);
-            entry.history.depleted.extend(wanted);
         }
     }
 }

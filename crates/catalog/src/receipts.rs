@@ -77,10 +77,11 @@ pub struct MadeEdit {
 }
 
 impl MadeEdit {
-    /// Whether the edit adopted this file, with this content.
-    pub fn has_adopted(&self, found: &FoundFile, is_hashed: bool) -> bool {
-        let hash = is_hashed.then_some(found.hash);
-        self.marks.binary_search(&mark(&found.name, found.bytes, hash, &found.file)).is_ok()
+    /// Whether the edit adopted this file, with this content or else with these times.
+    pub fn has_adopted(&self, found: &FoundFile) -> bool {
+        let marks =
+            [Some(found.hash), None].map(|hash| mark(&found.name, found.bytes, hash, &found.file));
+        marks.iter().any(|mark| self.marks.binary_search(mark).is_ok())
     }
 }
 

@@ -33,6 +33,7 @@ impl crate::JobReport {
             .map(|_| (SOME_FILE.into(), format!("the copies of {SOME_FILE} differ")));
         self.differing_files = differing.into_iter().collect();
         self.unproved_copies.fill(SOME_FILE.into());
+        self.unchecked_files.fill(SOME_FILE.into());
     }
 }
 

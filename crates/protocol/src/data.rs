@@ -50,6 +50,29 @@ impl Copies {
     }
 }
 
+/// How many copies an adopted file should have. While it has fewer, it gets a stand-in.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub enum DeclaredCopies {
+    /// As many as the workers have listed.
+    #[default]
+    Listed,
+    /// One, however many they have listed.
+    One,
+    /// Two, or as many as they have listed if that is more.
+    Two,
+}
+
+impl DeclaredCopies {
+    /// That number, for a file of which so many copies are `listed`.
+    pub fn count(self, listed: usize) -> usize {
+        match self {
+            DeclaredCopies::Listed => listed,
+            DeclaredCopies::One => 1,
+            DeclaredCopies::Two => listed.max(2),
+        }
+    }
+}
+
 /// One file of input or output.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct DataFile {
@@ -57,8 +80,8 @@ pub struct DataFile {
     pub name: String,
     /// Its length.
     pub bytes: u64,
-    /// The hash of its content, however it is stored. One that was adopted without being read has
-    /// none. A file on shared storage has one only if its client has hashed it.
+    /// The hash of its content, however it is stored. An adopted file lacks it only while all of its
+    /// copies are [unproved](Unproved). A file on shared storage has one only if its client has hashed it.
     pub hash: Option<ContentHash>,
     /// Where its bytes lie.
     pub location: Location,
@@ -76,6 +99,9 @@ pub struct DataFile {
     /// Whose records it has.
     #[serde(default)]
     pub labels: crate::FileLabels,
+    /// How many copies it should have, if it is adopted.
+    #[serde(default)]
+    pub declared_copies: DeclaredCopies,
 }
 
 /// What tells one file of a machine from another, whatever they are called.
@@ -120,7 +146,8 @@ impl FileId {
 pub struct Unproved {
     /// The copies that have yet to be hashed, with their workers.
     pub copies: Vec<(String, PlainFile)>,
-    /// The workers whose copies have turned out to differ. No job may read such a file.
+    /// The workers whose copies have turned out to differ, while nothing said which content is meant. No
+    /// job may read such a file.
     pub differing: Vec<String>,
     /// The latest jobs that have counted the file meanwhile, and whose copy each of them read.
     pub readers: Vec<(JobId, String)>,
@@ -128,6 +155,9 @@ pub struct Unproved {
     /// copy that was not, since only that can tell what the file's content is.
     #[serde(default)]
     pub rewritten: Vec<(String, PlainFile, ContentHash)>,
+    /// What came late under the file's name, and has other content. These are no copies, and stop no job.
+    #[serde(default)]
+    pub left_out: Vec<(String, PlainFile)>,
 }
 
 impl DataFile {
@@ -142,10 +172,11 @@ impl DataFile {
             ids: BTreeMap::new(),
             by_operator: false,
             labels: Default::default(),
+            declared_copies: DeclaredCopies::default(),
         }
     }
 
-    /// The adopted copies that are known or trusted to be equal, with their workers.
+    /// The adopted copies that have its hash, with their workers. Every read of one is checked against that.
     pub fn proved_copies(&self) -> &[(String, PlainFile)] {
         if let Location::Adopted(copies) = &self.location { copies } else { &[] }
     }
@@ -153,6 +184,16 @@ impl DataFile {
     /// Those and the copies that have yet to be hashed.
     pub fn adopted_copies(&self) -> impl Iterator<Item = &(String, PlainFile)> + Clone {
         self.proved_copies().iter().chain(&self.unproved.copies)
+    }
+
+    /// How many copies of its own it should have.
+    pub fn wanted_copies(&self) -> usize {
+        self.declared_copies.count(self.adopted_copies().count())
+    }
+
+    /// Whether it is adopted, and no worker has hashed it yet.
+    pub fn awaits_hash(&self) -> bool {
+        self.hash.is_none() && !self.unproved.copies.is_empty()
     }
 
     /// Whether a worker has only seen the very file that another has hashed, on shared storage. It would have to
@@ -181,7 +222,7 @@ impl DataFile {
     /// Every value that stands for the file's content: its identity, and that of each copy which is
     /// proved equal. What was made from a copy before it was hashed can be found by these.
     pub fn identities(&self) -> impl Iterator<Item = ContentHash> {
-        let proved = self.proved_copies().iter().filter(|_| self.hash.is_some());
+        let proved = self.proved_copies().iter();
         std::iter::once(self.identity()).chain(proved.map(|copy| self.identity_of_copy(copy)))
     }
 
@@ -190,10 +231,19 @@ impl DataFile {
         self.unproved.copies.iter().map(|copy| self.identity_of_copy(copy))
     }
 
-    /// Says which copies differ, if any do.
+    /// Whether its copies differ, and nothing says which of them is meant.
+    pub fn is_disputed(&self) -> bool {
+        !self.unproved.differing.is_empty()
+    }
+
+    /// Says which copies differ, if any do, be they disputed or left out.
     pub fn difference(&self) -> Option<String> {
-        let DataFile { name, unproved: Unproved { differing, .. }, .. } = self;
-        let differing = Some(differing.join(", ")).filter(|it| !it.is_empty())?;
+        let DataFile { name, unproved: Unproved { differing, left_out, .. }, .. } = self;
+        let workers = differing.iter().chain(left_out.iter().map(|(worker, _)| worker));
+        let differing = Vec::from_iter(workers.cloned()).join(", ");
+        if differing.is_empty() {
+            return None;
+        }
         Some(match self.adopted_copies().next() {
             Some((other, _)) => format!("{name} differs between {other} and {differing}"),
             None => format!("{name} has changed on {differing} since it was listed"),
@@ -292,7 +342,7 @@ pub enum Source {
     /// any equal file will do, and without one only that which was listed.
     Plain(PlainFile, Option<ContentHash>),
     /// The worker's own copy of an adopted file, and the file's [`DataFile::hash`].
-    Adopted(PlainFile, Option<ContentHash>),
+    Adopted(PlainFile, ContentHash),
     /// These blobs of its store, each with its hash and the ranges of the file that it holds. May
     /// be empty.
     Blobs(Vec<(BlobId, ContentHash, Vec<Range<u64>>)>),
@@ -341,7 +391,7 @@ pub struct FoundFile {
     pub name: String,
     /// Its length.
     pub bytes: u64,
-    /// The hash of all of it or, if copies are to be trusted, of its first and last bytes only. A
+    /// The hash of all of it or, in a listing that trusts copies, of its first and last bytes only. A
     /// lazy listing leaves it zero.
     pub hash: ContentHash,
     /// Where it is on this worker.
@@ -352,6 +402,15 @@ pub struct FoundFile {
     /// What the worker has seen in it. A lazy listing does not look.
     #[serde(default)]
     pub inspection: crate::Inspection,
+}
+
+/// One of a worker's [unproved](Unproved) copies, which it is to hash and inspect.
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct CopyToHash {
+    /// The copy as it was listed.
+    pub listed: PlainFile,
+    /// The file's name in its data set. That tells its format, which the target of a link may not.
+    pub name: String,
 }
 
 /// What a worker found when it hashed one of its [unproved](Unproved) copies.
@@ -366,10 +425,7 @@ pub struct HashedCopy {
     /// The hash of its content.
     pub hash: ContentHash,
     /// Which file it was, unless maps have hashed it, for which it must be untouched.
-    #[serde(default)]
     pub id: Option<FileId>,
-    /// Whether a `ctime` that has moved may stand for a write. It always may, but before version 6
-    /// workers ruled that out if all that they had read was unchanged.
-    #[serde(default)]
-    pub may_be_written: bool,
+    /// What the worker has seen in it, if it is untouched.
+    pub inspection: crate::Inspection,
 }

@@ -14,9 +14,6 @@ pub const HEAD_BYTES: u64 = 64 << 10;
 /// A larger file has reads. A smaller one may be all header.
 pub const MAX_HEADER_BYTES: u64 = 16 << 20;
 
-/// A worker's weakest doubt of a listing ends so. Such a folder may well be rightly empty.
-pub const MERELY_EMPTY: &str = "holds no file, as if its disk were not mounted";
-
 /// What stands for a file's content, and so the key of all that is made from it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub enum FileVersion {
@@ -131,7 +128,7 @@ pub enum Question {
     },
     /// The hash of this unproved copy, for which a job waits. It is sent as a
     /// [`HashedCopy`](crate::HashedCopy), as when maps have found it.
-    Proof(PlainFile),
+    Proof(crate::CopyToHash),
     /// Whether this copy is still what was adopted. A copy that is in doubt is read after the answer.
     Soundness(AdoptedCopy),
     /// Whether this copy of the file with this name has records that its header gives to no label. All of it

@@ -456,6 +456,10 @@ pub struct JobReport {
     /// workers were down or stuck.
     #[serde(default)]
     pub unproved_copies: Vec<String>,
+    /// The adopted files that it has counted as they were adopted, though none of their holders could be asked
+    /// whether they have changed since. The last of a long list is the number of the others.
+    #[serde(default)]
+    pub unchecked_files: Vec<String>,
     /// Whether it runs on its data set's cohort store, if jobs of its kind can.
     #[serde(default)]
     pub store: Option<StoreReport>,

@@ -272,12 +272,14 @@ pub struct AdoptOptions {
     pub kind: Option<crate::FileKind>,
     /// Leave the folder's subfolders out.
     pub is_flat: bool,
-    /// Do not hash whole files. Files of one name are then taken for copies if their lengths and
-    /// their first and last bytes agree.
+    /// Hash only one copy of each file now. The others must agree with it in their lengths and their first
+    /// and last bytes, and are hashed when they are first read.
     pub trust_copies: bool,
     /// Make the data set at once, and let it gain its files as the workers list them. Jobs can read
     /// it meanwhile. The files are hashed as they are mapped, or else when their workers are idle.
     pub is_lazy: bool,
+    /// How many copies each file should have. By default that is two if a quarter of the data set's files have two.
+    pub copies: Option<crate::DeclaredCopies>,
 }
 
 /// Something that an operator can change while the cluster runs.

@@ -263,7 +263,7 @@ pub enum FromLeader {
     /// To a client: why the schedulers are slow to commit, which may be holding up its request.
     SlowCommit(String),
     /// Hash these unproved copies, whenever no job wants the worker.
-    Hash(Vec<PlainFile>),
+    Hash(Vec<crate::CopyToHash>),
     /// Offer the kept runs of these input files.
     FindKept(JobId, Vec<KeptQuery>),
     /// The answer to [`ToLeader::Offered`]: the offered runs within each of these splits become the

@@ -2,7 +2,7 @@
 
 use crate::global::Global;
 use crate::input_args::read_list;
-use crate::job_args::{OutputArgs, copies, nonzero_bytes};
+use crate::job_args::{OutputArgs, copies, declared_copies, nonzero_bytes};
 use crate::outcome::{Outcome, say};
 use crate::{samples, show, show_stores};
 use anyhow::Result;
@@ -10,7 +10,9 @@ use serde_json::json;
 use sluice_client::{Client, LocalFile, own_token};
 use sluice_mapreduce::Registry;
 use sluice_protocol::units::show_bytes;
-use sluice_protocol::{AdoptOptions, Copies, DataFile, DatasetSummary, Edit, Request, RollCall};
+use sluice_protocol::{
+    AdoptOptions, Copies, DataFile, DatasetSummary, DeclaredCopies, Edit, Request, RollCall,
+};
 use std::collections::BTreeSet;
 use std::convert::Infallible;
 use std::path::PathBuf;
@@ -81,6 +83,7 @@ pub enum Command {
     #[command(mut_arg("job", |arg| arg.requires("adopt")))]
     #[command(mut_arg("flat", |arg| arg.requires("adopt")))]
     #[command(mut_arg("allow_unguarded", |arg| arg.requires("adopt")))]
+    #[command(mut_arg("copies", |arg| arg.requires("adopt")))]
     #[command(mut_arg("trust_copies", |arg| arg.requires("adopt")))]
     Add {
         /// The data set
@@ -229,14 +232,18 @@ pub struct AdoptArgs {
     // Off by default: see --for above, and journal/complete-input.md.
     #[arg(long, conflicts_with_all = ["files", "input_list"])]
     flat: bool,
-    /// Do not read the files, but compare only their lengths and their first and last 4 KiB.
-    /// A file that is touched later, even by chmod, must be adopted again.
-    /// RISK: if files of one name differ elsewhere, jobs read a mixture and give wrong answers
-    /// without an error
-    // Saves hashing every copy, which took 55 s for the lab's `second-night` (10 GB, two copies,
-    // 100 workers with limited disks). It is off since this very comparison once gave a wrong
-    // answer with status 0. Turn it on only for copies that are known to be equal and never change,
-    // as in the benchmarks. See journal/identity-of-data.md and journal/second-night.md.
+    /// How many copies each file should have, 1 or 2. A file with fewer gets a stand-in [default: 2 if
+    /// a quarter of the data set's files have two, and else as many as each has]
+    // 1 saves the room of stand-ins, and 2 protects files that have no second copy. It has no fixed default
+    // since an adoption should copy nothing unless the layout shows that copies are meant. See
+    // journal/hashes-and-declared-copies.md.
+    #[arg(long, value_name = "N", value_parser = declared_copies())]
+    copies: Option<DeclaredCopies>,
+    /// Hash one copy of each file now, and the others when they are first read. Until then only their
+    /// lengths and their first and last 4 KiB are compared, and they count as copies
+    // Saves half of the reading where files have two copies; the gain in time was not measured. It is off
+    // since a copy that differs in its middle is then found only when it is needed. See
+    // journal/hashes-and-declared-copies.md.
     #[arg(long)]
     trust_copies: bool,
     /// Adopt even an output of Sluice in which you cannot leave a note for its owner's --overwrite
@@ -264,6 +271,7 @@ impl AdoptArgs {
             is_flat: self.flat,
             trust_copies: self.trust_copies,
             is_lazy: false,
+            copies: self.copies,
         })
     }
 }
@@ -421,7 +429,12 @@ pub async fn run(global: &Global, command: Command, registry: &Registry) -> Resu
 
 fn file_as_json(file: &DataFile) -> serde_json::Value {
     let mut json = json!({ "name": file.name, "bytes": file.bytes });
+    if file.adopted_copies().next().is_some() {
+        json["wanted_copies"] = file.wanted_copies().into();
+    }
     if let Some(difference) = file.difference() {
+        json["left_out"] =
+            file.unproved.left_out.iter().map(|(worker, _)| worker.as_str()).collect();
         let reader = |(job, worker): &_| json!({ "job": job, "copy_on": worker });
         json["difference"] = difference.into();
         json["read_by"] = file.unproved.readers.iter().map(reader).collect();

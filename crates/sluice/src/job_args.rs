@@ -8,8 +8,8 @@ use sluice_client::{Deliver, Destination};
 use sluice_mapreduce::{Host, OutputFormat, Registry};
 use sluice_protocol::units::parse_bytes;
 use sluice_protocol::{
-    AdoptOptions, Copies, DataFile, FileKind, Input, JobSpec, Location, NewAdoption, OnDemand,
-    Program, Reuse, Since, Subfolders,
+    AdoptOptions, Copies, DataFile, DeclaredCopies, FileKind, Input, JobSpec, Location,
+    NewAdoption, OnDemand, Program, Reuse, Since, Subfolders,
 };
 use std::collections::BTreeSet;
 use std::path::{Path, PathBuf};
@@ -145,6 +145,11 @@ pub struct FirstNightArgs {
     // --expect-workers. See journal/first-night.md.
     #[arg(long, value_name = "FILE", requires = "adopt", help_heading = "Files on the workers")]
     adopt_list: Option<PathBuf>,
+    /// How many copies each of those files should have, as for `sluice data adopt --copies`
+    // Off by default: see --copies in data.rs, and journal/hashes-and-declared-copies.md.
+    #[arg(long, value_name = "N", value_parser = declared_copies())]
+    #[arg(requires = "adopt", help_heading = "Files on the workers")]
+    adopt_copies: Option<DeclaredCopies>,
     /// Do without these workers, and the files that only they have
     // This and --shared save the wait for workers that do not come; the gain was not measured. They are off
     // since only the user knows whether such a worker has files of its own. See journal/complete-input.md.
@@ -339,6 +344,7 @@ impl Submission {
             only,
             trust_copies: false,
             is_lazy: true,
+            copies: args.adopt_copies,
         };
         Ok(Some(NewAdoption { name, folder, options }))
     }
@@ -451,6 +457,12 @@ fn reuse() -> impl TypedValueParser<Value = Reuse> {
 pub fn deliver() -> impl TypedValueParser<Value = Deliver> {
     let names = PossibleValuesParser::new(["all", "changes"]);
     names.map(|name| if name == "all" { Deliver::All } else { Deliver::Changes })
+}
+
+/// Reads how many copies an adopted file should have.
+pub fn declared_copies() -> impl TypedValueParser<Value = DeclaredCopies> {
+    let declare = |count| if count == 1 { DeclaredCopies::One } else { DeclaredCopies::Two };
+    clap::value_parser!(u8).range(1..=2).map(declare)
 }
 
 /// Reads a number of copies.

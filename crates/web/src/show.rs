@@ -90,8 +90,17 @@ pub fn doubts(report: &JobReport) -> Vec<String> {
         let copies = report.unproved_copies.join(", ");
         format!("these copies were unproved at the commit, as they could not be read: {copies}")
     });
+    let unchecked = (!report.unchecked_files.is_empty()).then(|| {
+        let files = report.unchecked_files.join(", ");
+        format!("these files count as they were adopted, and no holder could be asked whether they have changed: {files}")
+    });
     let differing = report.differing_files.values().cloned();
-    differing.chain(report.absent.warning()).chain(unproved).map(|it| on_one_line(&it)).collect()
+    differing
+        .chain(report.absent.warning())
+        .chain(unproved)
+        .chain(unchecked)
+        .map(|it| on_one_line(&it))
+        .collect()
 }
 
 /// The [`doubts`], and then the job's own warnings.
@@ -355,7 +364,11 @@ pub fn files(files: &[DataFile]) -> String {
                 let proved = file.proved_copies().iter().map(|it| it.0.clone());
                 let waiting = unproved.copies.iter().map(|it| format!("{} (not hashed)", it.0));
                 let differing = unproved.differing.iter().map(|it| format!("{it} (differs)"));
-                Vec::from_iter(proved.chain(waiting).chain(differing)).join(" ")
+                let left_out = unproved
+                    .left_out
+                    .iter()
+                    .map(|(worker, _)| format!("{worker} (differs, left out)"));
+                Vec::from_iter(proved.chain(waiting).chain(differing).chain(left_out)).join(" ")
             }
             Location::Blocks(blocks) => count(blocks.len() as u64, "block"),
             Location::Shared(file) => file.path.clone(),

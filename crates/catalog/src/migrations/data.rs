@@ -58,6 +58,7 @@ impl Migrate for DataFile {
             ids,
             by_operator: false,
             labels: Default::default(),
+            declared_copies: Default::default(),
         }
     }
 }
@@ -148,6 +149,7 @@ impl Migrate for Unproved {
             copies: self.copies.migrate(),
             differing: self.differing,
             readers: self.readers,
+            left_out: Vec::new(),
             rewritten: self
                 .rewritten
                 .into_iter()
@@ -204,7 +206,7 @@ impl Migrate for HashedCopy {
             bytes: self.bytes,
             hash: self.hash,
             id: self.id.migrate(),
-            may_be_written: self.has_other_bytes,
+            inspection: Default::default(),
         }
     }
 }

@@ -47,13 +47,14 @@ pub fn adopt_options(options: &AdoptOptions) -> impl Serialize {
     #[derive(Serialize)]
     struct Hashed<Old, New>(Old, #[serde(skip_serializing_if = "Option::is_none")] Option<New>);
 
-    let AdoptOptions { only, roll_call, kind, is_flat, trust_copies, is_lazy } = options;
+    let AdoptOptions { only, roll_call, kind, is_flat, trust_copies, is_lazy, copies } = options;
     let allow_absent = *roll_call == RollCall::WhoeverIsUp;
     let is_old = (allow_absent || *roll_call == RollCall::Everyone) && kind.is_none() && !is_flat;
-    Hashed(
+    let until_version_7 = Hashed(
         (only, allow_absent, trust_copies, is_lazy),
         (!is_old).then_some((roll_call, kind, is_flat)),
-    )
+    );
+    Hashed(until_version_7, *copies)
 }
 
 #[cfg(test)]

@@ -38,6 +38,7 @@ impl Migrate for JobRecord {
             is_delivered: false,
             handover: Default::default(),
             speaks_for: Default::default(),
+            unchecked_files: Vec::new(),
         }
     }
 }
@@ -392,6 +393,7 @@ impl Migrate for JobReport {
             warnings: self.warnings,
             absent: self.absent.migrate(),
             unproved_copies: self.unproved_copies,
+            unchecked_files: Vec::new(),
             store: None,
             busiest_link: None,
         }

@@ -171,6 +171,7 @@ impl Migrate for Entry {
             sources: None,
             withdrawals: Arc::default(),
             searches: Vec::new(),
+            has_been_counted: false,
         }
     }
 }
@@ -305,6 +306,7 @@ impl Migrate for AdoptOptions {
             kind: None,
             is_flat: false,
             trust_copies: self.trust_copies,
+            copies: None,
             is_lazy: self.is_lazy,
         }
     }

@@ -209,11 +209,7 @@ impl Cluster {
             change
         {
             self.adopted.look_soon();
-            if self.is_any_worker_missing()
-                || matches!(change, Change::Search(..) | Change::Adoption(_))
-            {
-                self.stand_ins.wake();
-            }
+            self.stand_ins.wake();
         }
         match change {
             Change::StandIns { added, dropped } => self.follow_stand_ins(added, dropped),

@@ -11,7 +11,7 @@
 
 use super::Cluster;
 use sluice_catalog::{Change, Entry, SeenWorker};
-use sluice_protocol::{BlobId, Copies, DataFile, Time, Unproved};
+use sluice_protocol::{BlobId, Copies, DataFile, DeclaredCopies, Time, Unproved};
 use sluice_slots::NodeId;
 use std::time::Duration;
 
@@ -49,16 +49,14 @@ impl Cluster {
     fn can_spare(&self, worker: NodeId, file: &DataFile) -> bool {
         let (own, Unproved { copies, differing, rewritten, .. }) =
             (&self.workers[worker].name, &file.unproved);
-        if differing.contains(own)
-            || copies.iter().any(|(name, _)| name == own)
-            || rewritten.iter().any(|(name, ..)| name == own)
-        {
+        let is_gone =
+            |copy: &(String, _)| copy.0 != *own || self.has_deleted_copy(worker, file, copy);
+        if differing.contains(own) || rewritten.iter().any(|(name, ..)| name == own) {
             return false;
-        } else if file
-            .adopted_copies()
-            .all(|copy| copy.0 != *own || self.has_deleted_copy(worker, file, copy))
-        {
+        } else if file.adopted_copies().all(is_gone) {
             return true;
+        } else if copies.iter().any(|(name, _)| name == own) {
+            return false;
         }
         let mut machines = self.sure_adopters(file).map(|id| self.workers[id].machine.as_str());
         let own_machine = match self.workers[worker].machine.as_str() {
@@ -70,7 +68,9 @@ impl Cluster {
         let proved =
             stand_in.flat_map(|own| self.proved_holders(own.blob, self.drain_began(worker)));
         let copies = self.spread(self.sure_adopters(file).chain(proved)).copies();
-        machines.any(|machine| Some(machine) != own_machine) && copies >= Copies::MIN.into()
+        let needed =
+            if file.declared_copies == DeclaredCopies::One { 1 } else { Copies::MIN.into() };
+        machines.any(|machine| Some(machine) != own_machine) && copies >= needed
     }
 
     /// The stand-ins of the files that a worker has adopted.

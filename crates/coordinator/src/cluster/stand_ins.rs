@@ -1,6 +1,6 @@
 //! Which adopted files have [stand-ins](StandIn), and for how long.
 //!
-//! A file is *short* if it has fewer copies than it [should](Entry::wanted_copies), and those could all be lost
+//! A file is *short* if it has fewer copies than were [declared](DataFile::wanted_copies), for whatever reason, and those could all be lost
 //! together. It then gets a stand-in. That is a blob of the catalog like any other: it is repaired, joined,
 //! drained and taken back from the trash. The file's own copies [count](super::copies) among the blob's.
 //!
@@ -20,7 +20,8 @@ use rustc_hash::{FxHashMap, FxHashSet};
 use sluice_catalog::access::{Caller, DatasetNames};
 use sluice_catalog::{Change, Entry, StandIn};
 use sluice_protocol::{
-    Action, BlobId, ContentHash, Copies, DataFile, Item, PlainFile, Refusal, Resource, Time,
+    Action, BlobId, ContentHash, Copies, CopyToHash, DataFile, Item, PlainFile, Refusal, Resource,
+    Time,
 };
 use sluice_slots::{Flow, NodeId};
 use std::collections::{BTreeMap, BTreeSet};
@@ -33,8 +34,6 @@ pub(super) const MAX_ADDED: usize = 4096;
 pub(super) struct StandInUpkeep {
     pub strays: super::stray_stand_ins::Strays,
     is_active: bool,
-    /// The workers that have last told a lazy adoption of a disk that is known to be away or failing.
-    lacking_disks: BTreeSet<String>,
     next_review: Time,
     /// Since when each file has been short, by its identity.
     short_since: FxHashMap<ContentHash, Time>,
@@ -183,40 +182,6 @@ impl Cluster {
         self.replicas.version += 1;
     }
 
-    pub(super) fn is_any_worker_missing(&self) -> bool {
-        let is_up = |name: &String| self.workers.find(name).is_some_and(|id| self.workers[id].up);
-        !self.meta.workers.iter().all(is_up)
-    }
-
-    pub fn note_lack_of_disk(&mut self, worker: NodeId, is_certain: bool) {
-        let (name, upkeep) = (&self.workers[worker].name, &mut self.stand_ins);
-        if !is_certain {
-            upkeep.lacking_disks.remove(name);
-        } else if upkeep.lacking_disks.insert(name.clone()) {
-            upkeep.wake();
-        }
-    }
-
-    /// Whether a worker on the roster has yet to say if it has copies of a data set's files.
-    fn seeks_copies(&self, entry: &Entry) -> bool {
-        let mut awaited = entry.searches.iter().flat_map(|search| &search.workers);
-        let size = self.meta.workers.size(self.settings.expect_workers);
-        let may_grow = size.is_some_and(|size| self.meta.workers.len() < size as usize);
-        awaited.any(|name| self.meta.workers.contains(name))
-            || may_grow && entry.searches.iter().any(|search| search.vacancies > 0)
-    }
-
-    /// The same for a lazy adoption that is sealed.
-    fn seeks_copies_lazily(&self, entry: &Entry) -> bool {
-        let Some(lazy) = entry.adoption.as_ref().filter(|_| !entry.is_growing()) else {
-            return false;
-        };
-        self.meta.workers.iter().any(|name| {
-            !lazy.answered.contains(name) && !lazy.options.roll_call.excused().contains(name)
-                || lazy.in_part.contains(name) && self.stand_ins.lacking_disks.contains(name)
-        })
-    }
-
     /// The stand-ins of which anything is known, be they in use or not.
     pub(super) fn known_stand_ins(&self) -> impl Iterator<Item = BlobId> {
         self.replicas.stand_ins().chain(self.trashed_from(StandIn::IDS.start))
@@ -230,7 +195,6 @@ impl Cluster {
                 .workers
                 .iter()
                 .any(|(id, worker)| worker.draining || !self.doubts_no_copy_of(id))
-            || self.meta.datasets.values().any(|entry| entry.depleted().next().is_some())
     }
 
     /// Proposes the stand-ins that are lacking or needless, and queues the copies to make.
@@ -274,14 +238,13 @@ impl Cluster {
                 file.hash.is_some_and(|hash| !self.meta.stand_ins.with_hash(hash).is_empty());
             match (self.meta.stand_ins.of(file), counted.filter(|_| is_due)) {
                 (Some(stand_in), _) => due.extend(is_due.then_some(stand_in.blob)),
-                _ if file.difference().is_some() => {}
+                _ if file.is_disputed() => {}
                 _ if exists => added.extend(self.meta.stand_ins.new_for(file)),
                 (None, Some((_, copy))) if file.proved_copies().contains(copy) => {
                     added.extend(self.meta.stand_ins.new_for(file))
                 }
-                (None, Some((worker, (_, copy)))) if !file.unproved.copies.is_empty() => {
-                    unhashed.push((worker, copy.clone()))
-                }
+                (None, Some((worker, (_, copy)))) if !file.unproved.copies.is_empty() => unhashed
+                    .push((worker, CopyToHash { listed: copy.clone(), name: file.name.clone() })),
                 (None, None) if is_due => {
                     let blob = file.hash.and_then(|hash| in_trash.get(&hash));
                     added.extend(blob.and_then(|blob| StandIn::new(*blob, file)))
@@ -314,33 +277,23 @@ impl Cluster {
     }
 
     fn survey_adopted_files(&self) -> Survey<'_> {
-        let (mut survey, is_any_missing) = (Survey::default(), self.is_any_worker_missing());
+        let mut survey = Survey::default();
         let with_stand_ins =
             BTreeSet::from_iter(self.meta.stand_ins.iter().map(|own| (own.bytes, own.hash)));
         // Nothing reads or hashes the files of a failed adoption, so a stand-in for one could never go.
         let usable = self.meta.datasets.values().filter(|entry| entry.failure().is_none());
         for entry in usable.filter(|entry| may_have_adopted_files(entry)) {
-            // A worker that was down or lacked its disk at the adoption may have the second copy of any file.
-            let is_of_all = is_any_missing || self.seeks_copies_lazily(entry);
-            let may_have_more = is_of_all || self.seeks_copies(entry);
-            let least = if may_have_more && is_laid_out_in_pairs(entry) { 2 } else { 1 };
-            // A search says nothing of the files that it does not name.
-            let searches = entry.searches.iter().filter(|_| !is_of_all && least > 1);
-            let sought = searches.flat_map(|search| entry.files_of(search));
-            let sought = FxHashSet::from_iter(sought.map(|file| &file.name));
-            survey.steps += sought.len() as u32;
-            let suspects = entry.totals().holders().map(|(holders, _)| holders).filter(|holders| {
-                let workers = holders.iter().filter_map(|name| self.workers.find(name));
+            let suspects = entry.totals().holders().filter(|group| {
+                let workers = group.workers.iter().filter_map(|name| self.workers.find(name));
                 let sound = workers.filter(|id| self.doubts_no_copy_of(*id));
-                self.are_too_few(sound, holders.len().max(least))
+                self.are_too_few(sound, group.wanted_copies)
             });
-            let contents = || with_stand_ins.iter().copied().chain(entry.depleted());
+            let contents = || with_stand_ins.iter().copied();
             survey.steps += (entry.totals().holders().count() + contents().count()) as u32;
             let files = entry.files_by_holders_or_content(suspects, contents());
             for file in files.chain(entry.retired_files()) {
                 if file.adopted_copies().next().is_some() {
-                    let least = if is_of_all || sought.contains(&file.name) { least } else { 1 };
-                    self.survey_file(file, entry.wanted_copies(file).max(least), &mut survey);
+                    self.survey_file(file, &mut survey);
                     if let Some(hash) = file.hash
                         && !self.meta.stand_ins.with_hash(hash).is_empty()
                     {
@@ -357,9 +310,9 @@ impl Cluster {
         staying.clone().count() < wanted && self.spread(staying).copies() < Copies::MIN.into()
     }
 
-    fn survey_file<'a>(&self, file: &'a DataFile, wanted: usize, survey: &mut Survey<'a>) {
+    fn survey_file<'a>(&self, file: &'a DataFile, survey: &mut Survey<'a>) {
         survey.steps += 1;
-        let is_short_by = |test| self.are_too_few(self.adopters(file, test), wanted);
+        let is_short_by = |test| self.are_too_few(self.adopters(file, test), file.wanted_copies());
         survey.short.extend(is_short_by(Cluster::counts_copy).then_some(file));
         let Some(hash) = file.hash else { return };
         for &StandIn { blob, .. } in self.meta.stand_ins.with_hash(hash) {
@@ -409,14 +362,4 @@ impl Cluster {
 
 pub(super) fn may_have_adopted_files(entry: &Entry) -> bool {
     entry.totals().adopted > 0 || entry.retired_files().next().is_some()
-}
-
-/// Whether a data set's files seem meant to have two copies each. If one of three workers was down at
-/// the adoption, a third of them are known to.
-fn is_laid_out_in_pairs(entry: &Entry) -> bool {
-    let with = |copies| {
-        let lists = entry.totals().holders().filter(|(holders, _)| holders.len() >= copies);
-        lists.map(|(_, files)| files).sum::<u64>()
-    };
-    4 * with(2) >= with(1).max(1)
 }

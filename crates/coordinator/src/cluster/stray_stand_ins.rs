@@ -203,7 +203,7 @@ impl Cluster {
             if let Some(hash) = file.hash {
                 contents.insert(StandIn::id_of(hash));
                 is_any_lost = is_any_lost || is_lost();
-            } else if !file.unproved.copies.is_empty() && is_lost() {
+            } else if file.awaits_hash() && is_lost() {
                 unhashed_lengths.insert(file.bytes);
             }
         }

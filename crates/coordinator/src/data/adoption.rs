@@ -1,7 +1,7 @@
 //! Adoptions: files that already lie on the workers become a data set, and no byte moves.
 //!
-//! Every worker hashes its files, except that those of shared storage are [shared out](super::hashing).
-//! Files of one name must agree. A repeated request lists the
+//! Every worker hashes its files, except that those of shared storage are [shared out](super::hashing), and that
+//! only one copy of each is hashed if copies are trusted. Files of one name must agree. A repeated request lists the
 //! folder again, and succeeds only if it finds what the first one adopted.
 //!
 //! No file may be left out unnoticed. So either the request names the files, and each must be found
@@ -20,7 +20,7 @@ use sluice_catalog::duplicates::check_distinct;
 use sluice_catalog::limits::size_of;
 use sluice_catalog::{
     Absences, AdoptionState, AdoptionStep, Change, CopySearch, Entry, LazyAdoption, MadeEdit,
-    SearchStep, blocks, identity, stamps,
+    SearchStep, blocks, declare_copies, identity, stamps,
 };
 use sluice_protocol::*;
 use sluice_slots::NodeId;
@@ -239,7 +239,8 @@ impl Adoption {
                 return Some(Err(refusal));
             }
             self.number = Some(cluster.fresh_id());
-            self.hashing = self.shares_hashing_out(cluster).then(Hashing::default);
+            self.hashing =
+                self.shares_hashing_out(cluster).then(|| Hashing::new(self.options.trust_copies));
             self.folders = cluster.caller(request_id).folders(cluster.meta());
             self.ask(cluster, request_id);
         } else if needs_all {
@@ -320,7 +321,7 @@ impl Adoption {
         let is_short = |file: &&DataFile| {
             let holders =
                 file.adopted_copies().filter_map(|(name, _)| cluster.workers().find(name));
-            file.is_hashed() && cluster.spread(holders).copies() < Copies::MIN.into()
+            cluster.spread(holders).copies() < Copies::MIN.into()
         };
         let short = Vec::from_iter(
             files.iter().filter(|file| absent.len() + vacancies > 0 && is_short(file)),
@@ -345,7 +346,8 @@ impl Adoption {
             .filter(|(id, worker)| worker.up && is_new(id) && !excused.contains(&worker.name));
         let workers = Vec::from_iter(up.map(|(id, _)| id));
         for worker in workers {
-            let is_lazy = self.options.is_lazy || self.hashing.is_some();
+            let is_lazy =
+                self.options.is_lazy || self.hashing.is_some() && !self.options.trust_copies;
             self.send(
                 cluster,
                 request_id,
@@ -374,7 +376,7 @@ impl Adoption {
         let AdoptOptions { roll_call, trust_copies, is_lazy, .. } = &self.options;
         let are_many =
             cluster.workers().iter().filter(|(_, worker)| worker.up).count() > FEW_WORKERS;
-        !trust_copies && !is_lazy && (are_many || *roll_call == RollCall::AnyOne)
+        !is_lazy && (*trust_copies || are_many || *roll_call == RollCall::AnyOne)
     }
 
     /// Has the files hashed that were only listed.
@@ -397,7 +399,7 @@ impl Adoption {
                 cluster,
                 request_id,
                 worker,
-                AdoptOptions { only: names.into(), ..self.options.clone() },
+                AdoptOptions { only: names.into(), trust_copies: false, ..self.options.clone() },
             );
         }
         Ok(())
@@ -529,7 +531,7 @@ impl Adoption {
     /// the data set or on the disks from which they are gone, does not matter.
     fn has_found_only(&self, made: &MadeEdit) -> bool {
         self.found.values().all(|copies| {
-            copies.iter().any(|(_, copy)| made.has_adopted(copy, !self.options.trust_copies))
+            copies.iter().any(|(_, copy)| made.has_adopted(copy))
                 && copies.iter().all(|(_, other)| other.hash == copies[0].1.hash)
         })
     }
@@ -588,10 +590,8 @@ impl Adoption {
         }
         let is_as_adopted = |file: &DataFile| {
             let Location::Adopted(_) = &file.location else { return false };
-            // A request that would compare the copies is not met by one that has trusted them.
-            let is_trusted = file.hash.is_none() && !file.proved_copies().is_empty();
-            let is_unproved = file.unproved != Unproved::default() && !self.options.is_lazy;
-            if is_trusted != self.options.trust_copies || is_unproved {
+            let is_declared = self.options.copies.is_none_or(|asked| asked == file.declared_copies);
+            if !is_declared || file.is_disputed() && !self.options.is_lazy {
                 return false;
             }
             let copies = Vec::from_iter(file.adopted_copies());
@@ -613,10 +613,8 @@ impl Adoption {
                 });
             }
             let is_same = |found: &FoundFile, adopted: &PlainFile| match file.hash {
-                Some(hash) if !self.options.trust_copies => {
-                    found.hash == hash && found.file.path == adopted.path
-                }
-                _ => found.file == *adopted,
+                Some(hash) => found.hash == hash && found.file.path == adopted.path,
+                None => found.file == *adopted,
             };
             found.iter().any(|(_, found)| copies.iter().any(|(_, adopted)| is_same(found, adopted)))
                 && found.iter().all(|(_, other)| other.hash == found[0].1.hash)
@@ -732,17 +730,6 @@ impl Adoption {
                      drop it before you adopt it"
                 )));
             }
-            if self.options.trust_copies
-                && let Some((entry, old)) = entry.zip(present.get(name))
-                && (old.hash.is_some() && old.bytes == first.bytes)
-                && (cluster.meta().stand_ins.of(old).is_some()
-                    || replicas.len() < entry.wanted_copies(old).min(Copies::MIN.into()))
-            {
-                return Err(Refusal::conflict(format!(
-                    "{name} is short of copies, and without its hash it can have no stand-in; leave out \
-                     --trust-copies, or that file"
-                )));
-            }
             let held = replicas.iter().map(|(holder, copy)| (worker(holder), copy.file.clone()));
             let mut held = Vec::from_iter(held);
             let ids = replicas.iter().filter_map(|(on, it)| Some((worker(on), it.id.clone()?)));
@@ -752,7 +739,6 @@ impl Adoption {
                 hash, location: Location::Adopted(known), ids: known_ids, ..
             }) = present.get(name)
                 && *hash == Some(first.hash)
-                && !self.options.trust_copies
             {
                 let is_unseen = |worker: &String| {
                     let is_found = ids.contains_key(worker);
@@ -764,17 +750,15 @@ impl Adoption {
                     Vec::from_iter(known_ids.clone().into_iter().filter(|it| is_unseen(&it.0)));
                 ids.extend(unseen);
             }
-            files.push(DataFile {
-                name: name.clone(),
-                bytes: first.bytes,
-                hash: (!self.options.trust_copies).then_some(first.hash),
-                location: Location::Adopted(held),
-                unproved: Default::default(),
-                ids,
-                by_operator,
-                labels: (&first.inspection).into(),
-            });
+            let file =
+                DataFile::new(name.clone(), first.bytes, Some(first.hash), Location::Adopted(held));
+            files.push(DataFile { ids, by_operator, labels: (&first.inspection).into(), ..file });
         }
+        declare_copies(
+            &mut files,
+            self.options.copies,
+            entry.filter(|_| self.dataset.edit.is_some()),
+        );
         let removed = BTreeSet::from_iter(self.dataset.edit.iter().flat_map(|it| &it.0.remove));
         let stays = |name: &String| !self.found.contains_key(name) && !removed.contains(name);
         let lengths = FxHashSet::from_iter(files.iter().map(|file| file.bytes));

@@ -4,6 +4,9 @@
 //! taken to see one file, and the one that has least to do hashes it. Some of the others are recorded as its
 //! [standbys](sluice_protocol::DataFile::is_standby). A standby hashes the file before it reads any of it for a
 //! job, so a wrong guess here can cost time, but cannot change an answer.
+//!
+//! An adoption that trusts copies goes further. Its listing has the hashes of the files' ends, and of the copies that
+//! agree in those it has only one hashed. The others are recorded with that hash, and are held to it when they are read.
 
 use crate::cluster::Cluster;
 use sluice_protocol::{DataFile, FoundFile, Refusal, SESSION_TIMEOUT};
@@ -22,8 +25,8 @@ pub(super) type Found = BTreeMap<String, Vec<(NodeId, FoundFile)>>;
 /// The names of the files that each worker is to hash.
 type Orders = BTreeMap<NodeId, BTreeSet<String>>;
 
-#[derive(Default)]
 pub(super) struct Hashing {
+    trusts_copies: bool,
     ordered: Orders,
     /// The workers that have hashed the file of each name.
     hashers: BTreeMap<String, Vec<NodeId>>,
@@ -34,6 +37,16 @@ fn are_one(one: &FoundFile, other: &FoundFile) -> bool {
 }
 
 impl Hashing {
+    pub fn new(trusts_copies: bool) -> Hashing {
+        Hashing { trusts_copies, ordered: Orders::new(), hashers: BTreeMap::new() }
+    }
+
+    /// Whether the hash of one of two listed files is taken for the other's.
+    fn are_alike(&self, one: &FoundFile, other: &FoundFile) -> bool {
+        are_one(one, other)
+            || self.trusts_copies && (one.bytes, one.hash) == (other.bytes, other.hash)
+    }
+
     /// Shares out the files that nobody has hashed, each to so `many` workers. One that is `present` in the data
     /// set goes to the worker that had it, which may still know its hash.
     pub fn order(
@@ -50,11 +63,13 @@ impl Hashing {
         largest_first.sort_by_key(|(_, copies)| Reverse(copies[0].1.bytes));
         for (name, copies) in largest_first {
             let mut copies = Vec::from_iter(copies);
-            copies.sort_by_key(|(_, copy)| (&copy.file, copy.bytes));
+            copies.sort_by_key(|(_, copy)| (copy.bytes, copy.hash, &copy.file));
             let had_it = |worker: NodeId| {
                 present.get(name).is_some_and(|file| file.ids.contains_key(&workers[worker].name))
             };
-            for file in copies.chunk_by(|one, other| are_one(&one.1, &other.1)) {
+            for file in
+                Vec::from_iter(copies.chunk_by(|one, other| self.are_alike(&one.1, &other.1)))
+            {
                 let mut finders = Vec::from_iter(file.iter().map(|(worker, _)| *worker));
                 if finders.iter().any(|worker| self.has_hashed(*worker, name)) {
                     continue;
@@ -70,7 +85,8 @@ impl Hashing {
                         / u64::from(workers[id].threads.max(1));
                     (!workers[id].is_schedulable(cluster.now()), !had_it(id), load, id)
                 });
-                for worker in finders.into_iter().take(many) {
+                let is_shared = file.iter().all(|(_, copy)| are_one(copy, &file[0].1));
+                for worker in finders.into_iter().take(if is_shared { many } else { 1 }) {
                     let load = &mut loads[worker.0 as usize];
                     *load = load.saturating_add(if had_it(worker) { 0 } else { file[0].1.bytes });
                     self.ordered.entry(worker).or_default().insert(name.clone());
@@ -105,12 +121,13 @@ impl Hashing {
                 .1
                 .clone();
             for (finder, copy) in copies {
-                if *finder == worker
-                    || are_one(copy, &listed)
-                        && !self.has_hashed(*finder, &file.name)
-                        && !self.is_to_hash(*finder, &file.name)
-                {
+                let has_own =
+                    self.has_hashed(*finder, &file.name) || self.is_to_hash(*finder, &file.name);
+                if *finder == worker || !has_own && are_one(copy, &listed) {
                     *copy = file.clone();
+                } else if !has_own && self.are_alike(copy, &listed) {
+                    copy.hash = file.hash;
+                    copy.inspection = file.inspection.clone();
                 }
             }
             self.hashers.entry(file.name.clone()).or_default().push(worker);
@@ -127,7 +144,7 @@ impl Hashing {
         self.ordered.get(&worker).is_some_and(|names| names.contains(name))
     }
 
-    /// The copies of a file that a data set of so many `files` records: those that were hashed, and then the
+    /// The copies of a file that a data set of so many `files` records: those that were hashed or are trusted, and then the
     /// standbys, the first of which is in another rack if it can be.
     pub fn to_record(
         &self,
@@ -136,10 +153,19 @@ impl Hashing {
         copies: &[(NodeId, FoundFile)],
         files: usize,
     ) -> Vec<(NodeId, FoundFile)> {
-        let (hashed, mut others): (Vec<_>, Vec<_>) =
+        let (mut hashed, mut others): (Vec<_>, Vec<_>) =
             copies.iter().partition(|(worker, _)| self.has_hashed(*worker, name));
+        if self.trusts_copies {
+            others.retain(|found| {
+                let is_standby = hashed.iter().any(|(_, own)| are_one(own, &found.1));
+                hashed.extend((!is_standby).then_some(*found));
+                is_standby
+            });
+        }
         // A worker that left with its order still has the file as it was listed, without a hash.
-        others.retain(|(_, copy)| hashed.iter().any(|(_, own)| own == copy));
+        others.retain(|(_, copy)| {
+            hashed.iter().any(|(_, own)| are_one(own, copy) && own.hash == copy.hash)
+        });
         let (first, workers) = (hashed[0].0, cluster.workers());
         others.sort_by_key(|(id, _)| {
             let is_apart = cluster.count_copies([first, *id].into_iter()).0 > 1;

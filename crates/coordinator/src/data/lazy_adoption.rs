@@ -119,13 +119,10 @@ impl LazyAdoptions {
         if search.unmounted.remove(&id)
             && let Ok(mut files) = listing
         {
-            let is_certain =
-                search.doubts.get(&worker).is_some_and(|why| !why.ends_with(MERELY_EMPTY));
-            let known = entry.files_named(files.iter().map(|file| &file.name)).into_values();
-            let known = BTreeSet::from_iter(
-                known.filter(|file| was_listed_by(file, &worker)).map(|file| file.name.clone()),
-            );
-            files.retain(|file| !known.contains(&file.name));
+            let known = entry.files_named(Vec::from_iter(files.iter().map(|file| &file.name)));
+            files.retain(|found| {
+                known.get(&found.name).is_none_or(|file| !was_listed_by(file, &worker, &found.file))
+            });
             let may_miss_files =
                 is_growing && (adoption.options.only.is_empty() || files.is_empty());
             if !may_miss_files && (!files.is_empty() || !adoption.answered.contains(&worker)) {
@@ -137,7 +134,6 @@ impl LazyAdoptions {
             search
                 .ask_again_at
                 .get_or_insert(cluster.now() + (away / 4).clamp(LIST_AGAIN_AFTER, LOOK_EVERY));
-            cluster.note_lack_of_disk(id, is_certain);
             return self.advance(cluster);
         }
         match listing {
@@ -399,10 +395,14 @@ pub(crate) fn unfound_bytes(cluster: &Cluster, entry: &Entry) -> u64 {
 /// Has some workers hash all of their unproved copies, in their own time.
 fn order_hashing(cluster: &mut Cluster, workers: &BTreeSet<String>) {
     let entries = cluster.meta().datasets.values().filter(|entry| entry.failure().is_none());
-    let copies = entries.flat_map(Entry::unsettled_files).flat_map(|file| &file.unproved.copies);
     let mut orders = BTreeMap::<_, Vec<_>>::new();
-    for (worker, file) in copies.filter(|(worker, _)| workers.contains(worker)) {
-        orders.entry(cluster.workers().find(worker)).or_default().push(file.clone());
+    for file in entries.flat_map(Entry::unsettled_files) {
+        for (worker, listed) in
+            file.unproved.copies.iter().filter(|(worker, _)| workers.contains(worker))
+        {
+            let copy = CopyToHash { listed: listed.clone(), name: file.name.clone() };
+            orders.entry(cluster.workers().find(worker)).or_default().push(copy);
+        }
     }
     for (worker, copies) in orders.iter().filter_map(|(id, copies)| Some(((*id)?, copies))) {
         for some in copies.chunks(COPIES_PER_HASH_ORDER) {
@@ -414,8 +414,9 @@ fn order_hashing(cluster: &mut Cluster, workers: &BTreeSet<String>) {
 /// Logs the files of which a worker's copy has just turned out to differ.
 fn log_differences(cluster: &Cluster, is_new: impl Fn(&DataFile, &String) -> bool) {
     for (dataset, entry) in &cluster.meta().datasets {
-        for file in entry.kept_files() {
-            if file.unproved.differing.iter().any(|worker| is_new(file, worker)) {
+        for file in entry.unsettled_files() {
+            let left_out = file.unproved.left_out.iter().map(|(worker, _)| worker);
+            if file.unproved.differing.iter().chain(left_out).any(|worker| is_new(file, worker)) {
                 let (difference, read_by) = (file.difference(), &file.unproved.readers);
                 tracing::error!(dataset, difference, ?read_by, "the copies of a file differ");
             }

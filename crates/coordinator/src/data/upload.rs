@@ -276,6 +276,7 @@ impl Upload {
                 hash: Some(file.hash),
                 location: Location::Blocks(blocks),
                 unproved: Default::default(),
+                declared_copies: Default::default(),
                 ids: file.source.iter().map(id).collect(),
                 by_operator: false,
                 labels: (&file.inspection).into(),

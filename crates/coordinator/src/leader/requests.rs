@@ -467,7 +467,11 @@ impl Leader {
         self.cluster.meta().receipts.check_new_job(&spec.user, &spec.token, is_own)?;
         let plan_size = check_job(self.cluster.meta(), &spec)?;
         self.cluster.meta().check_old_withdrawals(&spec)?;
-        self.cluster.meta().check_recalled_withdrawals(&spec)?;
+        if let Err(refusal) = self.cluster.meta().check_recalled_withdrawals(&spec) {
+            sluice_catalog::dataset_names(&spec.inputs)
+                .for_each(|name| self.cluster.hurry_hashes(name));
+            return Err(refusal);
+        }
         self.cluster.charge(request_id.0, cost_of_items(plan_size));
         // A repeat must not be refused for want of the place that its own first try is about to
         // take.
@@ -625,14 +629,13 @@ impl Leader {
         // Adopted files are counted by their holders, unless some copies do not count or may have stand-ins.
         let totals = entry.totals();
         let by_holders =
-            totals.holders().map(|(names, _)| self.cluster.count_adopted_copies(names));
+            totals.holders().map(|group| self.cluster.count_adopted_copies(&group.workers));
         let by_holders = by_holders
             .collect::<Option<Vec<_>>>()
             .filter(|_| totals.blocks == 0 && self.cluster.meta().stand_ins.is_empty());
         let one_by_one = if by_holders.is_some() { &[] } else { own };
         let needed = one_by_one.iter().chain(options.iter().flat_map(|it| &it.dataset.files));
-        let unsettled = if totals.unsettled > 0 { &dataset.files[..] } else { &[] };
-        let unproved = || unsettled.iter().map(|file| &file.unproved);
+        let unsettled = entry.unsettled_present_files();
         let (copies, lacks_second_rack) = needed
             .filter_map(fewest)
             .chain(by_holders.into_iter().flatten())
@@ -675,8 +678,8 @@ impl Leader {
                     .then(|| self.adoptions.awaited(&self.cluster, entry).unwrap_or_default()),
             },
             absent: entry.absent_for(None),
-            unproved_copies: unproved().map(|it| it.copies.len() as u64).sum(),
-            differing_files: unproved().filter(|it| !it.differing.is_empty()).count() as u64,
+            unproved_copies: unsettled.clone().map(|file| file.unproved.copies.len() as u64).sum(),
+            differing_files: unsettled.filter_map(DataFile::difference).count() as u64,
             stand_ins: one_by_one.iter().filter(has_stand_in).count() as u64,
             id: entry.id(),
         }

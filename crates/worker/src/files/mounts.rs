@@ -8,7 +8,7 @@
 use crate::lock;
 use sluice_mapreduce::Host;
 use sluice_mapreduce::folder::is_hidden;
-use sluice_protocol::{Failure, FileId, MERELY_EMPTY, PlainFile, Stamp, Storage};
+use sluice_protocol::{Failure, FileId, PlainFile, Stamp, Storage};
 use std::collections::{BTreeMap, BTreeSet};
 use std::fs;
 use std::path::{Path, PathBuf};
@@ -76,7 +76,7 @@ impl Mounts {
         self.absent_storage(host, &Vec::from_iter(places.iter().chain(linked)), mounted).or_else(
             || {
                 let folder = empty()?.1.display();
-                Some(format!("{folder} {MERELY_EMPTY}"))
+                Some(format!("{folder} holds no file, as if its disk were not mounted"))
             },
         )
     }

@@ -9,7 +9,7 @@ use crate::lock;
 use rustix::fs::OFlags;
 use serde::{Deserialize, Serialize};
 use sluice_mapreduce::{Host, Result, shows_next_write};
-use sluice_protocol::{ContentHash, Failure, PlainFile, StorageAccess};
+use sluice_protocol::{ContentHash, Failure, Inspection, PlainFile, StorageAccess};
 use sluice_storage::Gate;
 use std::fs::{File, Metadata};
 use std::io;
@@ -202,11 +202,15 @@ impl Plain {
         self.checked.as_ref().map(|checked| &checked.against)
     }
 
-    /// A split of an unproved copy has been mapped. Returns the file's hash, if that is now known.
-    pub fn finish_hashing(&self) -> Option<ContentHash> {
+    /// A split of an unproved copy has been mapped. Returns the file's hash, if that is now known, and what `inspect` sees in it.
+    pub fn finish_hashing(
+        &self,
+        inspect: impl FnOnce(&File) -> Inspection,
+    ) -> Option<(ContentHash, Inspection)> {
         let Against::EarlierReads(hasher) = self.against()? else { return None };
         let hash = hasher.hash()?;
-        self.check_unchanged().ok().map(|()| hash)
+        let inspection = inspect(&self.file);
+        self.check_unchanged().ok().map(|()| (hash, inspection))
     }
 
     /// What has been read of it, if it is an unproved copy.

@@ -170,9 +170,19 @@ fn is_rewritten(worker: &Worker, copy: &AdoptedCopy, path: &Path, beat: &dyn Fn(
         return Ok(false);
     }
     match worker.hashes.hash_while(&|| true, &file, path, &|_| beat()) {
-        Ok((_, hash)) => Ok(Some(hash) != copy.hash),
+        Ok((_, hash)) => {
+            Ok(Some(hash) != copy.hash.or_else(|| hash_as_listed(worker, &copy.listed, beat)))
+        }
         // It is being written.
         Err(_) if file.metadata().is_ok_and(|now| !stamp.stands(Stamp::of(&now))) => Ok(true),
         Err(failure) => Err(failure),
     }
+}
+
+/// The hash of an unproved copy, unless it has been touched.
+fn hash_as_listed(worker: &Worker, listed: &PlainFile, beat: &dyn Fn()) -> Option<ContentHash> {
+    let path = Path::new(&listed.path);
+    let (file, _) = open_regular(&worker.host, path).ok()?;
+    let (state, hash) = worker.hashes.hash_while(&|| true, &file, path, &|_| beat()).ok()?;
+    listed.stamp.stands(state.stamp).then_some(hash)
 }

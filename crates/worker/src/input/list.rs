@@ -261,7 +261,7 @@ impl Listing {
         let real_path = found.id.take().and_then(|id| id.real_path);
         found.id = Some(FileId { real_path, ..FileId::of(Some(self.worker.machine), &metadata) });
         found.file.stamp = state.stamp;
-        if !self.options.is_lazy {
+        if !self.options.is_lazy && !self.options.trust_copies {
             found.inspection = inspections::inspect(&self.worker.registry, found, &file);
         }
         Ok(())

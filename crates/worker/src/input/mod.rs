@@ -19,8 +19,11 @@ use crate::input::shared_input::SharedInput;
 use crate::lock;
 use crate::worker::Worker;
 use sluice_mapreduce::{Host, Result, disk};
-use sluice_protocol::{BasePart, BlobId, ContentHash, Failure, JobId, PlainFile, Source};
+use sluice_protocol::{
+    BasePart, BlobId, ContentHash, CopyToHash, Failure, Inspection, JobId, PlainFile, Source,
+};
 use sluice_store::{Blob, Store, checked};
+use std::fs::File;
 use std::sync::{Arc, Mutex};
 
 pub struct Input {
@@ -78,24 +81,17 @@ impl Input {
                 opened.map_err(|failure| excuse(listed, failure))?
             }
             Source::Adopted(listed, hash) => Backing::Plain(
-                match hash {
-                    Some(hash) => Plain::open_adopted(
-                        &host_with(listed)?,
-                        &worker.hashes,
-                        listed,
-                        bytes,
-                        *hash,
-                    )
-                    .inspect_err(|_| crate::files::findings::suspect(&listed.path)),
-                    None => Plain::open(&host_with(listed)?, listed, bytes),
-                }
-                .map_err(|failure| tell_if_deleted(listed, failure))?,
+                Plain::open_adopted(&host_with(listed)?, &worker.hashes, listed, bytes, *hash)
+                    .inspect_err(|_| crate::files::findings::suspect(&listed.path))
+                    .map_err(|failure| tell_if_deleted(listed, failure))?,
             ),
             Source::Unproved(listed) => {
                 let opened =
                     Plain::open_unproved(&host_with(listed)?, &worker.hashes, listed, bytes);
                 if let Err(Failure::Touched(_)) = opened {
-                    unproved::report_hash(worker, listed, &drop)?;
+                    // A touched copy gives no file its header, so its name does not matter.
+                    let copy = CopyToHash { listed: listed.clone(), name: String::new() };
+                    unproved::report_hash(worker, &copy, &drop)?;
                 }
                 Backing::Plain(opened.map_err(|failure| tell_if_deleted(listed, failure))?)
             }
@@ -188,8 +184,11 @@ impl Input {
     }
 
     /// See [`Plain::finish_hashing`].
-    pub fn finish_hashing(&self) -> Option<ContentHash> {
-        if let Backing::Plain(plain) = &self.backing { plain.finish_hashing() } else { None }
+    pub fn finish_hashing(
+        &self,
+        inspect: impl FnOnce(&File) -> Inspection,
+    ) -> Option<(ContentHash, Inspection)> {
+        if let Backing::Plain(plain) = &self.backing { plain.finish_hashing(inspect) } else { None }
     }
 
     pub fn bytes(&self) -> u64 {

@@ -7,7 +7,9 @@ use crate::worker::Worker;
 use crate::{files::plain, lock};
 use sluice_exchange::Exchange;
 use sluice_mapreduce::Result;
-use sluice_protocol::{FileId, HashProgress, HashedCopy, PlainFile, ToLeader};
+use sluice_protocol::{
+    CopyToHash, FileId, HashProgress, HashedCopy, Inspection, PlainFile, ToLeader,
+};
 use std::cell::Cell;
 use std::collections::{BTreeMap, BTreeSet};
 use std::convert::Infallible;
@@ -40,13 +42,13 @@ pub struct UnprovedCopies {
 #[derive(Default)]
 struct Waiting {
     /// How often each copy has failed.
-    failures: BTreeMap<PlainFile, u32>,
+    failures: BTreeMap<CopyToHash, u32>,
     /// When to try each. Those that have not failed come first.
-    due: BTreeSet<(Option<Instant>, PlainFile)>,
+    due: BTreeSet<(Option<Instant>, CopyToHash)>,
 }
 
 impl UnprovedCopies {
-    pub fn add(&self, copies: Vec<PlainFile>) {
+    pub fn add(&self, copies: Vec<CopyToHash>) {
         let (Waiting { failures, due }, copies) =
             (&mut *lock(&self.waiting), BTreeSet::from_iter(copies));
         failures.retain(|copy, _| !copies.contains(copy));
@@ -70,7 +72,7 @@ impl UnprovedCopies {
     }
 
     /// Takes out a copy that is due, and says how often it has failed.
-    fn next(&self) -> Option<(PlainFile, u32)> {
+    fn next(&self) -> Option<(CopyToHash, u32)> {
         let Waiting { failures, due } = &mut *lock(&self.waiting);
         due.first().filter(|(at, _)| *at <= Some(Instant::now()))?;
         let (_, copy) = due.pop_first()?;
@@ -123,36 +125,42 @@ fn wait_until_idle(worker: &Arc<Worker>, exchange: &Exchange, idle_looks: &Cell<
     }
 }
 
-/// Hashes a copy as it is now, and tells the leader.
+/// Hashes and inspects a copy as it is now, and tells the leader.
 pub fn report_hash(
     worker: &Arc<Worker>,
-    listed: &PlainFile,
+    copy: &CopyToHash,
     progress: &dyn Fn(HashProgress),
 ) -> Result<()> {
-    report_hash_while(&|| true, worker, listed, progress)
+    report_hash_while(&|| true, worker, copy, progress)
 }
 
 fn report_hash_while(
     is_wanted: &dyn Fn() -> bool,
     worker: &Arc<Worker>,
-    listed: &PlainFile,
+    copy: &CopyToHash,
     progress: &dyn Fn(HashProgress),
 ) -> Result<()> {
+    let CopyToHash { listed, name } = copy;
     // The listing was allowed to see this file, but not one that a link has since put in its place.
     let host = worker.host.confined_to(&Some(vec![listed.path.clone()]));
     let path = Path::new(&listed.path);
     let (file, metadata) = plain::open_regular(&host, path)?;
+    // It comes first, so that the stamp which goes with the hash vouches for it too.
+    let inspection = worker.registry.inspect(name, &file, metadata.len());
     let (now, hash) = worker.hashes.hash_while(is_wanted, &file, path, progress)?;
+    let (found, inspection) = match listed.stamp.stands(now.stamp) {
+        true => (listed.clone(), inspection),
+        false => (PlainFile { path: listed.path.clone(), stamp: now.stamp }, Inspection::Unknown),
+    };
+    let id = Some(FileId::of(Some(worker.machine), &metadata));
+    let listed = listed.clone();
     worker.report(ToLeader::HashedCopy(HashedCopy {
-        listed: listed.clone(),
-        found: match listed.stamp.stands(now.stamp) {
-            true => listed.clone(),
-            false => PlainFile { path: listed.path.clone(), stamp: now.stamp },
-        },
+        listed,
+        found,
         bytes: now.bytes,
         hash,
-        id: Some(FileId::of(Some(worker.machine), &metadata)),
-        may_be_written: true,
+        id,
+        inspection,
     }));
     Ok(())
 }

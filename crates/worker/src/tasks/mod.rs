@@ -128,14 +128,17 @@ impl Runner<'_> {
             |file| Call::Map { file, range: split.range.clone(), first, keep: keep.is_some() };
         let (result, reading, contents): (_, Duration, Option<_>) =
             self.read((split.file, content), name, &input, call).map_err(|it| task.excuse(it))?;
-        if let (Source::Unproved(listed), Some(hash)) = (source, input.finish_hashing()) {
+        if let Source::Unproved(listed) = source
+            && let Some((hash, inspection)) =
+                input.finish_hashing(|file| self.worker.registry.inspect(name, file, file_bytes))
+        {
             let copy = HashedCopy {
                 listed: listed.clone(),
                 found: listed.clone(),
                 bytes: file_bytes,
                 hash,
                 id: None,
-                may_be_written: false,
+                inspection,
             };
             self.worker.report(ToLeader::HashedCopy(copy));
         }

@@ -224,6 +224,10 @@ fn examine(question: Question) -> FromLeader {
     FromLeader::Examine(Examination { number: 0, folders: None, questions: vec![question] })
 }
 
+fn to_hash(listed: PlainFile) -> sluice_protocol::CopyToHash {
+    sluice_protocol::CopyToHash { listed, name: "text".into() }
+}
+
 /// A task over all of a file that is listed as an unproved copy, and that listing.
 fn unproved(rig: &Rig, attempt: u64, text: &str) -> (MapTask, PlainFile) {
     let task = rig.task(attempt, text);
@@ -250,7 +254,7 @@ async fn the_maps_of_an_unproved_copy_hash_it_in_any_order() {
         bytes: 800_000,
         hash: ContentHash::of(text.as_bytes()),
         id: None,
-        may_be_written: false,
+        inspection: Default::default(),
     };
     assert_eq!(leader.hear().await, Some(ToLeader::HashedCopy(hashed)));
 }
@@ -284,13 +288,13 @@ async fn a_copy_whose_ctime_has_moved_may_have_been_written_whatever_was_read_of
         let file = fs::File::options().write(true).open(&listed.path).unwrap();
         let modified = file.metadata().unwrap().modified().unwrap();
         file.write_all_at(first_byte, 0).and_then(|()| file.set_modified(modified)).unwrap();
-        leader.send(examine(Question::Proof(listed)));
+        leader.send(examine(Question::Proof(to_hash(listed))));
         let copy = loop {
             if let ToLeader::HashedCopy(copy) = leader.hear().await.unwrap() {
                 break copy;
             }
         };
-        assert!(copy.may_be_written && copy.found != copy.listed);
+        assert_ne!(copy.found, copy.listed);
         assert_eq!(leader.hear().await, Some(ToLeader::Examined(0, vec![Finding::Proof])));
     }
 }
@@ -309,13 +313,13 @@ async fn a_copy_whose_ctime_has_moved_may_have_been_written_also_after_a_restart
         let file = fs::File::options().write(true).open(&listed.path).unwrap();
         let modified = file.metadata().unwrap().modified().unwrap();
         file.write_all_at(byte, 1_000_004).and_then(|()| file.set_modified(modified)).unwrap();
-        leader.send(examine(Question::Proof(listed)));
+        leader.send(examine(Question::Proof(to_hash(listed))));
         let copy = loop {
             if let ToLeader::HashedCopy(copy) = leader.hear().await.unwrap() {
                 break copy;
             }
         };
-        assert!(copy.may_be_written && copy.found != copy.listed);
+        assert_ne!(copy.found, copy.listed);
         assert_eq!(leader.hear().await, Some(ToLeader::Examined(0, vec![Finding::Proof])));
     }
 }
@@ -359,7 +363,7 @@ async fn a_copy_that_has_rotted_is_never_counted() {
     let (mut leader, text) = (rig.session().await, "fig\n".repeat(100_000));
     let mut adopted = async |attempt, content: &str| {
         let (task, listed) = unproved(&rig, attempt, content);
-        let source = Source::Adopted(listed, Some(ContentHash::of(text.as_bytes())));
+        let source = Source::Adopted(listed, ContentHash::of(text.as_bytes()));
         let first = leader.map(MapTask { source: source.clone(), ..task.clone() }).await;
         let again = MapTask { source, attempt: AttemptId(attempt + 1), ..task };
         (first.map(drop), leader.map(again).await.map(drop))
@@ -381,7 +385,7 @@ async fn a_copy_whose_time_is_set_under_a_map_is_hashed_again_and_counts_only_if
         let text = gate.line("map");
         let (mut task, listed) = unproved(&rig, 1, &text);
         if is_hashed {
-            task.source = Source::Adopted(listed.clone(), Some(ContentHash::of(text.as_bytes())));
+            task.source = Source::Adopted(listed.clone(), ContentHash::of(text.as_bytes()));
         }
         leader.send(FromLeader::Map(JOB, task.clone()));
         gate.reached().await;

@@ -140,8 +140,8 @@ pub(super) fn check_appending(
     let unhashed = coverage.lacking.iter().filter(|file| file.hash.is_none()).count();
     if unhashed > 0 {
         return Err(Refusal::invalid(format!(
-            "a cohort store takes only files that the cluster has hashed, and {unhashed} are not; let a \
-             lazy adoption finish, or adopt them again without --trust-copies"
+            "a cohort store takes only files that the cluster has hashed, and {unhashed} are not yet; wait \
+             until `sluice data ls` shows no copies to hash, or adopt them again"
         )));
     }
     let lacking_bytes = bytes_of(&coverage.lacking);

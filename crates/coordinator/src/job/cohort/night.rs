@@ -154,7 +154,10 @@ impl Night {
         }
         if let State::Leaving(why) = &self.state {
             match self.rewritten.advance(cluster, self.job, None) {
-                Ok(true) => return Next::DoWithout(why.clone()),
+                Ok(true) => {
+                    self.rewritten.report_unchecked(cluster, self.job);
+                    return Next::DoWithout(why.clone());
+                }
                 Ok(false) => {}
                 Err(refusal) => self.fail(cluster, None, refusal.reason),
             }
@@ -292,7 +295,7 @@ impl Night {
                 )));
             }
             match self.rewritten.advance(cluster, job, Some((id, &members))) {
-                Ok(true) => {}
+                Ok(true) => self.rewritten.report_unchecked(cluster, job),
                 Ok(false) => return Ok(Next::Wait),
                 // Without the store it would count another copy of the old content.
                 Err(refusal) => {

@@ -7,13 +7,14 @@
 //! A copy that is cut short is nobody's correction, so it fails the night only if the file has no sound copy and no stand-in.
 //! A holder that is down, or whose disk does not answer, is not waited for, unless it may have the file of a carved member.
 //! But a job that cannot read a linked file without one of its holders does not begin before one has been asked.
+//! The job's report names the files of which no holder has answered.
 
 use crate::cluster::Cluster;
 use crate::cluster::examinations::Examined;
 use crate::tuning::{MAX_LOOK_BYTES, MAX_PATIENCE};
-use sluice_catalog::MetaState;
 use sluice_catalog::cohort::StoreId;
 use sluice_catalog::links::Links;
+use sluice_catalog::{Change, MetaState};
 use sluice_protocol::{
     AdoptedCopy, DataFile, Finding, Input, JobId, MemberId, Members, PlainFile, Question, Refusal,
     Reuse, Time, encoded_size,
@@ -22,12 +23,18 @@ use sluice_slots::NodeId;
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
+/// A report names at most so many files whose holders could not be asked, and counts the others.
+const MAX_REPORTED: usize = 100;
+
 #[derive(Default)]
 pub(super) struct RewriteCheck {
     /// The workers whose copies have been listed.
     met: BTreeSet<NodeId>,
     /// Those of them that have more to say.
     holders: BTreeMap<NodeId, Holder>,
+    /// Those of them that have given no answer in time.
+    stuck: BTreeSet<NodeId>,
+    is_reported: bool,
     /// The names of the adopted files that no holder has said to have.
     unfound: BTreeSet<String>,
     rewritten: Vec<(NodeId, String)>,
@@ -101,7 +108,10 @@ impl RewriteCheck {
                     }
                     holder.ask(cluster, worker);
                 }
-                Some(Some(Examined::Stuck)) => continue,
+                Some(Some(Examined::Stuck)) => {
+                    self.stuck.insert(worker);
+                    continue;
+                }
                 Some(Some(Examined::Interrupted)) => {
                     self.met.remove(&worker);
                     continue;
@@ -115,10 +125,52 @@ impl RewriteCheck {
         let must_wait =
             (!self.carved.is_empty() || self.awaits_links) && self.awaited.iter().any(may_answer);
         let is_done = self.holders.is_empty() && self.unmet(cluster).next().is_none() && !must_wait;
+        self.is_reported &= is_done;
         match self.rewritten.iter().find(|(_, file)| is_done && self.unfound.contains(file)) {
             Some((worker, file)) => Err(refusal(cluster, job, *worker, file)),
             None if is_done && stored.is_none() => self.has_seen_needed_links(cluster, job),
             None => Ok(is_done),
+        }
+    }
+
+    /// Has the catalog note the job's files of which no holder has answered. That costs nothing if all workers have.
+    pub fn report_unchecked(&mut self, cluster: &mut Cluster, job: JobId) {
+        if std::mem::replace(&mut self.is_reported, true) {
+            return;
+        }
+        let (meta, workers) = (cluster.meta(), cluster.workers());
+        let record = &meta.jobs[&job];
+        let has_answered = |name: &String| {
+            workers.find(name).is_some_and(|id| self.met.contains(&id) && !self.stuck.contains(&id))
+        };
+        let mut names = BTreeSet::new();
+        for entry in
+            sluice_catalog::dataset_names(&record.spec.inputs).flat_map(|name| meta.entry(name))
+        {
+            let mut groups = entry.totals().holders();
+            if entry.retired_files().next().is_some()
+                || groups.any(|group| !group.workers.iter().any(has_answered))
+            {
+                let is_unchecked = |file: &&DataFile| {
+                    !file.proved_copies().is_empty()
+                        && !file.adopted_copies().any(|(holder, _)| has_answered(holder))
+                };
+                names.extend(
+                    entry
+                        .files_for(Some(job))
+                        .into_iter()
+                        .filter(is_unchecked)
+                        .map(|file| &file.name),
+                );
+            }
+        }
+        let mut listed =
+            Vec::from_iter(names.iter().take(MAX_REPORTED).map(|name| name.to_string()));
+        if names.len() > MAX_REPORTED {
+            listed.push(format!("{} more", names.len() - MAX_REPORTED));
+        }
+        if listed != record.unchecked_files {
+            cluster.propose(Change::Unchecked(job, listed), None);
         }
     }
 

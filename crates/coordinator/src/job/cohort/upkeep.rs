@@ -339,10 +339,7 @@ impl Upkeep {
         meta.withdrawn_input(JobId(u64::MAX), spec)
             .map_or(Ok(()), |why| Err(Refusal::forbidden(why)))?;
         // A lazy adoption hashes its files when the workers are idle.
-        if entry
-            .unsettled_files()
-            .any(|file| file.hash.is_none() && !file.unproved.copies.is_empty())
-        {
+        if entry.unsettled_files().any(|file| file.awaits_hash()) {
             return Ok(());
         }
         let coverage = store.map_or_else(

@@ -2,11 +2,13 @@
 //!
 //! Once the input is mapped, each worker that is up is told to hash its unproved copies of it at
 //! once. A difference reaches the job through the catalog, and fails it. The job does not wait for a
-//! worker that is down or makes no progress, and its report then names the copies.
+//! worker that is down or makes no progress, and its report then names the copies. But it never commits
+//! on a file that has no hash at all, since the catalog would not know whose records it has counted.
 
 use super::*;
 use crate::cluster::examinations::Examined;
 use sluice_catalog::{LazyAdoption, dataset_names};
+use sluice_protocol::CopyToHash;
 
 /// A report names at most so many unproved copies.
 const MAX_REPORTED: usize = 10;
@@ -20,6 +22,8 @@ pub(super) struct Comparison {
     pub look_at: Time,
     /// A worker that the job waited for when it last looked.
     awaited: Option<NodeId>,
+    /// Since when it has waited only for a file that no holder gets on with hashing.
+    unhashed_since: Option<Time>,
 }
 
 #[derive(Default)]
@@ -37,7 +41,7 @@ struct Prover {
 
 impl Prover {
     /// Has a worker hash these of its copies. Returns whether it is worth waiting for.
-    fn advance(&mut self, cluster: &mut Cluster, id: NodeId, copies: &[(u32, &PlainFile)]) -> bool {
+    fn advance(&mut self, cluster: &mut Cluster, id: NodeId, copies: &[(u32, CopyToHash)]) -> bool {
         let now = cluster.now();
         if let Some((number, files)) = &self.asked {
             match cluster.take_examined(*number) {
@@ -61,7 +65,7 @@ impl Prover {
         let is_due =
             |file| !self.proved.contains(file) && (is_patient || !self.failed.contains(file));
         let open = copies.iter().filter(|(file, _)| is_due(file));
-        let ask = |(file, copy): &(u32, &PlainFile)| (*file, Question::Proof((*copy).clone()));
+        let ask = |(file, copy): &(u32, CopyToHash)| (*file, Question::Proof(copy.clone()));
         let (files, questions): (Vec<_>, _) = open.take(COPIES_PER_HASH_ORDER).map(ask).unzip();
         let has_open = !files.is_empty();
         if has_open && now >= self.ask_at {
@@ -100,8 +104,10 @@ impl MapStage {
         }
         let mut unproved = BTreeMap::<NodeId, Vec<_>>::new();
         for file in 0..self.input.file_count() as u32 {
-            for (worker, copy) in &self.locality.file(file).unproved.copies {
+            let data = self.locality.file(file);
+            for (worker, listed) in &data.unproved.copies {
                 if let Some(id) = workers.find(worker) {
+                    let copy = CopyToHash { listed: listed.clone(), name: data.name.clone() };
                     unproved.entry(id).or_default().push((file, copy));
                 }
             }
@@ -125,7 +131,28 @@ impl MapStage {
                 self.comparison.awaited = Some(id);
             }
         }
-        self.comparison.awaited.is_none()
+        if self.comparison.awaited.is_some() {
+            self.comparison.unhashed_since = None;
+            return false;
+        }
+        self.has_all_hashes(cx)
+    }
+
+    /// Fails the job once it has waited for a hash for as long as it would wait for any input.
+    fn has_all_hashes(&mut self, cx: &mut Context) -> bool {
+        let mut files = (0..self.input.file_count() as u32).map(|file| self.locality.file(file));
+        let Some(file) = files.find(|file| file.awaits_hash()) else { return true };
+        let holders = || file.adopted_copies().map(|(holder, _)| holder);
+        self.comparison.awaited = holders().find_map(|holder| cx.cluster.workers().find(holder));
+        let since = *self.comparison.unhashed_since.get_or_insert(cx.now());
+        if cx.now() - since > cx.cluster.settings().input_timeout {
+            cx.job.fail(format!(
+                "no copy of {} on {} could be hashed within --input-timeout; start a worker that has it, and submit the job again",
+                file.name,
+                crate::data::list(holders())
+            ));
+        }
+        false
     }
 
     /// A worker whose copies the job is waiting to compare.

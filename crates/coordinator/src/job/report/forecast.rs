@@ -18,6 +18,7 @@ use std::sync::Arc;
 /// Plans a job as if it began now, alone on the cluster.
 pub(crate) fn forecast(cluster: &mut Cluster, spec: JobSpec) -> Result<Forecast, Refusal> {
     let record = JobRecord {
+        unchecked_files: Vec::new(),
         spec: Arc::new(spec),
         fingerprint: Default::default(),
         lineage: None,

@@ -204,6 +204,7 @@ pub(super) fn report(job: &RunningJob, cluster: &Cluster) -> JobReport {
         warnings: Vec::new(),
         absent: stages.map.absent.clone(),
         unproved_copies: Vec::new(),
+        unchecked_files: Vec::new(),
         store: match &job.core.goal {
             Goal::Output(why) => why.clone().map(StoreReport::Unused),
             Goal::Store(_) => None,

@@ -1,0 +1,8 @@
+//! What the catalog records of each adopted file: its hash, and how many copies it should have.
+
+mod copies;
+mod hashes;
+
+pub use copies::declare_copies;
+pub use hashes::NewlyHashed;
+pub(crate) use {copies::is_paired, hashes::reject_copy};
