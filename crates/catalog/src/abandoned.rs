@@ -21,7 +21,7 @@ impl MetaState {
     pub(crate) fn end_upload(&mut self, first: BlobId) {
         let epochs = self.earlier_epochs.iter().chain([&self.id_offset]);
         let epoch = epochs.filter(|epoch| **epoch <= first.0).max();
-        let is_abandoned = epoch == Some(&self.id_offset) && !self.replays(6);
+        let is_abandoned = epoch == Some(&self.id_offset);
         let ended = self.uploads.extract_if(.., |pending| pending.first == first);
         let mut runs = Vec::from_iter(ended.map(|ended| first.0..first.0 + ended.blocks));
         runs.retain(|_| is_abandoned);

@@ -113,19 +113,6 @@ impl From<AuditLog> for Stored {
 }
 
 impl AuditLog {
-    /// Whether its owner had an operator's credential when she asked for a data set to be made. If that
-    /// entry has been dropped, the latest of her entries about her own things stands in for it. So this
-    /// is a guess, and only for the migration of catalogs that did not record it.
-    pub(crate) fn was_made_by_operator(&self, owner: &str, dataset: &str) -> bool {
-        let Some(pair) = self.pairs.get(&(owner.into(), Some(owner.into()))) else { return false };
-        let making = (Action::Write as u8, Resource::Dataset(dataset.into()).to_string(), true);
-        let made = pair.0.iter().find_map(|kinds| kinds.queues.get(&making)?.back());
-        // A job's commit is recorded in its owner's name, whatever her role.
-        let requests = || pair.entries().filter(|(_, entry)| entry.object.starts_with("data:"));
-        let latest = made.or_else(|| requests().max_by_key(|(number, _)| *number));
-        latest.is_some_and(|(_, entry)| entry.as_operator)
-    }
-
     /// The folders whose adoption into a data set of this name has been asked for, the earliest first.
     pub(crate) fn adopted_folders(&self, dataset: &str) -> impl Iterator<Item = &str> {
         let object = Resource::Dataset(dataset.into()).to_string();

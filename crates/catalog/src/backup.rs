@@ -5,8 +5,8 @@
 //! change that was confirmed before the request. [`Change::Restore`](crate::Change::Restore) starts
 //! new schedulers from one.
 
-use crate::{MetaState, blocks, migrations};
-use sluice_protocol::encoding::{Versions, encode_versioned};
+use crate::{MetaState, blocks};
+use sluice_protocol::encoding::{Version, Versions, encode_versioned};
 use sluice_protocol::{BackupPiece, ContentHash, Refusal};
 use std::collections::BTreeSet;
 use std::io::{self, ErrorKind};
@@ -67,14 +67,17 @@ impl MetaState {
         head.starts_with(MAGIC)
     }
 
-    /// Reads the content of a backup file.
-    pub fn from_backup(backup: &[u8]) -> io::Result<MetaState> {
+    /// Reads the content of a backup file. `migrate` reads it if an earlier release wrote it.
+    pub fn from_backup(
+        backup: &[u8],
+        migrate: fn(Version, &[u8]) -> io::Result<MetaState>,
+    ) -> io::Result<MetaState> {
         let invalid = |why| io::Error::new(ErrorKind::InvalidData, why);
         let rest = backup.strip_prefix(MAGIC);
         let rest = rest.ok_or_else(|| invalid("it was not made by `sluice admin backup`"))?;
         match rest.split_first_chunk() {
             Some((hash, body)) if ContentHash(*hash) == ContentHash::of(body) => {
-                Ok(Versions::SUPPORTED.decode_stored(body, migrations::backup)?.1)
+                Ok(Versions::SUPPORTED.decode_stored(body, migrate)?.1)
             }
             _ => Err(invalid("it is damaged or incomplete")),
         }
@@ -97,9 +100,10 @@ mod tests {
             meta.apply(&Change::RegisterWorker(format!("later {piece}")));
             meta.apply(&Change::RosterStored(u64::MAX));
         }
-        assert!(MetaState::from_backup(&backup).unwrap() == taken && backups.0.is_none());
-        assert!(MetaState::from_backup(&backup[..backup.len() - 1]).is_err());
+        let read = |backup: &[u8]| MetaState::from_backup(backup, |_, _| unreachable!());
+        assert!(read(&backup).unwrap() == taken && backups.0.is_none());
+        assert!(read(&backup[..backup.len() - 1]).is_err());
         backup[PIECE_BYTES] ^= 1;
-        assert!(MetaState::from_backup(&backup).is_err());
+        assert!(read(&backup).is_err());
     }
 }

@@ -83,7 +83,7 @@ const START_AGAIN: &str = "or give --since none, and replace what you have by it
 
 impl MetaState {
     pub(crate) fn new_handover(&self, spec: &JobSpec) -> Handover {
-        let cohort = cohort_of(spec).filter(|_| !self.replays(6));
+        let cohort = cohort_of(spec);
         Handover { remarks: cohort.map(|cohort| hash_of(&cohort.remarks)), ..Handover::default() }
     }
 
@@ -505,7 +505,7 @@ impl MetaState {
         let was_delivered = record.is_delivered;
         record.is_delivered = record.is_committed();
         let (spec, lineage) = (record.spec.clone(), record.lineage);
-        if self.replays(6) || was_delivered || spec.program.labels.is_subset {
+        if was_delivered || spec.program.labels.is_subset {
             return;
         }
         self.remember_version(job);
@@ -539,7 +539,7 @@ impl MetaState {
     /// An earlier release has remembered no version. This makes up for it just before the first withdrawal since.
     pub(crate) fn remember_old_deliveries(&mut self, edit: &DatasetEdit) {
         let entry = self.datasets.get(&edit.added.name).filter(|_| edit.consent.is_some());
-        let Some(entry) = entry.filter(|_| !self.replays(6)) else { return };
+        let Some(entry) = entry else { return };
         let withdrawals = entry.withdrawals.current.values();
         let (latest, id) = (withdrawals.map(|withdrawal| withdrawal.last_job).max(), entry.id());
         let mut last = BTreeMap::new();

@@ -48,9 +48,6 @@ pub struct History {
     /// The [`name_hash`] of each [tail](tails) of the names of the files that were dropped. The names
     /// themselves are not kept, since a file may be dropped for privacy.
     pub(super) dropped: VecDeque<u64>,
-    /// Whether it dates from before version 6, when two copies were the default.
-    #[serde(with = "encoding::since::Field::<7>")]
-    pub(super) predates_third_copies: bool,
 }
 
 /// An edit takes some files out of the list, and appends the new ones.
@@ -91,9 +88,7 @@ impl Entry {
 
     /// How many copies its blobs get.
     pub fn copies(&self) -> Copies {
-        let has_old_default = self.history.predates_third_copies
-            && self.dataset.copies == Copies::Exactly(Copies::MIN);
-        if has_old_default { Copies::Default } else { self.dataset.copies }
+        self.dataset.copies
     }
 
     pub(super) fn kept_files_mut(&mut self) -> impl Iterator<Item = &mut DataFile> {
@@ -342,7 +337,7 @@ impl MetaState {
         sparing.added.files.retain(|file| !spared.contains(&file.name));
         sparing.edit.remove.retain(|file| !spared.contains(file));
         let entry = self.entry(name)?;
-        let withdrawals = entry.withdrawals_after(edit, self.last_job, self.replays(6));
+        let withdrawals = entry.withdrawals_after(edit, self.last_job);
         withdrawals.admit(&mut sparing.added.files, entry, edit.consent.as_ref());
         Ok(sparing)
     }
@@ -376,8 +371,6 @@ impl MetaState {
     /// Makes an edit that has passed its check, unless it is a repeat.
     pub(super) fn edit(&mut self, edit: &DatasetEdit) {
         let Dataset { name, files: added, .. } = &edit.added;
-        let is_of_an_old_log = self.replays(5);
-        let (ends_adoption, is_version_6) = (self.replays(6), self.replays(6));
         let Some(entry) = self.datasets.get_mut(name) else { return };
         let (Ok(false), Ok(displaced)) =
             (entry.has_had(&edit.token, edit.request), edit.displaced(entry))
@@ -385,16 +378,15 @@ impl MetaState {
             return;
         };
         let was_lazy = entry.note_first_files();
-        entry.withdrawals = entry.withdrawals_after(edit, self.last_job, is_version_6);
+        entry.withdrawals = entry.withdrawals_after(edit, self.last_job);
         let places = entry.places_named(displaced);
-        entry.adoption.take_if(|_| ends_adoption);
         entry.narrow_adoption(places.iter().copied());
         let files = &mut Arc::make_mut(&mut entry.dataset).files;
         let removed = take_out(files, places.iter().copied());
         files.extend_from_slice(added);
         entry.index.edit(&removed, added);
         let toggled = removed.iter().map(|(_, file)| file).chain(added);
-        entry.identity = match was_lazy || is_of_an_old_log {
+        entry.identity = match was_lazy {
             true => dataset_identity(&entry.dataset),
             false => toggled.fold(entry.identity, toggle),
         };
@@ -408,8 +400,7 @@ impl MetaState {
         undo.push_back(Undo { last_job, removed, added: added.len(), absences });
         made.push_back((hash_of(&edit.token), edit.request));
         made.drain(..made.len().saturating_sub(MAX_REMEMBERED_EDITS));
-        let paths =
-            edit.edit.remove.iter().filter(|_| !is_of_an_old_log).flat_map(|file| tails(file));
+        let paths = edit.edit.remove.iter().flat_map(|file| tails(file));
         dropped.extend(paths.map(name_hash));
         dropped.drain(..dropped.len().saturating_sub(MAX_REMEMBERED_DROPS));
         self.edit_stores(name);
@@ -423,8 +414,8 @@ impl MetaState {
         }
         self.prune_originals(name);
         let reader = self.first_reader(name);
-        // Version 4 gave every upload new blobs. So does an on-demand file.
-        let keeps_blobs = !self.replays(4) && !Attachment::is_dataset(name);
+        // Every upload of an on-demand file gets new blobs.
+        let keeps_blobs = !Attachment::is_dataset(name);
         let Some(entry) = self.datasets.get_mut(name) else { return };
         let is_unneeded = |it: &Undo| reader.is_none_or(|job| job > it.last_job);
         let unneeded = entry.history.undo.partition_point(is_unneeded);
@@ -502,22 +493,5 @@ mod tests {
         assert_eq!(removed_by(&[same, None], &meta), [1]);
         assert_eq!(removed_by(&[None, renewed], &meta), [1]);
         assert_eq!(removed_by(&[new, renewed], &meta), [1, 3]);
-    }
-
-    #[test]
-    fn two_copies_from_before_version_6_mean_the_default() {
-        for (version, wanted) in [(5, Copies::Default), (6, Copies::Exactly(2))] {
-            let (mut meta, owner, token, absences): (MetaState, _, _, _) = Default::default();
-            let (files, copies) = (vec![file("a", ("old", 1))], Copies::Exactly(2));
-            let dataset = Dataset { name: "reads".into(), files, copies }.into();
-            meta.replay(version, &[Change::Add { dataset, owner, token, absences }]);
-            assert_eq!(meta.datasets["reads"].copies(), wanted);
-        }
-    }
-
-    #[test]
-    fn a_log_of_version_4_still_removes_the_blobs_that_an_equal_upload_replaced() {
-        let replaying = MetaState { replayed: Some(4), ..MetaState::default() };
-        assert_eq!(removed_by(&[Some(("old", 2))], &replaying), [1]);
     }
 }

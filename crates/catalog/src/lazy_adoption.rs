@@ -14,7 +14,6 @@ use super::files::reject_copy;
 use super::limits::{MAX_LAZY_FILES, MAX_NOTED_DIFFERENCES, MAX_REMEMBERED_READERS};
 use super::{Change, Entry, MetaState, Origin, dataset_names, hash_of};
 use serde::{Deserialize, Serialize};
-use sluice_protocol::encoding::since;
 use sluice_protocol::*;
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -30,10 +29,8 @@ pub struct LazyAdoption {
     pub answered: BTreeSet<String>,
     pub state: AdoptionState,
     /// Set by the first edit of the data set.
-    #[serde(with = "since::Field::<7>")]
     pub edited: Option<Edited>,
     /// Those that have answered, but may have further copies on a disk that is away.
-    #[serde(with = "since::Field::<7>")]
     pub in_part: BTreeSet<String>,
 }
 
@@ -261,12 +258,11 @@ impl MetaState {
 
     /// The data set that an adoption begins with.
     fn begun(&self, name: &str, owner: &str, token: &str, adoption: &LazyAdoption) -> Entry {
-        let copies = if self.replays(5) { Copies::Exactly(2) } else { Copies::Default };
-        let dataset = Dataset { name: name.into(), files: vec![], copies };
+        let dataset = Dataset { name: name.into(), files: vec![], copies: Copies::Default };
         let entry = Entry::new(dataset.into(), owner, Origin::Client { token: token.into() });
         // Its content is not known, so no job of an earlier data set may pass for one of its.
         let LazyAdoption { folder, options, .. } = adoption;
-        let options = crate::migrations::hashes::adopt_options(options);
+        let options = crate::request_hashes::adopt_options(options);
         let identity = hash_of(&(name, owner, token, folder, options, self.last_job));
         let absent =
             Some(Absent::from_roll_call(&adoption.options.roll_call)).filter(|all| !all.is_empty());
@@ -368,7 +364,7 @@ impl MetaState {
 
     /// A night has committed. Its store does not say from which copies it was filled.
     pub(super) fn note_night(&mut self, job: JobId, name: &str) {
-        let entry = self.datasets.get(name).filter(|entry| entry.is_in_doubt() && !self.replays(6));
+        let entry = self.datasets.get(name).filter(|entry| entry.is_in_doubt());
         if let Some((entry, record)) = entry.zip(self.jobs.get_mut(&job)) {
             let (marks, mark) = (&mut record.fingerprint.datasets, entry.mark_for_readers());
             marks.extend((!marks.contains(&mark)).then_some(mark));

@@ -29,11 +29,11 @@ mod lazy_adoption;
 pub mod limits;
 pub mod links;
 mod memos;
-pub mod migrations;
 mod missed_copies;
 mod profiles;
 mod receipts;
 mod removed_hashes;
+pub mod request_hashes;
 mod rereads;
 mod sheet_lines;
 mod sheets;
@@ -65,7 +65,6 @@ use crate::limits::InputSize;
 use rand::Rng;
 use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
-use sluice_protocol::encoding::Version;
 use sluice_protocol::*;
 use std::collections::{BTreeMap, BTreeSet};
 use std::panic::{AssertUnwindSafe, catch_unwind};
@@ -121,23 +120,14 @@ pub struct MetaState {
     pub store_room: StoreRoom,
     pub store_copies: Copies,
     pub stand_ins: StandIns,
-    #[serde(with = "sluice_protocol::encoding::since::Field::<7>")]
     pub stand_in_blobs: StandInBlobs,
-    #[serde(with = "sluice_protocol::encoding::since::Field::<7>")]
     fills: cohort::Fills,
     /// Those of the removed blobs that were removed since the latest [`Change::ColdStart`].
-    #[serde(with = "sluice_protocol::encoding::since::Field::<7>")]
     lately_removed_blobs: BlobRanges,
     /// Those that no history can confirm again, since they are a store's or were never committed.
-    #[serde(with = "sluice_protocol::encoding::since::Field::<7>")]
     erased_blobs: BlobRanges,
-    #[serde(with = "sluice_protocol::encoding::since::Field::<7>")]
     abandoned: abandoned::Abandoned,
-    #[serde(with = "sluice_protocol::encoding::since::Field::<7>")]
     removed_hashes: removed_hashes::RemovedHashes,
-    /// The version of the change that is being applied, while that is one of an old log.
-    #[serde(skip)]
-    replayed: Option<Version>,
 }
 
 /// What leaders have seen of a draining worker, and the catalog cannot tell.
@@ -165,9 +155,7 @@ pub struct JobRecord {
     /// output. Only such a job is [`Since::LastDelivered`], so a delivery that fails loses no sample.
     pub is_delivered: bool,
     /// The [ids](Entry::id) of those of its data sets that its user owns, or of all if she is an operator.
-    #[serde(with = "encoding::since::OptionalField::<7>")]
     pub speaks_for: BTreeSet<String>,
-    #[serde(with = "encoding::since::OptionalField::<7>")]
     pub handover: deliveries::Handover,
     /// Its [`JobReport::unchecked_files`], until it ends. A later leader may not ask about its files again.
     pub unchecked_files: Vec<String>,
@@ -295,7 +283,7 @@ pub enum Change {
     /// Workers and clients may then remember ids from a history that the log has lost. The leader
     /// therefore skips `job_gap` job numbers and adds `id_offset` to all other ids, and chooses
     /// both at random, so that no id recurs. The random `mark` tells this history from the one that
-    /// may have been lost. Earlier releases left it zero.
+    /// may have been lost. It is zero in a new cluster.
     ColdStart { term: Term, job_gap: u64, id_offset: u64, mark: u64 },
     /// Takes the place of [`Change::Found`]: the cluster carries on from this backup, unless it has
     /// a name. A [`Change::ColdStart`] must follow.
@@ -331,9 +319,6 @@ pub enum Change {
     WorkersGone(Vec<String>),
     /// Has the workers remember that this one is on the roster.
     NoteOnRoster(String),
-    /// Stands in an old log for a kind of [`Memo`] that is no longer kept. Memos are numbered in the
-    /// order of the log, and the workers hold the later ones by the numbers that they got then.
-    NumberSkipped,
     /// Notes what is known of these workers, if they are draining.
     SeenDraining(Vec<(String, SeenWorker)>),
     /// Notes the rack and the rate that a worker has stated, or that it states neither.
@@ -394,7 +379,7 @@ pub fn output_name(job: JobId) -> String {
     format!("job-{job}")
 }
 
-/// If the hash is stored, the value must be encoded alike by every release: see [`migrations::hashes`].
+/// If the hash is stored, the value must be encoded alike by every release: see [`request_hashes`].
 pub fn hash_of(value: &impl Serialize) -> ContentHash {
     ContentHash::of(&postcard::to_stdvec(value).unwrap_or_default())
 }
@@ -506,11 +491,8 @@ impl MetaState {
     /// Carries on from a backup. Nothing that the backup had planned is carried out, because it may
     /// have been done or called off since.
     fn restore(&mut self, backup: &MetaState) {
-        let spares_stores = !self.replays(6);
         *self = MetaState { cold_start_term: None, uploads: Vec::new(), ..backup.clone() };
-        if spares_stores {
-            self.restore_stores();
-        }
+        self.restore_stores();
         // The time to keep outputs may have been raised since.
         self.keep_outputs = Some(None);
         let reason = "it had not ended when the schedulers' backup was taken; submit it again";
@@ -624,7 +606,6 @@ impl MetaState {
                     record.unchecked_files.clone_from(files);
                 }
             }
-            Change::NumberSkipped => self.skip_a_number(),
             Change::RightsChecked(()) => {
                 self.repeat_lost_withdrawals(change);
                 self.note_ended_path_readers();
@@ -797,7 +778,7 @@ impl MetaState {
     fn fingerprint(&self, spec: &JobSpec) -> Fingerprint {
         let identity = |name| self.datasets.get(name).map(Entry::countable_identity);
         let datasets = dataset_names(&spec.inputs).map(identity).collect();
-        Fingerprint { request: migrations::hashes::of_job(spec), datasets }
+        Fingerprint { request: request_hashes::of_job(spec), datasets }
     }
 
     /// The data set that an earlier request with this token added, or a refusal if another request
@@ -826,9 +807,7 @@ impl MetaState {
     /// Adds a data set, unless its name is taken. The repeat of a failed adoption leaves it as it is,
     /// so that its job is found again.
     fn add(&mut self, mut entry: Entry) {
-        if !self.replays(6) {
-            Arc::make_mut(&mut entry.withdrawals).no_sheet_until = Some(JobId(self.last_job));
-        }
+        Arc::make_mut(&mut entry.withdrawals).no_sheet_until = Some(JobId(self.last_job));
         let name = &entry.dataset.name;
         if self.is_vacant(name) && self.datasets[name].origin != entry.origin {
             self.remove(&entry.dataset.name);
@@ -969,23 +948,15 @@ impl MetaState {
 
     /// Forgets the oldest job of the user who has most, if too many jobs are no longer needed.
     fn forget_a_job(&mut self) {
-        // A log from before there were receipts made no difference between users.
-        let tells_users = !self.replays(5) || self.receipts.are_kept();
         let mut by_user = BTreeMap::new();
         let needed = self.naming_jobs().chain(self.last_deliveries());
-        let needed = BTreeSet::from_iter(needed.filter(|_| !self.replays(6)));
+        let needed = BTreeSet::from_iter(needed);
         for (job, record) in self.jobs.iter().filter(|(job, _)| !needed.contains(job)) {
             if record.end.is_some() && !self.datasets.contains_key(&output_name(*job)) {
-                let user = tells_users.then_some(&record.spec.user);
-                by_user.entry(user).or_insert((0, *job)).0 += 1;
+                by_user.entry(&record.spec.user).or_insert((0, *job)).0 += 1;
             }
         }
-        // Version 4 counted the needed jobs too. Its logs must forget what they did then, since they may
-        // use a forgotten job's token for a new job.
-        let counted = match self.replays(4) {
-            true => self.jobs.len(),
-            false => by_user.values().map(|(count, _)| count).sum(),
-        };
+        let counted: usize = by_user.values().map(|(count, _)| count).sum();
         if counted > REMEMBERED_JOBS
             && let Some((_, oldest)) = by_user.into_values().max()
         {
@@ -1069,8 +1040,7 @@ impl MetaState {
     }
 
     fn expire(&mut self, name: &str) {
-        // Version 5 left the blobs to be set aside.
-        if let Some(entry) = self.take_out(name, Fate::Expired).filter(|_| !self.replays(5)) {
+        if let Some(entry) = self.take_out(name, Fate::Expired) {
             self.expired_blobs.note(&entry.dataset.files);
             self.trace_expired_output(&entry);
         }
@@ -1081,9 +1051,7 @@ impl MetaState {
         let entry = self.datasets.remove(name)?;
         self.access.forget(&Resource::Dataset(name.into()));
         self.receipts.note_removed(&entry);
-        if !self.replays(6) {
-            self.receipts.retire_token(&entry);
-        }
+        self.receipts.retire_token(&entry);
         (!self.take_out_of_stores(name, fate)).then_some(entry)
     }
 
@@ -1098,9 +1066,7 @@ impl MetaState {
     fn note_removed(&mut self, files: &[DataFile]) {
         self.removed_blobs.note(files);
         self.lately_removed_blobs.note(files);
-        if !self.replays(6) {
-            self.removed_hashes.note(files);
-        }
+        self.removed_hashes.note(files);
     }
 
     fn note_removed_runs(&mut self, runs: Vec<std::ops::Range<u64>>) {
@@ -1221,15 +1187,5 @@ mod tests {
         run(&mut meta, "too many", Ending::Cancelled);
         assert!(!meta.jobs.contains_key(&first) && meta.jobs.contains_key(&second));
         assert_eq!(meta.jobs.len(), 2 * REMEMBERED_JOBS + 1);
-    }
-
-    #[test]
-    fn a_log_of_version_4_keeps_the_output_of_a_job_that_took_a_forgotten_token() {
-        let mut meta = with_many_outputs();
-        meta.replayed = Some(4);
-        let first = run(&mut meta, "night", Ending::Cancelled);
-        run(&mut meta, "other", Ending::Cancelled);
-        let again = run(&mut meta, "night", Ending::Committed(Vec::new()));
-        assert!(again.0 == first.0 + 2 && meta.datasets.contains_key(&output_name(again)));
     }
 }

@@ -25,21 +25,15 @@ pub struct Memos {
     pub(super) doubt: Option<Doubt>,
     /// The withdrawals and readmissions that have been recalled during the doubt. They wait for its end, since a
     /// worker that was away may know of a withdrawal, and not that it was undone.
-    #[serde(with = "sluice_protocol::encoding::since::Field::<7>")]
     pub(super) waiting: Vec<Memo>,
-    #[serde(with = "sluice_protocol::encoding::since::OptionalField::<7>")]
     pub(super) witnesses: crate::witnesses::Witnesses,
     /// The jobs over files' paths that were unfinished when a label was withdrawn.
-    #[serde(with = "sluice_protocol::encoding::since::OptionalField::<7>")]
     pub(super) path_readers: BTreeSet<JobId>,
     /// The unfinished jobs of users who have been revoked.
-    #[serde(with = "sluice_protocol::encoding::since::OptionalField::<7>")]
     pub dismissed_jobs: BTreeSet<JobId>,
     /// The workers that have entered or left service, in order, until [enough](MetaState::half_that_lacks) have stored that.
-    #[serde(with = "sluice_protocol::encoding::since::OptionalField::<7>")]
     pub roster_changes: Vec<(String, crate::witnesses::RosterStep)>,
     /// The drained workers that were gone when the last one left service. They do not count even if all are drained.
-    #[serde(with = "sluice_protocol::encoding::since::OptionalField::<7>")]
     pub(super) retired: BTreeSet<String>,
 }
 
@@ -173,7 +167,7 @@ impl MetaState {
     /// A folder is unshared together with those below it.
     pub(super) fn unshare(&mut self, sharing @ Sharing { resource, with }: &Sharing) {
         self.unshare_one(sharing);
-        let shared = self.access.iter().map(|(other, _)| other).filter(|_| !self.replays(6));
+        let shared = self.access.iter().map(|(other, _)| other);
         for resource in Vec::from_iter(shared.filter(|other| resource.covers(other)).cloned()) {
             self.unshare_one(&Sharing { resource, with: with.clone() });
         }
@@ -190,22 +184,18 @@ impl MetaState {
     }
 
     pub(super) fn remember(&mut self, facts: impl IntoIterator<Item = Fact>) {
-        // Version 4 numbered nothing.
-        if !self.replays(4) {
-            let facts = Vec::from_iter(facts);
-            self.note_path_readers(&facts);
-            let Memos { seen, latest, .. } = &mut self.memos;
-            latest.extend(
-                facts.into_iter().map(|fact| Memo { id: seen.next_id(self.id_offset), fact }),
-            );
-            Memo::trim(latest);
-        }
+        let facts = Vec::from_iter(facts);
+        self.note_path_readers(&facts);
+        let Memos { seen, latest, .. } = &mut self.memos;
+        latest
+            .extend(facts.into_iter().map(|fact| Memo { id: seen.next_id(self.id_offset), fact }));
+        Memo::trim(latest);
     }
 
     /// Notes the jobs that may yet keep pileups of a label that these facts withdraw.
     fn note_path_readers<'a>(&mut self, facts: impl IntoIterator<Item = &'a Fact>) {
         let withdraws = |fact: &Fact| matches!(fact, Fact::Consent { files: Some(_), .. });
-        if !self.replays(6) && facts.into_iter().any(withdraws) {
+        if facts.into_iter().any(withdraws) {
             // A job that has ended has no inputs.
             let is_path = |input: &Input| matches!(input, Input::File(_));
             let readers = self.jobs.iter().filter(|(_, job)| job.spec.inputs.iter().any(is_path));
@@ -229,7 +219,7 @@ impl MetaState {
         };
         let [before, place] = [before, place.clone()]
             .map(|place| place.and_then(|place| Some((place.machine, place.rack?))));
-        if place != before && !self.replays(6) {
+        if place != before {
             self.remember([Fact::InRack { worker: worker.into(), place }]);
         }
     }
@@ -238,14 +228,8 @@ impl MetaState {
     pub(super) fn forget_worker(&mut self, worker: &str) {
         self.places.remove(worker);
         self.memos.retired.remove(worker);
-        if !self.replays(6) {
-            let joined = Fact::OnRoster(worker.into());
-            self.memos.latest.retain(|memo| memo.fact != joined);
-        }
-    }
-
-    pub(super) fn skip_a_number(&mut self) {
-        self.memos.seen.next_id(self.id_offset);
+        let joined = Fact::OnRoster(worker.into());
+        self.memos.latest.retain(|memo| memo.fact != joined);
     }
 
     pub(super) fn recall(&mut self, held: &[Memo]) {

@@ -32,7 +32,6 @@ pub struct CopySearch {
     /// Hashes of the files' names, since a file may be dropped for privacy.
     names: Vec<u64>,
     /// So many expected workers had never joined. The next newcomers are asked in their places.
-    #[serde(with = "sluice_protocol::encoding::since::Field::<7>")]
     pub vacancies: usize,
 }
 

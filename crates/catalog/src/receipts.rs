@@ -60,7 +60,6 @@ pub struct Receipts {
     /// These outlast their data sets, and are kept under the data sets' owners.
     pub(super) edits: Ledger<MadeEdit>,
     /// For each data set that is gone, the hash of its name and of the token that made it.
-    #[serde(with = "encoding::since::Field::<7>")]
     pub(super) removed: Ledger<ContentId>,
 }
 
@@ -165,11 +164,6 @@ impl<T> Ledger<T> {
 }
 
 impl Receipts {
-    /// Whether any entry of the log has left a receipt.
-    pub fn are_kept(&self) -> bool {
-        self.commands.weight > 0
-    }
-
     /// If this command has taken effect, the job that it was about, if any.
     pub fn of_command(&self, (user, nonce): &Asker) -> Option<Option<JobId>> {
         self.commands.of(user).find(|it| it.0 == *nonce).map(|it| it.1)
@@ -309,9 +303,7 @@ impl MetaState {
         }
         match &changes[..] {
             [Change::Edit(edit)] => self.check_edit(&self.sparing_uploads(edit)?),
-            [change] | [change, Change::NoteOnRoster(_) | Change::NumberSkipped] => {
-                self.check(change)
-            }
+            [change] | [change, Change::NoteOnRoster(_)] => self.check(change),
             [begin, submit] => {
                 let supposed = self.suppose(begin)?;
                 let verdict = self.check(submit);

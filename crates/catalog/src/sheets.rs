@@ -83,7 +83,7 @@ impl MetaState {
     /// The [`JobRecord::speaks_for`] of a job that is accepted now.
     pub(crate) fn spoken_for_by(&self, spec: &JobSpec) -> BTreeSet<String> {
         let entries = dataset_names(&spec.inputs).filter_map(|name| self.datasets.get(name));
-        let own = entries.filter(|entry| !self.replays(6) && may_write(spec, &entry.owner));
+        let own = entries.filter(|entry| may_write(spec, &entry.owner));
         own.map(|entry| entry.id()).collect()
     }
 
@@ -186,67 +186,5 @@ impl MetaState {
         });
         let others = Vec::from_iter(remembered.chain(unnamed.map(|(job, _)| *job)));
         latest.into_values().chain(old.into_values()).chain(others)
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-    use crate::access::{Caller, Facts, authorize};
-    use crate::{Change, Ending};
-    use sluice_protocol::{
-        Copies, DataFile, Dataset, Input, Location, Principal, Program, Request, Sharing,
-    };
-
-    fn add(meta: &mut MetaState, name: &str) {
-        let copies = Location::Adopted(vec![("w".into(), Default::default())]);
-        let mut file = DataFile::new(name.into(), 1, Some(crate::hash_of(&name)), copies);
-        file.by_operator = true;
-        let dataset =
-            Dataset { name: name.into(), files: vec![file], copies: Copies::Default }.into();
-        let (token, absences) = Default::default();
-        meta.apply(&Change::Add { dataset, owner: "ada".into(), token, absences });
-        let with = vec![Principal::User("bob".into())];
-        meta.apply(&Change::Share(Sharing { resource: Resource::in_catalog(name), with }));
-    }
-
-    /// Under version 6, this user has counted these of ada's data sets. Returns those for which she is suspected of
-    /// having had a sheet.
-    fn suspected(user: &str, names: &[&str], is_audited: bool) -> Vec<&'static str> {
-        let mut meta = MetaState { replayed: Some(6), ..MetaState::default() };
-        ["cohort", "controls", "other"].iter().for_each(|name| add(&mut meta, name));
-        let inputs = names.iter().map(|&name| Input::Dataset(name.into())).collect();
-        let mut request =
-            Request::Submit(JobSpec::new("old", Program::new("variants", ""), inputs));
-        let datasets_of = &|_: &[_]| Ok(Default::default());
-        let facts = Facts { meta: &meta, proposed: Vec::new(), datasets_of, unix_ms: 7 };
-        let (caller, mut audit) =
-            (Caller { user: user.into(), is_operator: user == "root" }, vec![]);
-        authorize(&facts, &caller, &mut request, &mut audit).unwrap();
-        let Request::Submit(spec) = request else { unreachable!() };
-        meta.apply(&Change::Audit(if is_audited { audit } else { Vec::new() }));
-        meta.apply(&Change::Submit { spec: spec.into(), unix_ms: 7 });
-        meta.end(JobId(1), &Ending::Committed(Vec::new()), &Default::default(), 0, &None);
-        meta.replayed = None;
-        meta.apply(&Change::ColdStart { term: 2, job_gap: 10, id_offset: 1, mark: 1 });
-        add(&mut meta, "new");
-        assert!(meta.naming_jobs().any(|job| job == JobId(1)));
-        let is_suspected =
-            |name: &&str| !meta.possible_old_sheets(&meta.datasets[*name], |_| false).is_empty();
-        ["cohort", "controls", "other", "new"].into_iter().filter(is_suspected).collect()
-    }
-
-    #[test]
-    fn an_old_job_that_does_not_stand_for_its_data_set_may_have_had_a_sheet() {
-        assert_eq!(suspected("ada", &["cohort"], false), ["cohort"]);
-    }
-
-    #[test]
-    fn an_old_job_over_two_data_sets_may_have_had_a_sheet() {
-        let both = ["cohort", "controls"];
-        assert_eq!(suspected("ada", &both, true), both);
-        assert_eq!(suspected("root", &both, true), both);
-        assert!(suspected("bob", &both, true).is_empty());
-        assert_eq!(suspected("ada", &both, false), ["cohort", "controls", "other"]);
     }
 }

@@ -296,17 +296,6 @@ fn equal_content_at_another_path_gives_no_access_to_a_stand_in() {
 
 #[cfg(test)]
 #[test]
-fn a_log_of_version_6_tells_which_stand_ins_were_dropped() {
-    let (mut meta, blob, hash) = (MetaState::default(), BlobId(3 << 62), ContentHash::of(b"ACGT"));
-    let added = vec![StandIn { blob, bytes: 4, hash, origin: hash }];
-    let changes = [(added, BTreeSet::new()), (Vec::new(), [blob].into())];
-    meta.replay(6, &changes.map(|(added, dropped)| crate::Change::StandIns { added, dropped }));
-    assert_eq!(meta.stand_in_blobs.id_by_content(blob), Some(StandIn::id_of(hash)));
-    assert_eq!(meta.stand_in_blobs.given_up_in(StandIn::id_of(hash)), Some(0));
-}
-
-#[cfg(test)]
-#[test]
 fn a_lost_history_claims_only_the_stand_ins_that_it_has_not_withdrawn() {
     let [hers, his, other] = [b"a", b"b", b"c"].map(|content| ContentHash::of(content));
     let (dataset, blobs) = (String::from("newer"), [hers, his].map(StandIn::id_of).into());

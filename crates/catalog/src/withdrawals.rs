@@ -12,7 +12,6 @@ use crate::cohort::MemberKey;
 use crate::{DatasetEdit, Entry, MetaState};
 use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
-use sluice_protocol::encoding::since;
 use sluice_protocol::{
     Attachment, Consent, ContentHash, DataFile, Fact, FileKey, FileLabels, JobId, LabelRules,
     Location, Marked, NamedBy, Program, Refusal, TracedFile, name_hash,
@@ -35,16 +34,12 @@ pub(crate) struct Withdrawals {
     /// The latest [`MAX_WITHDRAWN`] that were undone: each label's hash, and the jobs that were accepted meanwhile.
     pub ended: VecDeque<(u64, RangeInclusive<JobId>)>,
     /// The latest [`MAX_FORMER_FILES`] that any edit has taken out, each after the hashes of the labels that it declared.
-    #[serde(with = "since::OptionalField::<7>")]
     pub former: VecDeque<(Vec<u64>, TracedFile)>,
     /// No job of an earlier release up to this one had a sheet that still counts. A withdrawal has settled that, or
     /// the data set is newer.
-    #[serde(with = "since::OptionalField::<7>")]
     pub no_sheet_until: Option<JobId>,
     /// Whether one was [made again](recall) while the data set could not be edited.
-    #[serde(with = "since::OptionalField::<7>")]
     has_unedited_files: bool,
-    #[serde(with = "since::OptionalField::<7>")]
     expired: VecDeque<Arc<expired::ExpiredOutput>>,
 }
 
@@ -54,7 +49,6 @@ pub(crate) struct Withdrawal {
     pub last_job: JobId,
     pub files: Vec<TracedFile>,
     /// Whether the files that it dropped were also traced under the others who were absent. Version 6 did not do that.
-    #[serde(with = "since::OptionalField::<7>")]
     pub traces_absent: bool,
 }
 
@@ -68,13 +62,10 @@ pub struct ConsentChange {
     withdrawn: FilesByLabel,
     readmitted: Vec<u64>,
     /// All labels of the files that it drops or marks, after the job that gave them and its sheet.
-    #[serde(with = "since::OptionalField::<7>")]
     pub(crate) taken: (Option<JobId>, NamedBy, BTreeMap<MemberKey, Vec<String>>),
     /// See [`Withdrawals::no_sheet_until`].
-    #[serde(with = "since::OptionalField::<7>")]
     no_sheet_until: Option<JobId>,
     /// See [`Withdrawal::traces_absent`].
-    #[serde(with = "since::OptionalField::<7>")]
     traces_absent: bool,
 }
 
@@ -395,16 +386,11 @@ impl Entry {
     }
 
     /// Its withdrawals, once this edit has been made after that job.
-    pub(crate) fn withdrawals_after(
-        &self,
-        edit: &DatasetEdit,
-        last_job: u64,
-        is_old_log: bool,
-    ) -> Arc<Withdrawals> {
+    pub(crate) fn withdrawals_after(&self, edit: &DatasetEdit, last_job: u64) -> Arc<Withdrawals> {
         let mut withdrawals = self.withdrawals.clone();
         if let Some(change) = &edit.consent {
             Arc::make_mut(&mut withdrawals).apply(change, JobId(last_job));
-        } else if !is_old_log && !withdrawals.ended.is_empty() {
+        } else if !withdrawals.ended.is_empty() {
             for file in &edit.added.files {
                 for label in self.withdrawals.wrongly_barring(file) {
                     let withdrawal = Arc::make_mut(&mut withdrawals).current.get_mut(&label);
@@ -475,7 +461,7 @@ impl MetaState {
     /// Keeps the keys of the files that an edit is about to drop or replace. A later withdrawal finds by them
     /// the outputs that have her reads, and do not name her.
     pub(crate) fn trace_former_files(&mut self, DatasetEdit { added, edit, .. }: &DatasetEdit) {
-        let is_kept = !self.replays(6) && !Attachment::is_dataset(&added.name);
+        let is_kept = !Attachment::is_dataset(&added.name);
         let Some(entry) = self.datasets.get_mut(&added.name).filter(|_| is_kept) else { return };
         let names = added.files.iter().map(|file| &file.name);
         let mut leaving = entry.files_named(names.chain(&edit.remove));
@@ -507,8 +493,7 @@ impl MetaState {
         before: &Arc<Withdrawals>,
         asked: &[u64],
     ) {
-        let has_news =
-            |entry: &&Entry| !Arc::ptr_eq(&entry.withdrawals, before) && !self.replays(6);
+        let has_news = |entry: &&Entry| !Arc::ptr_eq(&entry.withdrawals, before);
         let Some(entry) = self.datasets.get(name).filter(has_news) else { return };
         let (before, after) = (&before.current, &entry.withdrawals.current);
         let labels = BTreeSet::from_iter(before.keys().chain(after.keys())).into_iter();

@@ -145,7 +145,7 @@ impl MetaState {
     pub(super) fn change_service(&mut self, worker: &str, change: impl FnOnce(&mut MetaState)) {
         let (was_in, is_new) = (self.is_in_service(worker), !self.workers.contains(worker));
         change(self);
-        if self.is_in_service(worker) == was_in || self.replays(6) {
+        if self.is_in_service(worker) == was_in {
             return;
         }
         if is_new {
@@ -174,9 +174,7 @@ impl MetaState {
     }
 
     pub(super) fn note_joining(&mut self, worker: &str) {
-        if !self.replays(6) {
-            self.memos.roster_changes.push((worker.into(), RosterStep::Joined));
-        }
+        self.memos.roster_changes.push((worker.into(), RosterStep::Joined));
     }
 
     fn note_service(&mut self, worker: String, is_in: bool) {
@@ -218,14 +216,12 @@ impl MetaState {
 
     /// Follows a cold start.
     pub(super) fn call_witnesses(&mut self) {
-        if !self.replays(6) {
-            self.memos.witnesses.counted = self.witnesses().cloned().collect();
-            self.memos.witnesses.epochs.insert(self.id_offset);
-        }
+        self.memos.witnesses.counted = self.witnesses().cloned().collect();
+        self.memos.witnesses.epochs.insert(self.id_offset);
     }
 
     pub(super) fn note_drained_witness(&mut self, worker: &str, is_draining: bool) {
-        match is_draining && self.memos.doubt.is_some() && !self.replays(6) {
+        match is_draining && self.memos.doubt.is_some() {
             true => self.memos.witnesses.given_up.insert(worker.into()),
             false => self.memos.witnesses.given_up.remove(worker),
         };

@@ -142,6 +142,7 @@ impl<S: State> Applied<S> {
                         return self.state.replay(version, body).map_err(unreadable);
                     }
                     let batch: Batch<S::Change> = decode(version, body).map_err(unreadable)?;
+                    self.state.upgrade().map_err(unreadable)?;
                     self.log_version = self.log_version.max(version);
                     batch.into_iter().for_each(|change| self.change(log_id.leader_id.term, change));
                 }
@@ -221,7 +222,8 @@ impl<S: State> RaftSnapshotBuilder<Types> for StateMachine<S> {
     async fn build_snapshot(&mut self) -> io::Result<Snapshot> {
         let build = |machine: Self| {
             let applied = machine.lock();
-            let (meta, version) = (applied.meta.clone(), applied.log_version);
+            let meta = applied.meta.clone();
+            let version = applied.state.old_version().unwrap_or(applied.log_version);
             let content: SnapshotContent<S> = (applied.state.clone(), applied.unfinished.clone());
             drop(applied);
             Ok((meta, Bytes::from(encode_versioned(version, &content)?)))

@@ -47,13 +47,10 @@ pub struct Versions {
 
 impl Versions {
     /// Those that this build speaks, on every connection.
-    pub const SUPPORTED: Versions = Versions { oldest: 7, newest: 7 };
+    pub const SUPPORTED: Versions = Versions { oldest: 8, newest: 8 };
 
     /// The oldest version in which stored bytes can still be read, by a migration.
     pub const OLDEST_STORED: Version = 3;
-
-    /// The oldest version whose stored bytes the live types describe, with the help of [`since`].
-    pub const OLDEST_LIVE: Version = 6;
 
     /// The newest version that both sides speak. The error says which side to upgrade.
     pub fn negotiate(self, theirs: Versions) -> io::Result<Version> {
@@ -67,15 +64,15 @@ impl Versions {
         )))
     }
 
-    /// Decodes what [`encode_versioned`] wrote, and also returns its version. If the live types
-    /// do not describe the bytes, `migrate` reads them.
+    /// Decodes what [`encode_versioned`] wrote, and also returns its version. If that is no longer
+    /// spoken, `migrate` reads the bytes.
     pub fn decode_stored<T: DeserializeOwned>(
         self,
         bytes: &[u8],
         migrate: impl FnOnce(Version, &[u8]) -> io::Result<T>,
     ) -> io::Result<(Version, T)> {
         let (version, body) = self.split_stored(bytes)?;
-        let is_live = version >= Versions::OLDEST_LIVE;
+        let is_live = version >= self.oldest;
         Ok((version, if is_live { decode(version, body) } else { migrate(version, body) }?))
     }
 
@@ -263,21 +260,6 @@ pub mod since {
         }
     }
 
-    /// A field that only older versions have. Newer ones read it as its default.
-    pub struct Removed<const V: Version>;
-
-    impl<const V: Version> Removed<V> {
-        pub fn serialize<T: Serialize, S: Serializer>(value: &T, to: S) -> Result<S::Ok, S::Error> {
-            if VERSION.get() < V { value.serialize(to) } else { to.serialize_unit() }
-        }
-
-        pub fn deserialize<'de, T: Deserialize<'de> + Default, D: Deserializer<'de>>(
-            from: D,
-        ) -> Result<T, D::Error> {
-            if VERSION.get() < V { T::deserialize(from) } else { Ok(T::default()) }
-        }
-    }
-
     /// A variant, which must come last in its enum and hold one value. An older version refuses to
     /// encode or decode it.
     pub struct Variant<const V: Version>;
@@ -334,7 +316,7 @@ mod tests {
         let ours = Versions { oldest: 7, newest: 7 };
         let stored = |version| encode_versioned(version, &7u64).unwrap();
         let read = |version| ours.decode_stored(&stored(version), |_, _| Ok(0u64));
-        assert_eq!([5, 6, 7].map(|version| read(version).unwrap()), [(5, 0), (6, 7), (7, 7)]);
+        assert_eq!([5, 6, 7].map(|version| read(version).unwrap()), [(5, 0), (6, 0), (7, 7)]);
         assert!(read(8).unwrap_err().to_string().contains("run a newer release"));
         assert!(read(2).unwrap_err().to_string().contains("run an older release"));
     }

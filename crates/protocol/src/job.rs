@@ -31,11 +31,11 @@ pub struct Program {
     #[serde(default)]
     pub labels: Arc<crate::LabelRules>,
     /// The operator who has submitted it, if `user` is not her name. The leader fills this in, until the job ends.
-    #[serde(default, with = "crate::encoding::since::OptionalField::<7>")]
+    #[serde(default)]
     pub submitter: Option<Arc<String>>,
     /// What those with whom the job is shared get in place of its options, if these tell of its input. It is empty if it
     /// is in the attachment [`Attachment::SHARED_OPTIONS`].
-    #[serde(default, with = "crate::encoding::since::OptionalField::<7>")]
+    #[serde(default)]
     pub shared_options: Option<Arc<String>>,
 }
 

@@ -6,7 +6,6 @@
 //!
 //! The catalog keeps only the [`name_hash`] of a withdrawn label.
 
-use crate::encoding::since;
 use crate::{ContentHash, JobId, MemberId, name_hash};
 use serde::{Deserialize, Serialize};
 use std::collections::{BTreeMap, BTreeSet};
@@ -76,11 +75,10 @@ pub struct LabelRules {
     /// them there, because its options name that file's records otherwise, must fail.
     pub marked_files: BTreeMap<u64, BTreeMap<u64, Marked>>,
     /// Where its labels come from.
-    #[serde(with = "since::OptionalField::<7>")]
     pub names: NamedBy,
     /// For those of the `marked_files` whose labels came from a sample sheet, and by the same keys. A client may send those
     /// that [version 6 did not keep](OLD_WITHDRAWAL), or empty ones if it has found that there was no sheet.
-    #[serde(default, with = "since::OptionalField::<7>")]
+    #[serde(default)]
     pub sheet_lines: BTreeMap<u64, BTreeMap<u64, SheetLines>>,
 }
 

@@ -113,7 +113,6 @@ pub struct TracedFile {
     /// What ordinary outputs have called it.
     pub aliases: BTreeSet<ContentHash>,
     /// Her part of it, if it has stayed and a sample sheet has told that.
-    #[serde(with = "crate::encoding::since::OptionalField::<7>")]
     pub sheet_lines: crate::SheetLines,
 }
 

@@ -152,7 +152,7 @@ impl Config {
 
     pub(crate) fn backup(&self) -> Result<Option<MetaState>> {
         let Some(path) = &self.restore else { return Ok(None) };
-        let backup = std::fs::read(path).and_then(|bytes| MetaState::from_backup(&bytes));
+        let backup = std::fs::read(path).and_then(|bytes| sluice_migrations::read_backup(&bytes));
         backup.map(Some).with_context(|| format!("cannot restore {}", path.display()))
     }
 

@@ -7,8 +7,8 @@
 
 use crate::Handle;
 use crate::leader_thread::LeaderThread;
-use crate::leadership::ReplicatedMeta;
 use crate::pacing::Pacing;
+use crate::replicated::ReplicatedMeta;
 use rustc_hash::FxHashMap;
 use sluice_consensus::Proposer;
 use sluice_coordinator::{Change, Command, Event, Leader, Lobby, SessionId};

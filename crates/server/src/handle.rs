@@ -1,7 +1,7 @@
 //! The scheduler as other parts of its own process see it.
 
 use crate::Status;
-use crate::leadership::ReplicatedMeta;
+use crate::replicated::ReplicatedMeta;
 use crate::session::{Caller, NewSession};
 use sluice_consensus::Member;
 use sluice_protocol::{FromLeader, Hello, Refusal, Reply, Request, Role};

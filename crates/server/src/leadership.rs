@@ -4,14 +4,12 @@
 use crate::Handle;
 use crate::driver::Driver;
 use crate::leader_thread::LeaderThread;
+use crate::replicated::ReplicatedMeta;
 use crate::session::{Link, NewSession};
 use anyhow::{Context, Result};
 use futures_util::FutureExt;
-use serde::{Deserialize, Serialize};
-use sluice_catalog::migrations;
-use sluice_consensus::{History, LeaderEvent, LeaderTerm, Member, State};
+use sluice_consensus::{LeaderEvent, LeaderTerm, Member};
 use sluice_coordinator::{Change, Leader, MetaState, Policies, Settings, SpareTime};
-use sluice_protocol::encoding::Version;
 use sluice_wire::{Role, Security};
 use std::convert::Infallible;
 use std::io;
@@ -29,36 +27,6 @@ const REVOCATIONS_INTERVAL: Duration = Duration::from_millis(250);
 const MAX_WAITING_MESSAGES: usize = 4096;
 /// The most messages that are handled before what they cause is sent.
 const MESSAGES_PER_ROUND: usize = 128;
-
-/// The metadata, as the state that Raft replicates.
-#[derive(Clone, Default, Serialize, Deserialize)]
-pub struct ReplicatedMeta(MetaState);
-
-impl State for ReplicatedMeta {
-    type Change = Change;
-
-    fn apply(&mut self, change: &Change) {
-        self.0.apply(change);
-    }
-
-    fn replay(&mut self, version: Version, batch: &[u8]) -> std::io::Result<()> {
-        migrations::replay(&mut self.0, version, batch)
-    }
-
-    fn migrate(version: Version, snapshot: &[u8]) -> std::io::Result<(Self, Vec<u8>)> {
-        let (meta, unfinished) = migrations::snapshot(version, snapshot)?;
-        Ok((ReplicatedMeta(meta), unfinished))
-    }
-
-    fn history(&self) -> History {
-        let (origin, starts) = self.0.history();
-        History { origin, starts }
-    }
-
-    fn epoch(&self) -> Option<u64> {
-        self.0.epoch()
-    }
-}
 
 pub struct Leadership {
     pub handle: Handle,
@@ -206,7 +174,7 @@ pub async fn follow_revocations(member: Arc<Member<ReplicatedMeta>>, security: S
     loop {
         tokio::time::sleep(REVOCATIONS_INTERVAL).await;
         let (member, security) = (member.clone(), security.clone());
-        let update = move || security.revoke(member.read_local(|meta| meta.0.revocations()));
+        let update = move || security.revoke(member.read_local(ReplicatedMeta::revocations));
         let _ = tokio::task::spawn_blocking(update).await;
     }
 }
@@ -218,7 +186,9 @@ async fn next_term_with_cluster_id(
     backup: Option<Arc<MetaState>>,
 ) -> io::Result<(LeaderTerm<ReplicatedMeta>, MetaState)> {
     'elections: loop {
-        let (mut leader_term, ReplicatedMeta(mut meta)) = member.next_term().await?;
+        let (mut leader_term, replicated) = member.next_term().await?;
+        // If an old catalog cannot be converted, that shows here, while the old release can still read the log.
+        let mut meta = tokio::task::spawn_blocking(|| replicated.into_live()).await??;
         let (term, since, backup) = (leader_term.term(), member.running_since(), backup.as_deref());
         if backup.is_some() && meta.cluster().is_some() {
             tracing::warn!("--restore is ignored, because the schedulers' folders are not empty");

@@ -34,7 +34,10 @@ pub fn save(path: &Path, backup: &[u8]) -> Result<Option<PathBuf>> {
         "it exists and is not a backup; choose another name"
     );
     file.read_to_end(&mut old)?;
-    let is_obsolete = match (MetaState::from_backup(&old), MetaState::from_backup(backup)) {
+    let is_obsolete = match (
+        sluice_migrations::read_backup(&old),
+        sluice_migrations::read_backup(backup),
+    ) {
         (Ok(old), Ok(new)) if old.cluster() != new.cluster() => bail!(
             "it holds a backup of another cluster. If the schedulers have lost their disks, start \
              them from it with --restore; otherwise choose another name"

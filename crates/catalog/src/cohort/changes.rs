@@ -9,7 +9,6 @@ use super::{
 use crate::{Change, Ending, MetaState, output_name};
 use rustc_hash::FxHashSet;
 use serde::{Deserialize, Serialize};
-use sluice_protocol::encoding::since;
 use sluice_protocol::{
     BasePart, BatchLabel, Block, DataFile, JobId, JobSpec, Legend, Location, MemberId, Members,
     Partition, Refusal,
@@ -30,7 +29,6 @@ pub enum StoreChange {
         files: Vec<MemberKey>,
         blank: Members,
         blobs: Vec<BasePart>,
-        #[serde(with = "since::Field::<7>")]
         names: Vec<Names>,
     },
     /// Replaces some batches by one, or by none if no member is left. Their other members leave the store.
@@ -153,7 +151,6 @@ impl Store {
         replaced: &[BatchId],
         members: &Members,
         blobs: &[BasePart],
-        is_of_an_old_log: bool,
     ) -> Vec<(Vec<Range<u64>>, Fate)> {
         let is_replaced = |batch: &Arc<Batch>| replaced.contains(&batch.id());
         let place = self.batches.iter().position(is_replaced).unwrap_or(0);
@@ -167,13 +164,6 @@ impl Store {
             }
             let left = batch.members.difference(members);
             self.held = self.held.difference(&left);
-            // Version 6 erased every member that left.
-            if is_of_an_old_log {
-                let fate = if left.is_empty() { Fate::Expired } else { Fate::Removed };
-                leaving.push((self.traces.give_up(&batch.blobs, fate), fate));
-                leaving.push((self.traces.erase(&left), Fate::Removed));
-                continue;
-            }
             for (member, key) in batch.files().filter(|(member, _)| left.contains(*member)) {
                 self.spare(member, *key);
             }
@@ -296,7 +286,7 @@ impl MetaState {
 
     /// Makes a change that has passed its check.
     pub(crate) fn change_store(&mut self, id: StoreId, change: &StoreChange) {
-        let (last_job, is_of_an_old_log) = (self.last_job, self.replays(6));
+        let last_job = self.last_job;
         let twin = if let StoreChange::Head(version) = change { version.twin } else { None };
         let twin = twin.filter(|job| !self.is_outdated(*job));
         if let StoreChange::Head(_) | StoreChange::Remove = change {
@@ -336,7 +326,7 @@ impl MetaState {
             | StoreChange::Carve { first, files, blobs } => {
                 let members = numbered(*first, files);
                 let batch = store.new_batch(&members, files.clone(), blobs);
-                store.appends.extend((!is_of_an_old_log).then_some((*first, batch.id().0)));
+                store.appends.extend([(*first, batch.id().0)]);
                 store.add_batch(batch);
                 match change {
                     StoreChange::Append { blank, names, .. } => {
@@ -347,7 +337,7 @@ impl MetaState {
                 }
                 let left = store.files.append(&members, files);
                 let entry = self.datasets.get(&store.dataset).filter(|_| store.is_attached);
-                if let Some(entry) = entry.filter(|_| !left.is_empty() && !is_of_an_old_log) {
+                if let Some(entry) = entry.filter(|_| !left.is_empty()) {
                     store.keep_late_originals(entry);
                 }
                 store.release(last_job, Release::Members(left));
@@ -357,10 +347,10 @@ impl MetaState {
             StoreChange::Merge { replaced, members, blobs } => {
                 // A store of version 6 has yet to hear of the withdrawals from its data set.
                 let entry = self.datasets.get(&store.dataset);
-                if let Some(entry) = entry.filter(|_| store.is_attached && !is_of_an_old_log) {
+                if let Some(entry) = entry.filter(|_| store.is_attached) {
                     store.follow_withdrawals(entry);
                 }
-                for (runs, fate) in store.merge(replaced, members, blobs, is_of_an_old_log) {
+                for (runs, fate) in store.merge(replaced, members, blobs) {
                     self.dispose(runs, fate);
                 }
             }
@@ -461,9 +451,7 @@ impl MetaState {
             store.readers.insert(job, spec.user.clone());
         }
         // A log that is rolled back to the middle of this job thus learns that its blobs are an output's.
-        if !self.replays(6) {
-            self.remember([sluice_protocol::Fact::Version]);
-        }
+        self.remember([sluice_protocol::Fact::Version]);
         Ok(version.files())
     }
 }

@@ -239,8 +239,7 @@ impl Store {
 impl MetaState {
     /// Follows a cold start. What an unfinished job was making may be committed in the history that is lost.
     pub(crate) fn spare_unfinished_work(&mut self) {
-        let is_read =
-            |store: &&Store| !self.replays(6) && self.first_reader(&store.dataset).is_some();
+        let is_read = |store: &&Store| self.first_reader(&store.dataset).is_some();
         for id in Vec::from_iter(self.stores.values().filter(is_read).map(|store| store.id)) {
             if let Some(store) = self.stores.get_mut(&id) {
                 store.erasures.spared.extend(store.traces.doubt());
@@ -251,9 +250,7 @@ impl MetaState {
 
     /// Follows a cold start, which an upgrade is too.
     pub(crate) fn keep_old_originals(&mut self) {
-        let is_of_an_old_log = self.replays(6);
-        for store in self.stores.values_mut().filter(|store| store.is_attached && !is_of_an_old_log)
-        {
+        for store in self.stores.values_mut().filter(|store| store.is_attached) {
             if let Some(entry) = self.datasets.get(&store.dataset) {
                 store.keep_old_originals(&entry.dataset.files);
             }

@@ -29,9 +29,7 @@ impl MetaState {
     /// An ordinary job is about to commit.
     pub(crate) fn note_fill(&mut self, job: JobId) {
         let Some(spec) = self.jobs.get(&job).map(|record| &record.spec) else { return };
-        if let Some(name) =
-            dataset_of(spec).filter(|_| self.is_worth_filling(spec) && !self.replays(6))
-        {
+        if let Some(name) = dataset_of(spec).filter(|_| self.is_worth_filling(spec)) {
             self.fills.0.insert(name.clone(), (job, spec.clone()));
         }
     }

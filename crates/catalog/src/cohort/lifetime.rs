@@ -56,7 +56,6 @@ impl Store {
 impl MetaState {
     /// Follows the latest edit of a data set, which can still be undone.
     pub(crate) fn edit_stores(&mut self, name: &str) {
-        let is_of_an_old_log = self.replays(6);
         let Some(entry) = self.datasets.get(name) else { return };
         let Some((removed, added)) = entry.latest_edit() else { return };
         let source = |file| MemberKey::of(file).map(Source::File);
@@ -69,21 +68,17 @@ impl MetaState {
             let left = store.files.edit(removed, added, &entry.dataset.files);
             store.traces.withdraw(|source| dropped.contains(source));
             store.release(self.last_job, Release::Members(left));
-            if !is_of_an_old_log {
-                let files = &entry.dataset.files;
-                store.keep_originals(removed, &files[files.len() - added..]);
-            }
+            let files = &entry.dataset.files;
+            store.keep_originals(removed, &files[files.len() - added..]);
         }
         self.erase_for(name);
     }
 
     /// Erases what a change to a data set's files has made due.
     pub(super) fn erase_for(&mut self, name: &str) {
-        let (mut runs, is_of_an_old_log) = (Vec::new(), self.replays(6));
+        let mut runs = Vec::new();
         let awaited = self.awaited_carvings(name);
-        for store in
-            self.stores.values_mut().filter(|store| store.dataset == name && !is_of_an_old_log)
-        {
+        for store in self.stores.values_mut().filter(|store| store.dataset == name) {
             if let Some(entry) = self.datasets.get(name).filter(|_| store.is_attached) {
                 store.follow_withdrawals(entry);
             }
@@ -116,7 +111,7 @@ impl MetaState {
     pub(crate) fn take_out_of_stores(&mut self, name: &str, fate: Fate) -> bool {
         self.survey_stores(name);
         self.forget_fill(name);
-        let (mut was_version, is_expiry) = (false, fate == Fate::Expired && !self.replays(6));
+        let (mut was_version, is_expiry) = (false, fate == Fate::Expired);
         for store in self.stores.values_mut() {
             let Resource::Job(job) = Resource::in_catalog(name) else { break };
             store.traces.withdraw(|source| match source {

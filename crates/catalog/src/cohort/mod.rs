@@ -29,7 +29,6 @@ pub use traces::Source;
 
 use crate::MetaState;
 use serde::{Deserialize, Serialize};
-use sluice_protocol::encoding::since;
 use sluice_protocol::{
     BasePart, BlobId, CohortSpec, CohortUse, ContentHash, DataFile, Input, JobId, JobSpec,
     MemberId, Members, Partition, PartitionBounds, Resource,
@@ -135,17 +134,12 @@ pub struct Store {
     readers: BTreeMap<JobId, String>,
     released: VecDeque<lifetime::Released>,
     traces: traces::Traces,
-    #[serde(with = "since::Field::<7>")]
     erasures: erasure::Erasures,
     /// The first blob of each append since version 7, by its first member.
-    #[serde(with = "since::Field::<7>")]
     appends: BTreeMap<MemberId, BlobId>,
-    #[serde(with = "since::Field::<7>")]
     carvings: carving::Carvings,
-    #[serde(with = "since::Field::<7>")]
     finds: found::Finds,
     /// The members that are [to be made again](StoreChange::Renew).
-    #[serde(with = "since::Field::<7>")]
     pub to_renew: Members,
 }
 

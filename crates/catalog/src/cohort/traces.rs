@@ -9,7 +9,6 @@
 
 use super::MemberKey;
 use serde::{Deserialize, Serialize};
-use sluice_protocol::encoding::since;
 use sluice_protocol::{BasePart, BlobId, JobId, MemberId, Members};
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
@@ -44,7 +43,6 @@ pub(super) struct Traces {
     runs: BTreeMap<u64, Trace>,
     begun: u64,
     /// So many were begun before the latest cold start. Only those can be committed in a history that is lost.
-    #[serde(with = "since::Field::<7>")]
     in_doubt: u64,
 }
 

@@ -45,11 +45,8 @@ impl MetaState {
         }
         let blobs = blocks(&output.dataset.files).map(|(_, block)| block.blob.0).collect();
         let traced = Arc::new(ExpiredOutput { marks, blobs, job, whole_files });
-        let is_kept = !self.replays(6);
         let is_source = |entry: &&mut Entry| {
-            is_kept
-                && matches!(entry.origin, Origin::Client { .. })
-                && sources.contains(&entry.id())
+            matches!(entry.origin, Origin::Client { .. }) && sources.contains(&entry.id())
         };
         for entry in self.datasets.values_mut().filter(is_source) {
             let (all, mut items) = (&mut Arc::make_mut(&mut entry.withdrawals).expired, 0);

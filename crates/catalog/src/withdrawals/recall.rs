@@ -218,7 +218,7 @@ impl MetaState {
             self.reprieve_recalled(name);
         } else if let Some(entry) = self.datasets.get_mut(name) {
             // Its files cannot be edited, but every job still leaves her out.
-            entry.withdrawals = entry.withdrawals_after(&edit, self.last_job, false);
+            entry.withdrawals = entry.withdrawals_after(&edit, self.last_job);
             Arc::make_mut(&mut entry.withdrawals).has_unedited_files = true;
         }
     }

@@ -12,7 +12,7 @@ use sluice_catalog::access::Caller;
 use sluice_catalog::attachments;
 use sluice_catalog::cohort::StoreChange;
 use sluice_catalog::limits::{check_job, check_name, check_request, size_of};
-use sluice_catalog::migrations::hashes::adopt_options;
+use sluice_catalog::request_hashes::adopt_options;
 use sluice_catalog::{
     Change, Ending, Entry, MetaState, Origin, blocks, hash_of, identity, output_name,
 };

@@ -8,12 +8,13 @@ mod samples;
 use samples::lines;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
-use sluice_catalog::migrations::{self, frozen};
 use sluice_consensus::encoded;
 use sluice_coordinator::{Change, MetaState};
-use sluice_mapreduce::kept::Contents;
+use sluice_migrations::OldCatalog;
 use sluice_protocol::encoding::{Version, Versions, decode, since};
 use sluice_protocol::{FromLeader, Instead, ToLeader};
+use sluice_v7::earlier::frozen;
+use sluice_v7::protocol::encoding as frozen_encoding;
 use sluice_wire::Opening;
 use std::path::Path;
 use std::{env, fs};
@@ -52,48 +53,51 @@ fn bytes_of(line: &str) -> Vec<u8> {
     (0..hex.len()).step_by(2).map(byte).collect()
 }
 
-const FREEZE: &str = "old bytes pass through a type that has changed; mark what is new with `since`, or freeze its old form in \
-                      crates/catalog/src/migrations";
+const FROZEN: &str = "a type in crates/migrations/v7 has changed, which none may";
 
-/// Such a version is never written, so variants may be added after those that it had.
+/// The types of versions 6 and 7 have gained variants after those that the former had.
 #[test]
-fn what_was_stored_in_a_version_that_is_no_longer_spoken_still_means_the_same() {
-    for version in Versions::OLDEST_STORED..Versions::SUPPORTED.oldest {
-        let is_live = version >= Versions::OLDEST_LIVE;
-        let now = match is_live {
-            true => stored_lines::<Change, MetaState>(version),
-            false => stored_lines::<frozen::Change, frozen::MetaState>(version),
-        };
+fn all_that_an_old_version_could_store_is_replayed_and_converted() {
+    for version in Versions::OLDEST_STORED..=OldCatalog::VERSION {
+        let now = frozen_encoding::at_version(version, || match version {
+            ..6 => stored_lines::<frozen::Change, frozen::MetaState>(version),
+            _ => stored_lines::<sluice_v7::Change, sluice_v7::MetaState>(version),
+        });
         for line in released(&format!("{version}.txt")).lines() {
-            let mut meta = MetaState::default();
-            let read = match line.split_once(' ').unwrap().0 {
+            let old = match line.split_once(' ').unwrap().0 {
                 "LogBatch" => {
-                    |meta: &mut _, version, bytes: &[u8]| migrations::replay(meta, version, bytes)
+                    let mut old = OldCatalog::default();
+                    old.replay(version, &bytes_of(line)).unwrap();
+                    old
                 }
-                "Snapshot" if is_live => |_: &mut _, version, bytes: &[u8]| {
-                    decode::<encoded::Snapshot<MetaState>>(version, bytes).map(drop)
-                },
-                "Snapshot" => |_: &mut _, version, bytes: &[u8]| {
-                    migrations::snapshot(version, bytes).map(drop)
-                },
+                "Snapshot" => OldCatalog::from_snapshot(version, &bytes_of(line)).unwrap().0,
                 _ => continue,
             };
-            assert!(now.iter().any(|it| it == line), "{FREEZE}. Version {version} had: {line}");
-            read(&mut meta, version, &bytes_of(line)).unwrap();
+            assert!(now.iter().any(|own| own == line), "{FROZEN}. Version {version} had: {line}");
+            if let Err(error) = old.convert() {
+                panic!("version {version}: {error}");
+            }
         }
     }
 }
 
-/// Their withdrawals are of the type that the log has.
 #[test]
 fn what_old_workers_stored_still_means_the_same() {
-    let now = [
-        lines::<frozen::Trailer<Contents>>("Trailer-4", 4),
-        lines::<frozen::Trailer<Contents>>("Trailer-5", 5),
-    ];
+    let now = [4, 5].map(|version| {
+        let name = format!("Trailer-{version}");
+        frozen_encoding::at_version(version, || lines::<frozen::Trailer>(&name, version))
+    });
     let pinned = Vec::from_iter(released("worker-files.txt").lines().map(String::from));
     let changes = difference(&pinned, &now.concat());
-    assert!(changes.is_empty(), "{changes}{FREEZE}");
+    assert!(changes.is_empty(), "{changes}{FROZEN}");
+}
+
+/// A worker that cannot read its memos only warns.
+#[test]
+fn every_kind_of_memo_that_an_old_worker_may_hold_is_converted() {
+    for line in lines::<Vec<sluice_v7::protocol::Memo>>("Memos", OldCatalog::VERSION) {
+        sluice_migrations::memos(OldCatalog::VERSION, &bytes_of(&line)).unwrap();
+    }
 }
 
 /// The lines that only one side has, as in a diff.

@@ -29,8 +29,7 @@ pub fn alter(
     change: impl FnOnce(&mut sluice_coordinator::MetaState),
 ) {
     let mut meta =
-        sluice_coordinator::MetaState::from_backup(&fs::read(sandbox.path(backup)).unwrap())
-            .unwrap();
+        sluice_migrations::read_backup(&fs::read(sandbox.path(backup)).unwrap()).unwrap();
     change(&mut meta);
     fs::write(sandbox.path(backup), meta.to_backup().unwrap()).unwrap();
 }

@@ -7,10 +7,8 @@
 use crate::files::chunks_read::ChunksRead;
 use crate::state::{Audience, KeptRun};
 use serde::{Deserialize, Serialize};
-use sluice_catalog::migrations::{self, KeptTrailer};
 use sluice_mapreduce::kept::{Contents, ReusedRun, read_trailer, write_trailer};
 use sluice_mapreduce::remove_tree;
-use sluice_protocol::encoding::Version;
 use sluice_protocol::{Accumulators, FileKey, JobId, Mapped, PlainFile, RecordBoundaries, Split};
 use sluice_store::{Store, Use};
 use std::os::unix::fs::DirBuilderExt;
@@ -53,21 +51,6 @@ impl Trailer {
         let Mapped { boundaries, took, reading, .. } = *mapped;
         let (watermark, accumulators) = (mapped.watermark.clone(), accumulators.clone());
         Trailer { contents, boundaries, watermark, took, reading, accumulators, stamp, chunks_read }
-    }
-
-    fn migrate(version: Version, bytes: &[u8]) -> io::Result<Trailer> {
-        let KeptTrailer { contents, boundaries, watermark, took, reading, accumulators, stamp } =
-            migrations::kept_trailer(version, bytes)?;
-        Ok(Trailer {
-            contents,
-            boundaries,
-            watermark,
-            took,
-            reading,
-            accumulators,
-            stamp,
-            chunks_read: None,
-        })
     }
 
     /// What the map reported, without its samples.
@@ -135,7 +118,7 @@ impl KeptFolder {
         read_trailer(
             &self.path(run),
             &name(&KeptRun { bytes: 0, is_spare: false, ..*run }),
-            Trailer::migrate,
+            sluice_migrations::kept_trailer,
         )
     }
 

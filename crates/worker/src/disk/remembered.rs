@@ -2,7 +2,7 @@
 
 use serde::Serialize;
 use serde::de::DeserializeOwned;
-use sluice_catalog::{hash_of, migrations};
+use sluice_catalog::hash_of;
 use sluice_protocol::encoding::{Version, Versions, encode_versioned};
 use sluice_protocol::{Fact, Memo};
 use sluice_store::{Health, Store, Volume};
@@ -108,7 +108,7 @@ pub fn voids_runs_by_path(memo: &Memo) -> bool {
 /// Whether one of these disks was out when the runs by path were dropped from another.
 pub fn has_any_missed_a_withdrawal<'a>(disks: impl Iterator<Item = &'a Volume>) -> bool {
     let lists = BTreeSet::from_iter(disks.map(|disk| {
-        let memos = read(disk.root().join(MEMOS_FILE), migrations::memos);
+        let memos = read(disk.root().join(MEMOS_FILE), sluice_migrations::memos);
         BTreeSet::from_iter(memos.into_iter().filter(voids_runs_by_path).map(|memo| memo.id))
     }));
     lists.len() > 1

@@ -20,7 +20,6 @@ use crate::worker::Worker;
 use crate::{Config, input::examination, session::speed};
 use anyhow::Context;
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
-use sluice_catalog::migrations;
 use sluice_exchange::Exchange;
 use sluice_mapreduce::{Host, Registry};
 use sluice_protocol::encoding;
@@ -196,7 +195,7 @@ impl Node {
                 learnt: Remembered::open(&worker.store, "sluice-schedulers", encoding::decode),
             },
             security: security.clone(),
-            memos: Remembered::open(&worker.store, MEMOS_FILE, migrations::memos),
+            memos: Remembered::open(&worker.store, MEMOS_FILE, sluice_migrations::memos),
             epochs: Remembered::open(&worker.store, "sluice-epochs", encoding::decode),
             exchange: Arc::new(Exchange::new(
                 security,

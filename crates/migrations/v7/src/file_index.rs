@@ -1,0 +1,321 @@
+//! What is known of a data set's files without going over them.
+//!
+//! A cohort may have a million files, and the leader has one thread. So an edit finds its files by name, and a
+//! submission is judged by sums. Both follow from the list, and neither is stored: each is made when it is first
+//! needed, follows every edit, and is dropped by any other change to the files.
+
+use crate::limits::{plan_size, weight};
+use crate::protocol::{ContentHash, DataFile, FileKind, Location, PlainFile, Unproved};
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::{Arc, OnceLock};
+use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
+
+#[derive(Clone, Debug, Default)]
+pub struct FileIndex {
+    pub totals: OnceLock<Arc<Totals>>,
+    pub places: OnceLock<Arc<Places>>,
+}
+
+/// It adds nothing to the list that it is of.
+impl PartialEq for FileIndex {
+    fn eq(&self, _: &FileIndex) -> bool {
+        true
+    }
+}
+
+impl FileIndex {
+    pub fn totals(&self, files: &[DataFile]) -> &Totals {
+        self.totals.get_or_init(|| {
+            let mut totals = Totals::default();
+            files.iter().for_each(|file| totals.count(file, 1));
+            totals.into()
+        })
+    }
+
+    pub fn places(&self, files: &[DataFile]) -> &Places {
+        self.places.get_or_init(|| Places::of(files).into())
+    }
+
+    /// Follows an edit that took files out of these ascending places, and appended others.
+    pub fn edit(&mut self, removed: &[(usize, DataFile)], added: &[DataFile]) {
+        if let Some(totals) = self.totals.get_mut().map(Arc::make_mut) {
+            removed.iter().for_each(|(_, file)| totals.count(file, -1));
+            added.iter().for_each(|file| totals.count(file, 1));
+        }
+        if let Some(places) = self.places.get_mut().map(Arc::make_mut) {
+            places.remove(removed);
+            added.iter().for_each(|file| places.push(file));
+        }
+    }
+
+    /// Follows a change to the file in one place.
+    pub fn replace(&mut self, place: usize, before: &DataFile, after: &DataFile) {
+        if let Some(totals) = self.totals.get_mut().map(Arc::make_mut) {
+            totals.count(before, -1);
+            totals.count(after, 1);
+        }
+        if let Some(places) = self.places.get_mut().map(Arc::make_mut) {
+            places.unlist(places.serials[place], before);
+            places.list(places.serials[place], after);
+        }
+    }
+}
+
+/// Sums over a data set's files.
+#[derive(Clone, Debug, Default, PartialEq)]
+pub struct Totals {
+    pub bytes: u128,
+    /// The blocks of the uploaded files, and the number of the other files.
+    pub blocks: u64,
+    pub adopted: u64,
+    /// See `plan_size` and `weight`.
+    pub plan_size: u64,
+    pub weight: u64,
+    /// The files of which a lazy adoption has left something open.
+    pub unsettled: u64,
+    /// The files that may be duplicates whatever their hashes say, since they have none or are gzipped.
+    pub doubtful: u64,
+    /// How many adopted copies lie in each folder, leaving out those that an operator has adopted.
+    pub folders: BTreeMap<String, u64>,
+    /// Each list of workers that have a file's copies, and for how many files, by a hash of that list.
+    pub holders: BTreeMap<u64, (Vec<String>, u64)>,
+}
+
+impl Totals {
+    /// The workers that have the copies of an adopted file, and of how many. A list comes only once.
+    pub fn holders(&self) -> impl Iterator<Item = (&[String], u64)> {
+        self.holders.values().map(|(workers, files)| (&workers[..], *files))
+    }
+
+    /// Adds a file if the `sign` is 1, and takes it out if that is -1.
+    fn count(&mut self, file: &DataFile, sign: i64) {
+        let add = |sum: &mut u64, term: u64| {
+            *sum = sum.wrapping_add(term.wrapping_mul(sign.cast_unsigned()));
+            *sum
+        };
+        self.bytes = self.bytes.wrapping_add_signed(i128::from(sign) * i128::from(file.bytes));
+        add(&mut self.plan_size, plan_size(file));
+        add(&mut self.weight, weight(file));
+        add(&mut self.unsettled, (file.unproved != Unproved::default()).into());
+        add(&mut self.doubtful, (file.hash.is_none() || file.name.ends_with(".gz")).into());
+        if let Location::Blocks(blocks) = &file.location {
+            add(&mut self.blocks, blocks.len() as u64);
+            return;
+        }
+        add(&mut self.adopted, 1);
+        for (_, copy) in file.adopted_copies().filter(|_| !file.by_operator) {
+            let folder = folder_of(copy);
+            if add(self.folders.entry(folder.into()).or_default(), 1) == 0 {
+                self.folders.remove(folder);
+            }
+        }
+        let (workers, key) = (holders_of(file), holders_key(holders_of(file)));
+        if add(&mut self.holders.entry(key).or_insert_with(|| (workers.cloned().collect(), 0)).1, 1)
+            == 0
+        {
+            self.holders.remove(&key);
+        }
+    }
+}
+
+/// Finds files by their names, their content and where they lie. Each has a serial number, which outlasts a shift of its place.
+#[derive(Clone, Debug, Default)]
+pub struct Places {
+    /// The number of the file in each place. They ascend.
+    pub serials: Vec<u64>,
+    /// Each file's number, after a hash of its name, of its content, or of its holders. Two may collide.
+    pub names: BTreeSet<(u64, u64)>,
+    pub contents: BTreeSet<(ContentKey, u64)>,
+    pub holders: BTreeSet<(u64, u64)>,
+    /// The files that have an adopted copy in each folder, and those with a copy that is not of alignments.
+    pub folders: BTreeMap<String, BTreeSet<u64>>,
+    pub unaligned: BTreeSet<u64>,
+    /// How many of the files have the content of an earlier one.
+    pub repeats: usize,
+}
+
+/// A length, and a short hash.
+pub type ContentKey = (u64, u64);
+
+fn content_key(bytes: u64, hash: Option<ContentHash>) -> ContentKey {
+    (bytes, xxh3_64(&hash.unwrap_or_default().0))
+}
+
+pub fn name_key(name: &str) -> u64 {
+    xxh3_64(name.as_bytes())
+}
+
+fn holders_of(file: &DataFile) -> impl Iterator<Item = &String> {
+    file.adopted_copies().map(|(worker, _)| worker)
+}
+
+fn holders_key<'a>(workers: impl Iterator<Item = &'a String>) -> u64 {
+    workers.fold(0, |key, worker| xxh3_64_with_seed(worker.as_bytes(), key))
+}
+
+pub fn folder_of(copy: &PlainFile) -> &str {
+    copy.path.rsplit_once('/').map_or("", |(folder, _)| folder)
+}
+
+fn serials_of<K: Ord + Copy>(set: &BTreeSet<(K, u64)>, key: K) -> impl Iterator<Item = &u64> {
+    set.range((key, 0)..=(key, u64::MAX)).map(|(_, serial)| serial)
+}
+
+impl Places {
+    fn of(files: &[DataFile]) -> Places {
+        let keys = files.iter().map(|file| content_key(file.bytes, file.hash));
+        let contents = BTreeSet::from_iter(keys.zip(0..));
+        let neighbours = contents.iter().zip(contents.iter().skip(1));
+        let mut places = Places {
+            serials: (0..files.len() as u64).collect(),
+            names: files.iter().map(|file| name_key(&file.name)).zip(0..).collect(),
+            holders: files.iter().map(|file| holders_key(holders_of(file))).zip(0..).collect(),
+            repeats: neighbours.filter(|(one, next)| one.0 == next.0).count(),
+            contents,
+            ..Places::default()
+        };
+        (0..).zip(files).for_each(|(serial, file)| places.list_copies(serial, file));
+        places
+    }
+
+    fn places_of<'a>(
+        &'a self,
+        serials: impl Iterator<Item = &'a u64>,
+    ) -> impl Iterator<Item = usize> {
+        serials.filter_map(|serial| self.serials.binary_search(serial).ok())
+    }
+
+    /// The places of the files that may have this name.
+    pub fn of_name(&self, name: &str) -> impl Iterator<Item = usize> + use<'_> {
+        self.of_name_key(name_key(name))
+    }
+
+    pub fn of_name_key(&self, key: u64) -> impl Iterator<Item = usize> {
+        self.places_of(serials_of(&self.names, key))
+    }
+
+    pub fn of_content(&self, bytes: u64, hash: ContentHash) -> impl Iterator<Item = usize> {
+        self.places_of(serials_of(&self.contents, content_key(bytes, Some(hash))))
+    }
+
+    pub fn of_length(&self, bytes: u64) -> impl Iterator<Item = usize> {
+        let alike = self.contents.range(((bytes, 0), 0)..=((bytes, u64::MAX), u64::MAX));
+        self.places_of(alike.map(|(_, serial)| serial))
+    }
+
+    fn of_holders(&self, key: u64) -> impl Iterator<Item = usize> {
+        self.places_of(serials_of(&self.holders, key))
+    }
+
+    pub fn of_unaligned(&self) -> impl Iterator<Item = usize> {
+        self.places_of(self.unaligned.iter())
+    }
+
+    /// The folders of adopted copies in order, from this one on, each with the place of a file that has one there.
+    pub fn one_in_each_folder(&self, from: &str) -> impl Iterator<Item = (&str, usize)> + use<'_> {
+        self.folders.range(from.to_owned()..).filter_map(|(folder, serials)| {
+            Some((folder.as_str(), self.places_of(serials.iter()).next()?))
+        })
+    }
+
+    fn has_content_of(&self, file: &DataFile) -> bool {
+        serials_of(&self.contents, content_key(file.bytes, file.hash)).next().is_some()
+    }
+
+    fn push(&mut self, file: &DataFile) {
+        let serial = self.serials.last().map_or(0, |last| last + 1);
+        self.serials.push(serial);
+        self.list(serial, file);
+    }
+
+    fn remove(&mut self, removed: &[(usize, DataFile)]) {
+        let serials = take_out(&mut self.serials, removed.iter().map(|(place, _)| *place));
+        for ((_, serial), (_, file)) in serials.into_iter().zip(removed) {
+            self.unlist(serial, file);
+        }
+    }
+
+    fn list(&mut self, serial: u64, file: &DataFile) {
+        self.repeats += usize::from(self.has_content_of(file));
+        self.names.insert((name_key(&file.name), serial));
+        self.contents.insert((content_key(file.bytes, file.hash), serial));
+        self.holders.insert((holders_key(holders_of(file)), serial));
+        self.list_copies(serial, file);
+    }
+
+    fn list_copies(&mut self, serial: u64, file: &DataFile) {
+        let mut last_path = "";
+        for (_, copy) in file.adopted_copies() {
+            if std::mem::replace(&mut last_path, &copy.path) != copy.path {
+                self.folders.entry(folder_of(copy).into()).or_default().insert(serial);
+                self.unaligned
+                    .extend((!FileKind::Alignments.matches(&copy.path)).then_some(serial));
+            }
+        }
+    }
+
+    fn unlist(&mut self, serial: u64, file: &DataFile) {
+        self.names.remove(&(name_key(&file.name), serial));
+        self.contents.remove(&(content_key(file.bytes, file.hash), serial));
+        self.holders.remove(&(holders_key(holders_of(file)), serial));
+        self.unaligned.remove(&serial);
+        self.repeats -= usize::from(self.has_content_of(file));
+        for folder in file.adopted_copies().map(|(_, copy)| folder_of(copy)) {
+            let serials = self.folders.get_mut(folder);
+            if serials.is_some_and(|serials| serials.remove(&serial) && serials.is_empty()) {
+                self.folders.remove(folder);
+            }
+        }
+    }
+}
+
+/// Takes the items in these ascending places out of a list, and keeps the order of the others.
+pub fn take_out<T>(
+    list: &mut Vec<T>,
+    places: impl Iterator<Item = usize> + Clone,
+) -> Vec<(usize, T)> {
+    let mut left = places.clone().peekable();
+    let mut from = left.peek().copied().unwrap_or(list.len())..;
+    let taken = list
+        .extract_if(from.clone(), |_| from.next().is_some_and(|at| left.next_if_eq(&at).is_some()));
+    places.zip(taken).collect()
+}
+
+impl crate::Entry {
+    pub fn totals(&self) -> &Totals {
+        self.index.totals(&self.dataset.files)
+    }
+
+    pub fn places(&self) -> &Places {
+        self.index.places(&self.dataset.files)
+    }
+
+    /// Its files whose adopted copies are on exactly one of these lists of workers, or that have one of these
+    /// lengths and hashes. A few others may be among them.
+    pub fn files_by_holders_or_content<'a>(
+        &self,
+        holders: impl Iterator<Item = &'a [String]>,
+        contents: impl Iterator<Item = (u64, ContentHash)>,
+    ) -> impl Iterator<Item = &DataFile> {
+        let held =
+            holders.flat_map(|workers| self.places().of_holders(holders_key(workers.iter())));
+        let equal = contents.flat_map(|(bytes, hash)| self.places().of_content(bytes, hash));
+        BTreeSet::from_iter(held.chain(equal)).into_iter().map(|place| &self.dataset.files[place])
+    }
+
+    /// Its files, for any change but an edit.
+    pub fn files_mut(&mut self) -> &mut Vec<DataFile> {
+        self.index = FileIndex::default();
+        &mut Arc::make_mut(&mut self.dataset).files
+    }
+
+    /// Whether two of its files may be [duplicates](crate::duplicates).
+    pub fn may_have_duplicates(&self) -> bool {
+        self.totals().doubtful > 0 || self.places().repeats > 0
+    }
+
+    /// Whether one of its files may be this one, or have its content.
+    pub fn may_have(&self, file: &DataFile) -> bool {
+        file.hash.is_none() || self.totals().doubtful > 0 || self.places().has_content_of(file)
+    }
+}

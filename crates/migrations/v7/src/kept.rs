@@ -1,0 +1,43 @@
+//! The end of a run that a worker has kept.
+
+use crate::protocol::*;
+use serde::{Deserialize, Serialize};
+use std::ops::Range;
+use std::time::Duration;
+
+#[derive(Serialize, Deserialize)]
+pub struct Trailer {
+    pub contents: Contents,
+    pub boundaries: RecordBoundaries,
+    pub watermark: Option<Vec<u8>>,
+    pub took: Duration,
+    pub reading: Duration,
+    pub accumulators: Accumulators,
+    pub stamp: Option<PlainFile>,
+    pub chunks_read: Option<ChunksRead>,
+}
+
+#[derive(Serialize, Deserialize)]
+pub struct Contents {
+    note: Vec<u8>,
+    bounds_digest: u64,
+    segments: Vec<KeptSegment>,
+    divided: Vec<Vec<u8>>,
+    undivided: Option<KeptSegment>,
+}
+
+#[derive(Serialize, Deserialize)]
+struct KeptSegment {
+    segment: Segment,
+    offset: u64,
+    first: Vec<u8>,
+    last: Option<Vec<u8>>,
+}
+
+#[derive(Serialize, Deserialize)]
+pub struct ChunksRead {
+    /// The stretches of whole chunks, in the order of their reading.
+    stretches: Vec<Range<u64>>,
+    /// Stands for the hashes of those chunks, in that order.
+    digest: ContentHash,
+}
