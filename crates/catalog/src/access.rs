@@ -565,8 +565,9 @@ pub fn authorize(
         spec.program.submitter = (spec.user != caller.user).then(|| caller.user.clone().into());
         spec.program.folders = caller.folders(meta);
         let sheet_lines = spec.program.labels.sheet_lines.clone();
+        let naming = spec.program.labels.naming.clone();
         spec.program.labels =
-            LabelRules { sheet_lines, ..spec.program.labels.as_submitted() }.into();
+            LabelRules { sheet_lines, naming, ..spec.program.labels.as_submitted() }.into();
         for file in &mut spec.program.on_demand {
             file.dataset = OnDemand::dataset_of(&caller.user, file.hash);
         }

@@ -26,7 +26,7 @@ impl Entry {
         let mut items = 0;
         let fits = |file: &&DataFile| {
             let before = items;
-            items += 1 + file.labels.declared.len() + file.adopted_copies().count();
+            items += 1 + file.declared().len() + file.adopted_copies().count();
             items += crate::blocks([*file]).count();
             before < PAGE_ITEMS
         };
@@ -152,7 +152,7 @@ impl MetaState {
         }
         let list = |(file, counted): (&DataFile, _)| ListedFile {
             name: file.name.clone(),
-            declared: file.labels.declared.to_vec(),
+            declared: file.declared(),
             counted,
         };
         let files = page.into_iter().zip(counted).map(list).collect();

@@ -43,6 +43,9 @@ impl MetaState {
             let files = &entry.dataset.files;
             let names = BTreeSet::from_iter(files.iter().map(|file| &file.name));
             require(names.len() == files.len(), "the files of a data set have different names")?;
+            if entry.has_lanes() {
+                entry.persons.check_invariants(files)?;
+            }
         }
         Ok(())
     }

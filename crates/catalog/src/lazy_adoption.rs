@@ -328,6 +328,7 @@ impl MetaState {
             change(entry);
             entry.declare_listed_copies();
             let (name, is_whole) = (entry.dataset.name.clone(), entry.check_whole().is_ok());
+            self.record_files(&name);
             self.review_readers(&name);
             self.survey_stores(&name);
             if was_growing && is_whole {

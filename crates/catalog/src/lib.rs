@@ -30,8 +30,10 @@ pub mod limits;
 pub mod links;
 mod memos;
 mod missed_copies;
+pub mod persons;
 mod profiles;
 mod receipts;
+mod recording;
 mod removed_hashes;
 pub mod request_hashes;
 mod rereads;
@@ -54,6 +56,7 @@ pub use missed_copies::{CopySearch, SearchStep};
 pub use profiles::Profiles;
 pub use receipts::{Asker, Requested};
 pub use receipts::{MadeEdit, stamps};
+pub use recording::Reads;
 pub use rereads::FilesReread;
 pub use stand_ins::{StandIn, StandInBlobs, StandIns};
 
@@ -128,6 +131,7 @@ pub struct MetaState {
     erased_blobs: BlobRanges,
     abandoned: abandoned::Abandoned,
     removed_hashes: removed_hashes::RemovedHashes,
+    numbering: persons::Numbering,
 }
 
 /// What leaders have seen of a draining worker, and the catalog cannot tell.
@@ -157,6 +161,7 @@ pub struct JobRecord {
     /// The [ids](Entry::id) of those of its data sets that its user owns, or of all if she is an operator.
     pub speaks_for: BTreeSet<String>,
     pub handover: deliveries::Handover,
+    pub reads: Arc<Reads>,
     /// Its [`JobReport::unchecked_files`], until it ends. A later leader may not ask about its files again.
     pub unchecked_files: Vec<String>,
 }
@@ -216,6 +221,7 @@ pub struct Entry {
     /// outputs. Earlier releases did not record them.
     sources: Option<BTreeSet<String>>,
     withdrawals: Arc<withdrawals::Withdrawals>,
+    persons: Arc<persons::Persons>,
     /// The searches for copies on workers that were down at an adoption, the oldest first.
     pub searches: Vec<Arc<CopySearch>>,
     /// Whether a job has committed on it. From then on a copy that differs from its file is no copy.
@@ -415,6 +421,7 @@ impl Entry {
             index: Default::default(),
             sources: None,
             withdrawals: Arc::default(),
+            persons: Arc::default(),
             searches: Vec::new(),
             has_been_counted: false,
         }
@@ -812,7 +819,9 @@ impl MetaState {
         if self.is_vacant(name) && self.datasets[name].origin != entry.origin {
             self.remove(&entry.dataset.name);
         }
-        self.datasets.entry(entry.dataset.name.clone()).or_insert(entry);
+        let name = entry.dataset.name.clone();
+        self.datasets.entry(name.clone()).or_insert(entry);
+        self.record_files(&name);
     }
 
     pub fn entry(&self, name: &str) -> Result<&Entry, Refusal> {
@@ -922,7 +931,9 @@ impl MetaState {
                 attachment.block = self.attachment_block(attachment).ok().cloned();
             }
         }
-        let labels = self.label_rules(&spec.program, dataset_names(&spec.inputs));
+        let (reads, files) = self.reads_of(spec).unwrap_or_default();
+        let mut labels = self.label_rules(&spec.program, dataset_names(&spec.inputs));
+        Arc::make_mut(&mut labels).files = files;
         if labels != spec.program.labels {
             Arc::make_mut(&mut accepted).program.labels = labels;
         }
@@ -939,6 +950,7 @@ impl MetaState {
             handover: self.new_handover(spec),
             unchecked_files: Vec::new(),
             speaks_for: self.spoken_for_by(spec),
+            reads: Arc::new(reads),
         };
         self.jobs.insert(JobId(self.last_job), record);
         if self.jobs.len() > REMEMBERED_JOBS {
@@ -973,7 +985,9 @@ impl MetaState {
         committed_unix_ms: u64,
         provenance: &Option<Arc<Provenance>>,
     ) {
-        let Some(record) = self.unfinished(job) else { return };
+        if self.unfinished(job).is_none() {
+            return;
+        }
         let (state, message) = match ending {
             Ending::Version(new) => {
                 let refused = |refusal: Refusal| Ending::Failed(refusal.reason);
@@ -984,6 +998,8 @@ impl MetaState {
             Ending::Failed(reason) => (JobState::Failed, Some(reason.clone())),
             Ending::Cancelled => (JobState::Cancelled, None),
         };
+        self.record_sheet(job, state == JobState::Committed);
+        let Some(record) = self.unfinished(job) else { return };
         let unchecked_files = std::mem::take(&mut record.unchecked_files);
         record.end = Some((state, message, JobReport { unchecked_files, ..report.clone() }));
         record.checkpoint = Default::default();

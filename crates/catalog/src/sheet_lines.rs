@@ -37,7 +37,8 @@ impl Entry {
         let mut all = Vec::new();
         for file in self.dataset.files.iter().take_while(|_| !by_name.is_empty()) {
             let name = name_hash(&file.name);
-            let declared = file.labels.declared.iter().map(|label| name_hash(label));
+            let own = file.declared();
+            let declared = own.iter().map(|label| name_hash(label));
             let mut found = Vec::new();
             for label in declared.clone() {
                 for (others, lines) in by_header.get(&label).into_iter().flatten() {
@@ -77,8 +78,8 @@ impl Entry {
         });
         let shared = files.filter(|file| {
             (is_marked(file) || gone.is_some())
-                && file.labels.declared.len() > 1
-                && file.labels.declared.iter().any(|own| name_hash(own) == label)
+                && file.declared().len() > 1
+                && file.declared().iter().any(|own| name_hash(own) == label)
                 && lacks_lines(name_hash(&file.name))
         });
         shared.map(|file| (file, gone.filter(|_| !is_marked(&file)))).collect()

@@ -206,7 +206,7 @@ impl Withdrawals {
 
     /// The labels with whom version 6 has dropped this file, while another that it declares was absent who is back now.
     fn wrongly_barring(&self, file: &DataFile) -> Vec<u64> {
-        let declared = Vec::from_iter(file.labels.declared.iter().map(|label| name_hash(label)));
+        let declared = Vec::from_iter(file.declared().iter().map(|label| name_hash(label)));
         let bars = |Withdrawal { last_job, files, traces_absent }: &Withdrawal| {
             let was_absent = |(label, jobs): &(u64, RangeInclusive<JobId>)| {
                 declared.contains(label)
@@ -346,7 +346,7 @@ impl Entry {
                 }
                 // A file that came during somebody's absence must be let in again when she is readmitted.
                 for (name, file) in files.iter().filter(|(name, _)| dropped.contains(**name)) {
-                    let declared = &file.labels.declared;
+                    let declared = &file.declared();
                     let is_renamed = taken
                         .get(*name)
                         .is_none_or(|own| own.iter().any(|label| !declared.contains(label)));
@@ -416,6 +416,7 @@ impl MetaState {
         let mut rules = program.labels.as_submitted();
         for entry in datasets.into_iter().filter_map(|name| self.datasets.get(name)) {
             rules.withdrawn.extend(entry.withdrawals.current.keys());
+            rules.files.extend(entry.persons.rules());
             entry.mark_unedited_files(&mut rules);
             let mut traced =
                 entry.withdrawals.current.values().flat_map(|withdrawal| &withdrawal.files);
@@ -474,7 +475,8 @@ impl MetaState {
             }
         }
         let traced = Vec::from_iter(leaving.into_values().map(|file| {
-            let declared = file.labels.declared.iter().map(|label| name_hash(label));
+            let own = file.declared();
+            let declared = own.iter().map(|label| name_hash(label));
             let counted = declared.filter(|label| !file.labels.withdrawn.contains(label));
             (counted.collect(), trace(file, true, &|files| entry.file_keys(files)))
         }));
@@ -507,8 +509,8 @@ impl MetaState {
         let kept =
             LazyCell::new(|| BTreeSet::from_iter(entry.dataset.files.iter().flat_map(contents)));
         let declared = LazyCell::new(|| {
-            let all = entry.dataset.files.iter().flat_map(|file| &file.labels.declared);
-            BTreeSet::from_iter(all.map(|label| name_hash(label)))
+            let all = entry.dataset.files.iter().flat_map(|file| file.declared());
+            BTreeSet::from_iter(all.map(|label| name_hash(&label)))
         });
         let facts = Vec::from_iter(changed.map(|&label| Fact::Consent {
             owner: entry.owner.clone(),
@@ -550,7 +552,9 @@ fn a_file_that_version_6_dropped_in_her_absence_is_let_in_once_she_is_readmitted
         let copies = Location::Adopted(vec![("w".into(), Default::default())]);
         let mut file =
             DataFile::new(name.into(), 1, Some(ContentHash::of(name.as_bytes())), copies);
-        file.labels.declared = declared.iter().map(|label| label.to_string()).collect();
+        file.labels.header = sluice_protocol::Header::Samples(
+            declared.iter().map(|label| label.to_string()).collect(),
+        );
         file
     };
     let cohort =

@@ -83,6 +83,12 @@ pub trait JobFactory: clap::Args + Serialize + DeserializeOwned + 'static {
         None
     }
 
+    /// What the prepared options say of whose the records are. A job that has a [`JobFactory::LABELS_FORMAT`] must
+    /// tell that.
+    fn naming(&self) -> Option<crate::Naming> {
+        None
+    }
+
     /// What that sheet says of a label's part of a file.
     fn sheet_lines(&self, _label: &str, _file: &str) -> crate::SheetLines {
         crate::SheetLines::new()

@@ -64,7 +64,9 @@ impl Registry {
                 let is_subset = factory.is_subset();
                 let names =
                     factory.sheet().map_or(NamedBy::Files, |sheet| NamedBy::Sheet(sheet.id().0));
-                let labels = LabelRules { is_subset, names, ..LabelRules::default() }.into();
+                let naming = factory.naming().map(Into::into);
+                let labels =
+                    LabelRules { is_subset, names, naming, ..LabelRules::default() }.into();
                 let shared = factory.withhold_input().then(|| serde_json::to_string(&factory));
                 let shared_options = shared.transpose().map_err(bad_options::<R>)?.map(Into::into);
                 Ok(Program {

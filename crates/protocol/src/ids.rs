@@ -52,6 +52,16 @@ id! {
     PeerId
 }
 
+id! {
+    /// One read group of one file's content in one data set, or the rest of that file.
+    LaneId
+}
+
+id! {
+    /// Somebody whose reads a data set has, or has had.
+    PersonId
+}
+
 /// A leader's Raft term. Nodes never go back to an earlier one.
 pub type Term = u64;
 

@@ -6,7 +6,7 @@
 //!
 //! The catalog keeps only the [`name_hash`] of a withdrawn label.
 
-use crate::{ContentHash, JobId, MemberId, name_hash};
+use crate::{ContentHash, DeclaredGroup, FileRule, Header, JobId, MemberId, Naming, name_hash};
 use serde::{Deserialize, Serialize};
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -16,8 +16,8 @@ pub enum Inspection {
     /// Nothing: no job knows its format, or nobody has looked.
     #[default]
     Unknown,
-    /// It declares these labels.
-    Declares(Vec<String>),
+    /// Its header lists these read groups, if any.
+    Declares(Vec<DeclaredGroup>),
     /// Its end is missing.
     Truncated,
 }
@@ -25,19 +25,28 @@ pub enum Inspection {
 /// What the catalog knows of a file's labels.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct FileLabels {
-    /// Those that it [declares](Inspection::Declares), or none if that is not known.
-    pub declared: Box<[String]>,
+    /// What its header says.
+    pub header: Header,
     /// The hashes of those that were withdrawn from it, in ascending order.
     pub withdrawn: Box<[u64]>,
 }
 
 impl From<&Inspection> for FileLabels {
     fn from(inspection: &Inspection) -> FileLabels {
-        let declared = match inspection {
-            Inspection::Declares(labels) => labels[..].into(),
-            Inspection::Unknown | Inspection::Truncated => Box::default(),
+        let header = match inspection {
+            Inspection::Declares(groups) => Header::Groups(groups[..].into()),
+            Inspection::Unknown | Inspection::Truncated => Header::Unknown,
         };
-        FileLabels { declared, withdrawn: Box::default() }
+        FileLabels { header, withdrawn: Box::default() }
+    }
+}
+
+impl crate::DataFile {
+    /// The samples that it has if no sheet names others, in ascending order. There are none if that is not known.
+    pub fn declared(&self) -> Vec<String> {
+        let parts = self.labels.header.parts(&self.name).into_iter();
+        let certain = parts.filter(|part| !part.is_presumed).filter_map(|part| part.sample);
+        BTreeSet::from_iter(certain).into_iter().map(String::from).collect()
     }
 }
 
@@ -76,6 +85,13 @@ pub struct LabelRules {
     pub marked_files: BTreeMap<u64, BTreeMap<u64, Marked>>,
     /// Where its labels come from.
     pub names: NamedBy,
+    /// Whose reads are in the files whose headers do not tell that, by the hashes of their names. Any other file
+    /// is counted without the reads to which the job gives a withdrawn name.
+    #[serde(default)]
+    pub files: BTreeMap<u64, FileRule>,
+    /// What its options say of whose the reads are, unless it reads whole files. Only the leader is told.
+    #[serde(default)]
+    pub naming: Option<std::sync::Arc<Naming>>,
     /// For those of the `marked_files` whose labels came from a sample sheet, and by the same keys. A client may send those
     /// that [version 6 did not keep](OLD_WITHDRAWAL), or empty ones if it has found that there was no sheet.
     #[serde(default)]

@@ -32,8 +32,9 @@ pub struct Names(Box<[u64]>);
 
 impl Names {
     pub fn of(file: &DataFile, labels: &BTreeSet<String>) -> Names {
-        let all = file.labels.declared.iter().chain(labels).chain([&file.name]);
-        let all = all.map(|name| name_hash(name)).filter(|_| !file.labels.declared.is_empty());
+        let own = file.declared();
+        let all = own.iter().chain(labels).chain([&file.name]);
+        let all = all.map(|name| name_hash(name)).filter(|_| !file.declared().is_empty());
         let counted = BTreeSet::from_iter(all.filter(|name| !file.labels.withdrawn.contains(name)));
         Names(counted.into_iter().collect())
     }

@@ -139,7 +139,7 @@ impl MetaState {
                     prove(file, copy.0, hashed, has_others, is_counted);
                     if let Some(hash) = file.hash.filter(|_| !had_hash) {
                         let inspection = hashed.inspection.clone();
-                        file.labels.declared = FileLabels::from(&inspection).declared;
+                        file.labels.header = FileLabels::from(&inspection).header;
                         newly_hashed.push(NewlyHashed {
                             name: file.name.clone(),
                             hash,
@@ -161,7 +161,9 @@ impl MetaState {
     }
 
     /// Does for files that have just got their hashes what an adoption that reads its files does at once.
-    fn judge_hashed_files(&mut self, _dataset: &str, _files: &[NewlyHashed]) {}
+    fn judge_hashed_files(&mut self, dataset: &str, _files: &[NewlyHashed]) {
+        self.record_files(dataset);
+    }
 
     /// A job has committed on a data set, which settles what its files hold. It is told of the copies that were left out.
     pub(crate) fn note_counted(&mut self, job: JobId, name: &str) {

@@ -43,9 +43,9 @@ impl Entry {
         had_sheets: bool,
     ) -> Option<TracedFile> {
         let declares_her =
-            |file: &DataFile| file.labels.declared.iter().any(|own| name_hash(own) == label);
+            |file: &DataFile| file.declared().iter().any(|own| name_hash(own) == label);
         let (name, is_dropped) = if declares_her(file) {
-            (traced.name, traced.is_dropped && file.labels.declared.len() == 1)
+            (traced.name, traced.is_dropped && file.declared().len() == 1)
         } else if had_sheets {
             (name_hash(""), false)
         } else {

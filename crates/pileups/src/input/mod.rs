@@ -107,7 +107,7 @@ fn pass_over(
     Ok(split.exact_boundaries())
 }
 
-/// Whether a file has its end, and if so which samples its header names.
+/// Whether a file has its end, and if so which read groups its header lists.
 pub fn inspect(whole: &InputSplit<'_>) -> Result<Inspection> {
     let (mut file, end) = (SplitReader::new(whole), &mut SplitReader::new(whole));
     match file.read_at_least(0, FORMAT_BYTES)? {
@@ -127,9 +127,13 @@ pub fn inspect(whole: &InputSplit<'_>) -> Result<Inspection> {
     if let Err(Failure::Input(_)) = end {
         return Ok(Inspection::Truncated);
     }
-    let samples =
-        header::read_groups(&text?).map(|groups| samples::own_samples(whole.name, &groups));
-    Ok(samples.map_or(Inspection::Unknown, Inspection::Declares))
+    let declared = |ReadGroup { id, sample }| sluice_mapreduce::DeclaredGroup {
+        id,
+        sample: String::from_utf8(sample).unwrap_or_default(),
+    };
+    let groups =
+        header::read_groups(&text?).map(|groups| groups.into_iter().map(declared).collect());
+    Ok(groups.map_or(Inspection::Unknown, Inspection::Declares))
 }
 
 /// Whether a file lists read groups, and has a read of none of them. No filter applies.

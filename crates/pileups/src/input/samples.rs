@@ -43,13 +43,6 @@ impl ReadGroup {
     }
 }
 
-/// The samples that a file has if no option names others, in ascending order.
-pub fn own_samples(path: &str, groups: &[ReadGroup]) -> Vec<String> {
-    let names = groups.iter().map(|group| group.own_sample(path));
-    let names = BTreeSet::from_iter(names.chain(groups.is_empty().then(|| stem(path))));
-    names.into_iter().map(String::from).collect()
-}
-
 pub struct Samples {
     /// The distinct names. The first is for reads without a known group.
     pub names: Vec<String>,

@@ -79,6 +79,11 @@ impl SampleSheet {
         group.and_then(find).or_else(|| find(b"")).map(String::as_str)
     }
 
+    /// Its lines, for the catalog.
+    pub fn lines(&self) -> sluice_mapreduce::Sheet {
+        sluice_mapreduce::Sheet(self.0.clone())
+    }
+
     /// Whether each of a file's lines is this sample's. Her lines for any file count too.
     pub fn part_of(&self, sample: &str, file: &str) -> SheetLines {
         let anywhere = self.0.get("").into_iter().flatten().filter(|(_, given)| *given == sample);

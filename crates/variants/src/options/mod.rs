@@ -416,6 +416,16 @@ impl JobFactory for Variants {
         self.prepared.0.sheet.as_ref().map(hash)
     }
 
+    fn naming(&self) -> Option<sluice_mapreduce::Naming> {
+        let hashes = |names: &std::collections::BTreeSet<String>| {
+            names.iter().map(|name| sluice_mapreduce::name_hash(name)).collect()
+        };
+        Some(sluice_mapreduce::Naming {
+            sheet: self.prepared.0.sheet.as_ref().map(SampleSheet::lines),
+            chosen: self.choice.chosen().map(hashes),
+        })
+    }
+
     fn sheet_lines(&self, sample: &str, file: &str) -> sluice_mapreduce::SheetLines {
         self.prepared.0.sheet.as_ref().map(|sheet| sheet.part_of(sample, file)).unwrap_or_default()
     }

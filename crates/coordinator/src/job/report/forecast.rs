@@ -30,6 +30,7 @@ pub(crate) fn forecast(cluster: &mut Cluster, spec: JobSpec) -> Result<Forecast,
         is_delivered: false,
         handover: Default::default(),
         speaks_for: Default::default(),
+        reads: Default::default(),
     };
     let (job, stored_bytes) = match cohort::suppose(cluster, &record.spec)? {
         Some(night) => night,

@@ -1,0 +1,303 @@
+//! Fills the table in from headers, as files come and go.
+
+use super::editor::{Editor, Numbering};
+use super::record::{Basis, Detail, FileRecord, Lane, NameHash, Presence};
+use super::{Persons, Place};
+use sluice_protocol::{DataFile, DeclaredPart, FilePart, Refusal, name_hash};
+use std::collections::{BTreeMap, BTreeSet};
+
+/// No file is ever forgotten, since an output may have its reads.
+const MAX_RECORDS: usize = 1 << 22;
+
+/// What the table knows of a file that is added.
+enum Known {
+    /// It has this record, or takes it back.
+    Own(Place),
+    /// Another file, which stays, has its content and this record.
+    CopyOf(Place),
+    Not,
+}
+
+/// The read groups of a header, each with its sample.
+type Groups = Vec<(FilePart, Option<NameHash>)>;
+
+impl Persons {
+    /// Refuses more files than can be recorded.
+    pub fn check_room_for(&self, files: usize) -> Result<(), Refusal> {
+        if files == 0 || self.records.len() + files <= MAX_RECORDS {
+            return Ok(());
+        }
+        Err(Refusal::too_large(format!(
+            "a data set can have had {MAX_RECORDS} files at most, also counting those that have \
+             left it; make a new one"
+        )))
+    }
+
+    /// Follows an edit, which takes the files of some names out and then adds others. A file that the table has may
+    /// be added again, to bring its hash or its header. Returns the withdrawn names that this bears on.
+    pub fn edit<'a>(
+        &mut self,
+        removed: impl IntoIterator<Item = &'a str>,
+        added: &[&DataFile],
+        numbering: &mut Numbering,
+    ) -> BTreeSet<NameHash> {
+        let misnamed = self.misnamed_shared_files();
+        let mut editor = Editor::new(self, numbering);
+        removed.into_iter().for_each(|name| editor.take_out(name_hash(name)));
+        // A file that comes back under its own name has the first claim to its record.
+        let is_back = |file: &&DataFile| editor.table.own_place(file).is_some();
+        let (back, new): (Vec<_>, Vec<_>) = added.iter().copied().partition(is_back);
+        back.into_iter().chain(new).for_each(|file| editor.enter(file, &misnamed));
+        editor.finish()
+    }
+
+    /// Brings the table in step with a whole list of files, such as that of an adoption under way.
+    pub fn follow(&mut self, files: &[DataFile], numbering: &mut Numbering) -> BTreeSet<NameHash> {
+        let is_recorded = |file: &&DataFile| {
+            let record = self.present.get(&name_hash(&file.name)).map(|place| self.record(*place));
+            record.is_some_and(|record| {
+                record.content == file.hash && record.detail >= Detail::of(&file.labels.header)
+            })
+        };
+        let news = Vec::from_iter(files.iter().filter(|file| !is_recorded(file)));
+        let mut changed = self.edit([], &news, numbering);
+        if self.present.len() > files.len() {
+            let listed = BTreeSet::from_iter(files.iter().map(|file| name_hash(&file.name)));
+            let gone = self.present.keys().copied().filter(|name| !listed.contains(name));
+            let gone = Vec::from_iter(gone);
+            let mut editor = Editor::new(self, numbering);
+            gone.into_iter().for_each(|name| editor.take_out(name));
+            changed.extend(editor.finish());
+        }
+        changed
+    }
+
+    /// The marks that a file gets if it is added, unless all of its reads are withdrawn and it stays out.
+    pub fn admit(&self, file: &DataFile) -> Option<Box<[u64]>> {
+        if self.with_withdrawn.is_empty() {
+            return Some(Box::default());
+        }
+        match self.known(file) {
+            Known::Own(place) if self.record(place).is_present => Some(self.record(place).marks()),
+            Known::Own(place) | Known::CopyOf(place) => {
+                let record = self.record(place);
+                (!record.is_barred()).then(|| record.marks())
+            }
+            Known::Not => Some(Box::default()),
+        }
+    }
+
+    /// The record with a file's name and its content.
+    fn own_place(&self, file: &DataFile) -> Option<Place> {
+        let name = name_hash(&file.name);
+        let present = self.present.get(&name).copied();
+        let present = present.filter(|place| {
+            self.record(*place).content.is_none_or(|content| Some(content) == file.hash)
+        });
+        present.or_else(|| {
+            self.places_of_content(file.hash?).find(|place| self.record(*place).name == name)
+        })
+    }
+
+    fn known(&self, file: &DataFile) -> Known {
+        if let Some(place) = self.own_place(file) {
+            return Known::Own(place);
+        }
+        // Of several, the one counts that withholds the most.
+        let rank = |place: &Place| {
+            let record = self.record(*place);
+            (record.is_barred(), record.has_withdrawn(), !record.is_present)
+        };
+        match file.hash.and_then(|content| self.places_of_content(content).max_by_key(rank)) {
+            Some(place) if self.record(place).is_present => Known::CopyOf(place),
+            Some(place) => Known::Own(place),
+            None => Known::Not,
+        }
+    }
+
+    /// The shared files in which a withdrawn person's reads have another name in the header, by their groups.
+    fn misnamed_shared_files(&self) -> BTreeMap<Groups, Place> {
+        let is_misnamed = |lane: &Lane| lane.is_certain() && lane.declared != lane.holder;
+        let misnamed = self.with_withdrawn.iter().filter(|place| {
+            let record = self.record(**place);
+            record.is_shared() && record.withdrawn().any(is_misnamed)
+        });
+        misnamed.map(|place| (self.record(*place).groups(), *place)).collect()
+    }
+}
+
+impl<'a> Editor<'a> {
+    fn take_out(&mut self, name: NameHash) {
+        if let Some(&place) = self.table.present.get(&name) {
+            self.change(place, |record, _| record.is_present = false);
+        }
+    }
+
+    fn enter(&mut self, file: &'a DataFile, misnamed: &BTreeMap<Groups, Place>) {
+        let name = name_hash(&file.name);
+        let known = self.table.known(file);
+        self.take_out(name);
+        let place = match known {
+            Known::Own(place) => place,
+            Known::CopyOf(original) => self.copy_record(original),
+            Known::Not => self.new_record(),
+        };
+        let was_unhashed = self.table.record(place).content.is_none();
+        let parts = file.labels.header.parts(&file.name);
+        parts.iter().filter_map(|part| part.sample).for_each(|sample| _ = self.spell(sample));
+        self.change(place, |record, numbering| {
+            record.name = name;
+            record.content = file.hash;
+            record.is_present = true;
+            record.take_header(Detail::of(&file.labels.header), &parts, numbering);
+        });
+        if was_unhashed && let Some(content) = file.hash {
+            let others = self.table.places_of_content(content).filter(|other| *other != place);
+            for other in Vec::from_iter(others) {
+                self.withdraw_as_in(place, other);
+            }
+            if let Some(&earlier) = misnamed.get(&self.table.record(place).groups()) {
+                self.suspect_as_in(place, earlier);
+            }
+        }
+    }
+
+    /// Makes the record of a second file with some content. Its reads are withdrawn if the first one's are.
+    fn copy_record(&mut self, original: Place) -> Place {
+        let mut copy = FileRecord { is_present: false, ..self.table.record(original).clone() };
+        let place = self.new_record();
+        self.change(place, |record, numbering| {
+            for lane in &mut copy.lanes {
+                lane.id = numbering.lane();
+                lane.within.clear();
+                if !lane.is_withdrawn && lane.is_settled() {
+                    lane.basis = Basis::Header;
+                    lane.holder = lane.declared;
+                }
+            }
+            *record = copy;
+        });
+        place
+    }
+
+    /// Withdraws from a file that has just got its hash what is withdrawn from another with that content.
+    fn withdraw_as_in(&mut self, place: Place, other: Place) {
+        let other = self.table.record(other).clone();
+        if !other.has_withdrawn() {
+            return;
+        }
+        self.change(place, |record, numbering| {
+            for lane in other.withdrawn() {
+                let holder = lane.holder.expect("a withdrawn lane has one");
+                record.withdraw_part(lane.part, holder, numbering);
+            }
+            record.unplaced.extend(&other.unplaced);
+            if other.is_barred() {
+                record.note_all_withdrawn();
+            }
+        });
+    }
+
+    fn suspect_as_in(&mut self, place: Place, earlier: Place) {
+        let earlier = self.table.record(earlier).clone();
+        self.change(place, |record, _| {
+            let open =
+                record.lanes.iter_mut().filter(|lane| lane.is_certain() && !lane.is_settled());
+            for lane in open {
+                if let Some(withdrawn) = earlier.lane(lane.part).filter(|old| old.is_withdrawn) {
+                    lane.holder = withdrawn.holder;
+                    lane.basis = Basis::Suspect;
+                }
+            }
+        });
+    }
+}
+
+impl FileRecord {
+    fn groups(&self) -> Groups {
+        let groups = self.lanes.iter().filter(|lane| lane.part != FilePart::Rest);
+        groups.map(|lane| (lane.part, lane.declared)).collect()
+    }
+
+    /// Follows what a header says. One that tells more than was known gives the file finer lanes.
+    fn take_header(
+        &mut self,
+        detail: Detail,
+        parts: &[DeclaredPart<'_>],
+        numbering: &mut Numbering,
+    ) {
+        if self.lanes.is_empty() || detail > self.detail {
+            let finer = parts.iter().map(|part| self.finer_lane(part, numbering));
+            let mut finer = Vec::from_iter(finer);
+            if detail < Detail::Groups {
+                let groups =
+                    self.lanes.iter().filter(|lane| matches!(lane.part, FilePart::Group(_)));
+                finer.splice(..0, groups.cloned());
+            }
+            self.lanes = finer;
+            self.detail = detail;
+        }
+        if detail < self.detail {
+            return;
+        }
+        // Reads without a sample go by the file's name, which may be a new one.
+        let declared = BTreeMap::from_iter(parts.iter().map(|part| (part.part, part.sample)));
+        for lane in &mut self.lanes {
+            let Some(sample) = declared.get(&lane.part) else { continue };
+            lane.declared = sample.map(name_hash);
+            if lane.basis == Basis::Header || lane.holder.is_none() {
+                lane.holder = lane.declared;
+            }
+        }
+    }
+
+    /// The lane for a part of the header, which stays whose its reads were.
+    fn finer_lane(&self, declared: &DeclaredPart<'_>, numbering: &mut Numbering) -> Lane {
+        let DeclaredPart { part, sample, is_presumed, .. } = *declared;
+        let reads = if is_presumed { Presence::Presumed } else { Presence::Certain };
+        let of_sample = sample.map(|sample| FilePart::Sample(name_hash(sample)));
+        let candidates = [Some(part), of_sample.filter(|_| !is_presumed), Some(FilePart::Rest)];
+        let Some(old) = candidates.into_iter().flatten().find_map(|part| self.lane(part)) else {
+            return Lane { reads, ..Lane::new(numbering.lane(), part) };
+        };
+        let reads = if old.reads == Presence::Empty { Presence::Empty } else { reads };
+        if old.part == part && part != FilePart::Rest {
+            return Lane { reads, ..old.clone() };
+        }
+        let mut new = Lane::new(numbering.lane(), part);
+        new.within = old.ids().collect();
+        if old.is_withdrawn {
+            new.mark = old.mark;
+        }
+        Lane { holder: old.holder, basis: old.basis, is_withdrawn: old.is_withdrawn, reads, ..new }
+    }
+
+    /// Withdraws a part that another record of its content has named, whichever of the two knows more of the header.
+    pub(super) fn withdraw_part(
+        &mut self,
+        part: FilePart,
+        holder: NameHash,
+        numbering: &mut Numbering,
+    ) {
+        let is_coarse = self.detail < Detail::Groups;
+        if is_coarse && (matches!(part, FilePart::Group(_)) || self.detail == Detail::Nothing) {
+            self.split_off(&[part], || numbering.lane());
+        }
+        for lane in &mut self.lanes {
+            let is_of_sample = matches!(lane.part, FilePart::Group(_))
+                && lane.declared.is_some_and(|declared| part == FilePart::Sample(declared));
+            if lane.part == part || is_of_sample {
+                lane.withdraw_as(holder);
+            }
+        }
+    }
+
+    /// Notes that the file is known to have no reads but those that are withdrawn.
+    pub(super) fn note_all_withdrawn(&mut self) {
+        for lane in self.lanes.iter_mut().filter(|lane| !lane.is_withdrawn) {
+            if !matches!(lane.part, FilePart::Group(_)) {
+                lane.reads = Presence::Empty;
+            }
+        }
+    }
+}

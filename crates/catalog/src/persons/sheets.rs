@@ -1,0 +1,422 @@
+//! What a job reads, and what its sample sheet may say.
+//!
+//! A sheet overrules the header of a lane that is not settled. It may give a settled person's column a new name, or
+//! pool several such columns, which changes nothing in the table. It may not give settled reads to another person,
+//! or divide a person's reads.
+
+use super::editor::{Editor, Numbering};
+use super::record::{Basis, Detail, FileRecord, Lane, NameHash};
+use super::{Persons, Place};
+use sluice_protocol::{
+    DataFile, FilePart, FileRule, Lanes, Naming, Refusal, Sheet, Whose, name_hash, tails,
+};
+use std::collections::{BTreeMap, BTreeSet};
+
+/// What a job reads of one data set.
+#[derive(Debug, Default, PartialEq)]
+pub struct Reading {
+    pub lanes: Lanes,
+    /// Whether it may leave out some reads of those lanes, which the table cannot tell from the others.
+    pub is_partial: bool,
+    /// See [`LabelRules::files`](sluice_protocol::LabelRules::files).
+    pub rules: BTreeMap<NameHash, FileRule>,
+}
+
+/// What a sheet says of the lanes of one file.
+#[derive(Default)]
+pub(super) struct Lines<'a> {
+    pub groups: BTreeMap<FilePart, &'a str>,
+    pub rest: Option<&'a str>,
+    /// Whether the file may have further groups that the sheet names, since its own are not known.
+    pub is_incomplete: bool,
+}
+
+impl<'a> Lines<'a> {
+    pub fn new(sheet: &'a Sheet, file: &DataFile) -> Lines<'a> {
+        let lines = sheet.lines_for(&file.name);
+        let mut groups =
+            BTreeMap::from_iter(lines.groups().map(|(id, to)| (FilePart::group(id), to)));
+        if lines.has_groups_of_any_file() {
+            let parts = file.labels.header.parts(&file.name).into_iter();
+            groups.extend(parts.filter_map(|part| Some((part.part, lines.of_group(part.id?)?))));
+        }
+        let is_incomplete =
+            lines.has_groups_of_any_file() && Detail::of(&file.labels.header) < Detail::Groups;
+        Lines { groups, rest: lines.of_rest(), is_incomplete }
+    }
+
+    pub fn name_the_file(&self) -> bool {
+        self.rest.is_some() || !self.groups.is_empty()
+    }
+
+    fn gives_reads_to(&self, name: NameHash) -> bool {
+        self.groups.values().chain(&self.rest).any(|given| name_hash(given) == name)
+    }
+
+    /// The groups that it names, and that have no lanes in a file whose groups are not known.
+    pub fn unknown_groups(&self, record: &FileRecord) -> Vec<FilePart> {
+        let named = self.groups.keys().copied().filter(|_| record.detail < Detail::Groups);
+        named.filter(|part| record.lane(*part).is_none()).collect()
+    }
+}
+
+/// A present file, with its record and its lines.
+pub(super) struct Named<'a> {
+    pub file: &'a DataFile,
+    pub place: Place,
+    pub lines: Lines<'a>,
+}
+
+/// The new name of each person whose column a sheet renames.
+type Renames<'a> = BTreeMap<NameHash, &'a str>;
+
+impl Persons {
+    /// What a job reads of these files, which are all that the data set has. A job without a `naming` reads whole
+    /// files. It goes over the files only if it has a sheet or chooses samples.
+    pub fn reading(&self, files: &[DataFile], naming: Option<&Naming>) -> Result<Reading, Refusal> {
+        let mut reading = Reading { lanes: self.present_lanes.clone(), ..Reading::default() };
+        let Some(Naming { sheet, chosen }) = naming else { return Ok(reading) };
+        let mut lines = BTreeMap::new();
+        if let Some(sheet) = sheet {
+            let named = self.named_by(sheet, files);
+            self.renames_in(&named)?;
+            lines.extend(named.into_iter().map(|named| (named.place, named.lines)));
+        }
+        let places = match sheet.is_some() || chosen.is_some() {
+            true => Vec::from_iter(self.present.values().copied()),
+            false => Vec::from_iter(self.special.iter().copied()),
+        };
+        let mut unread = Vec::new();
+        for place in places {
+            let record = self.record(place);
+            let lines = lines.remove(&place).unwrap_or_default();
+            self.check_countable(record, &lines, files)?;
+            let is_vague = lines.is_incomplete || !lines.unknown_groups(record).is_empty();
+            for lane in &record.lanes {
+                let column = lines.groups.get(&lane.part).or(lines.rest.as_ref());
+                let column = column.map(|name| name_hash(name)).or(lane.declared);
+                let is_chosen = match (chosen, column.filter(|_| !is_vague)) {
+                    (Some(chosen), Some(column)) => chosen.contains(&column),
+                    _ => true,
+                };
+                reading.is_partial |= chosen.is_some() && (is_vague || column.is_none());
+                if !is_chosen || self.whose(record, lane, &lines) == Whose::Withheld {
+                    unread.push(lane.id);
+                }
+            }
+            if self.special.contains(&place) {
+                reading.rules.insert(record.name, self.rule(record, &lines));
+            }
+        }
+        reading.lanes = reading.lanes.difference(&Lanes::from_iter(unread));
+        Ok(reading)
+    }
+
+    /// The rules of a job that has no sheet, or whose sheet the table has recorded.
+    pub fn rules(&self) -> BTreeMap<NameHash, FileRule> {
+        let special = self.special.iter().map(|place| self.record(*place));
+        special.map(|record| (record.name, self.rule(record, &Lines::default()))).collect()
+    }
+
+    fn rule(&self, record: &FileRecord, lines: &Lines<'_>) -> FileRule {
+        let withheld = lines.unknown_groups(record).into_iter();
+        let withheld = withheld.filter(|part| self.is_withdrawn(name_hash(lines.groups[part])));
+        let mut rule = Vec::from_iter(withheld.map(|part| (part, Whose::Withheld)));
+        rule.extend(record.lanes.iter().map(|lane| (lane.part, self.whose(record, lane, lines))));
+        FileRule(rule)
+    }
+
+    fn whose(&self, record: &FileRecord, lane: &Lane, lines: &Lines<'_>) -> Whose {
+        let is_open = !lane.is_settled();
+        // The lines may be for some of its reads.
+        let is_divided =
+            is_open && !lines.unknown_groups(record).is_empty() && lines.rest.is_none();
+        match self.line_for(record, lane, lines).filter(|_| is_open).map(name_hash) {
+            _ if is_divided || is_open && lines.is_incomplete => Whose::Unrecorded,
+            Some(given) if Some(given) != lane.holder => match self.is_withdrawn(given) {
+                true if lines.unknown_groups(record).is_empty() => Whose::Withheld,
+                _ => Whose::Unrecorded,
+            },
+            _ if self.is_withheld(lane) => Whose::Withheld,
+            _ => self.counted_as(lane),
+        }
+    }
+
+    /// The name that a sheet means for a lane. The line for a whole file is not meant for the reads of a withdrawn
+    /// person who shares it, since a sheet need not keep that person's lines.
+    pub(super) fn line_for<'a>(
+        &self,
+        record: &FileRecord,
+        lane: &Lane,
+        lines: &Lines<'a>,
+    ) -> Option<&'a str> {
+        let is_passed_over = self.is_withheld(lane) && record.is_shared();
+        lines.groups.get(&lane.part).copied().or(lines.rest.filter(|_| !is_passed_over))
+    }
+
+    /// Refuses a job that might count a withdrawn person under another's name.
+    fn check_countable(
+        &self,
+        record: &FileRecord,
+        lines: &Lines<'_>,
+        files: &[DataFile],
+    ) -> Result<(), Refusal> {
+        let is_open = |lane: &Lane| {
+            lane.basis == Basis::Suspect
+                && self.is_withheld(lane)
+                && !lines.groups.contains_key(&lane.part)
+        };
+        let why = if record.lanes.iter().any(is_open) {
+            "has the read groups of a file in which a sheet gave one of them to a withdrawn sample"
+        } else if !record.unplaced.iter().all(|name| lines.gives_reads_to(*name)) {
+            "has a sample that an earlier release has withdrawn without recording its read groups"
+        } else {
+            return Ok(());
+        };
+        let file = files.iter().find(|file| name_hash(&file.name) == record.name);
+        Err(Refusal::invalid(format!(
+            "{} {why}, so this job cannot tell which reads are withdrawn; the owner settles that \
+             with `sluice data relabel`, or with a night, by a --sample-sheet that has a line for \
+             each of its read groups; if its header is right, `sluice data relabel --headers` will do",
+            file.map_or("a file", |file| &file.name)
+        )))
+    }
+
+    /// Those of some files of which a sheet says anything, or may.
+    pub(super) fn named_by<'a>(
+        &self,
+        sheet: &'a Sheet,
+        files: impl IntoIterator<Item = &'a DataFile>,
+    ) -> Vec<Named<'a>> {
+        let named = |file: &'a DataFile| {
+            let lines = Lines::new(sheet, file);
+            let place = (lines.name_the_file() || lines.is_incomplete).then(|| self.place_of(file));
+            Some(Named { file, place: place??, lines })
+        };
+        files.into_iter().filter_map(named).collect()
+    }
+
+    /// Each lane with a column of which a sheet speaks, after its file and before the name that it gets.
+    fn statements<'a: 'b, 'b>(
+        &'b self,
+        named: &'b [Named<'a>],
+    ) -> impl Iterator<Item = (&'a DataFile, &'b Lane, &'a str)> {
+        named.iter().flat_map(move |Named { file, place, lines }| {
+            let record = self.record(*place);
+            let is_clear = !lines.is_incomplete && lines.unknown_groups(record).is_empty();
+            let lanes = record.certain().filter(move |_| is_clear);
+            lanes.filter_map(move |lane| Some((*file, lane, self.line_for(record, lane, lines)?)))
+        })
+    }
+
+    /// Refuses a sheet that does more to settled reads than rename or pool their columns.
+    fn renames_in<'a>(&self, named: &[Named<'a>]) -> Result<Renames<'a>, Refusal> {
+        let mut renames = Renames::new();
+        for (file, lane, given) in self.statements(named).filter(|(_, lane, _)| lane.is_settled()) {
+            let name = name_hash(given);
+            let Some(holder) = lane.holder.filter(|holder| *holder != name) else { continue };
+            let is_taken = self.is_withdrawn(name)
+                || self.persons.get(&name).is_some_and(|person| person.certain_lanes > 0);
+            if is_taken {
+                return Err(self.reassignment(file, holder, given));
+            } else if !self.is_withdrawn(holder) {
+                renames.entry(holder).or_insert(given);
+            }
+        }
+        for (file, lane, given) in self.statements(named).take_while(|_| !renames.is_empty()) {
+            let person = lane.holder.filter(|_| lane.is_settled()).unwrap_or(name_hash(given));
+            if let Some(column) = renames.get(&person).filter(|column| **column != given) {
+                let other = if name_hash(given) == person { column } else { given };
+                let is_moved = |(_, lane, to): &(_, &Lane, &str)| {
+                    lane.is_settled() && lane.holder == Some(person) && *to == other
+                };
+                let moved = self.statements(named).find(is_moved).map_or(file, |(file, ..)| file);
+                return Err(self.reassignment(moved, person, other));
+            }
+        }
+        Ok(renames)
+    }
+
+    fn reassignment(&self, file: &DataFile, holder: NameHash, given: &str) -> Refusal {
+        let file = &file.name;
+        Refusal::conflict(match self.is_withdrawn(holder) {
+            true => format!(
+                "the sample sheet gives {given} reads of {file} that are a withdrawn sample's; take \
+                 that line out, or have the owner readmit that sample and run `sluice data relabel`"
+            ),
+            false => format!(
+                "the sample sheet gives {given} reads of {file} that are recorded as {}'s; if the \
+                 sheet is right, have the owner run `sluice data relabel NAME --sample-sheet FILE` \
+                 with it first",
+                self.name_of(holder).unwrap_or("another sample")
+            ),
+        })
+    }
+
+    pub(super) fn name_of(&self, person: NameHash) -> Option<&str> {
+        self.persons.get(&person)?.name.as_deref()
+    }
+
+    /// A sheet that has passed [`Persons::reading`], without the lines that only repeat the table. So what is logged
+    /// of a nightly sheet does not grow with the old files.
+    pub fn news_in(&self, sheet: &Sheet, files: &[DataFile]) -> Sheet {
+        let mut is_old = BTreeMap::new();
+        for Named { file, place, lines } in self.named_by(sheet, files) {
+            let record = self.record(place);
+            let agrees = |lane: &Lane| {
+                let given = self.line_for(record, lane, &lines);
+                lane.is_settled() && given.is_none_or(|given| self.is_called(lane, given))
+            };
+            let is_repeat = !lines.is_incomplete
+                && record.unplaced.is_empty()
+                && record.certain().all(agrees)
+                && lines.unknown_groups(record).is_empty();
+            let of_file = sheet.lines_for(&file.name);
+            // Other lines must not come to stand for the file.
+            let has_others =
+                tails(&file.name).filter(|tail| sheet.0.contains_key(*tail)).count() > 1;
+            let mut mentions = Vec::from_iter(of_file.path.map(|path| (path, None)));
+            for part in file.labels.header.parts(&file.name) {
+                mentions.extend(part.id.map(|id| ("", Some(id))));
+            }
+            let is_mixed = of_file.path.is_some() && of_file.has_groups_of_any_file();
+            for mention in mentions {
+                *is_old.entry(mention).or_insert(true) &= is_repeat && !has_others && !is_mixed;
+            }
+        }
+        let is_news = |path: &str, id: &[u8]| {
+            let mention = if path.is_empty() { ("", Some(id)) } else { (path, None) };
+            is_old.get(&mention) != Some(&true)
+        };
+        let mut news = Sheet::default();
+        for (path, lines) in &sheet.0 {
+            for (id, sample) in lines.iter().filter(|(id, _)| is_news(path, id)) {
+                news.0.entry(path.clone()).or_default().insert(id.clone(), sample.clone());
+            }
+        }
+        news
+    }
+
+    fn is_called(&self, lane: &Lane, name: &str) -> bool {
+        lane.holder == Some(name_hash(name))
+            && (self.is_withheld(lane) || self.name_of(name_hash(name)).is_some())
+    }
+
+    /// Records the sheet with which the owner has counted these files. If that job was no more than a trial on a part
+    /// of the data set, it only puts the headers that it contradicts in doubt. Returns the withdrawn names that this
+    /// bears on.
+    pub fn record_sheet(
+        &mut self,
+        sheet: &Sheet,
+        files: &[&DataFile],
+        is_trial: bool,
+        numbering: &mut Numbering,
+    ) -> BTreeSet<NameHash> {
+        let named = self.named_by(sheet, files.iter().copied());
+        // Another sheet may have been recorded since the job was accepted.
+        let renames = self.renames_in(&named);
+        let is_trial = is_trial || renames.is_err();
+        let renames = renames.unwrap_or_default();
+        let renamed = BTreeSet::from_iter(renames.values().copied());
+        self.has_sheet |= !is_trial;
+        let mut editor = Editor::new(self, numbering);
+        for Named { file, place, lines } in &named {
+            editor.spell_all(file, lines);
+            let is_vague = lines.is_incomplete || !editor.divide(*place, lines, is_trial);
+            let record = editor.table.record(*place);
+            let verdict = |lane: &Lane| {
+                let given = editor.table.line_for(record, lane, lines);
+                let name = given.map(name_hash).or(lane.holder);
+                let is_old_column =
+                    |given| renames.get(&lane.holder?).map(|column| *column == given);
+                match given {
+                    _ if lane.is_settled() => (lane.holder, lane.basis),
+                    _ if is_vague || name.is_none() => (lane.holder, Basis::Disputed(None)),
+                    _ if is_trial && name == lane.holder => (lane.holder, lane.basis),
+                    _ if is_trial && lane.basis == Basis::Suspect => (lane.holder, lane.basis),
+                    _ if is_trial => (lane.holder, Basis::Disputed(name)),
+                    Some(given) if is_old_column(given) == Some(true) => {
+                        (lane.holder, Basis::Settled)
+                    }
+                    // A renamed column may be a pool, so it does not say whose the new reads are.
+                    Some(given) if renamed.contains(given) => (lane.holder, Basis::Disputed(name)),
+                    _ => (name, Basis::Settled),
+                }
+            };
+            let verdicts = Vec::from_iter(record.lanes.iter().map(verdict));
+            editor.change(*place, |record, _| {
+                for (lane, (holder, basis)) in record.lanes.iter_mut().zip(verdicts) {
+                    lane.holder = holder;
+                    lane.basis = basis;
+                }
+                record.place_the_unplaced();
+            });
+        }
+        editor.finish()
+    }
+
+    /// Whether recording a sheet would give any of these persons a lane, or take one.
+    pub fn would_change(
+        &self,
+        sheet: &Sheet,
+        files: &[&DataFile],
+        names: &BTreeSet<NameHash>,
+    ) -> bool {
+        self.named_by(sheet, files.iter().copied()).iter().any(|Named { place, lines, .. }| {
+            let record = self.record(*place);
+            let is_vague = lines.is_incomplete || !lines.unknown_groups(record).is_empty();
+            record.filled().filter(|lane| !lane.is_settled()).any(|lane| {
+                let given = self.line_for(record, lane, lines).map(name_hash).or(lane.holder);
+                let is_concerned =
+                    [given, lane.holder].iter().flatten().any(|name| names.contains(name));
+                is_vague || given != lane.holder && is_concerned
+            })
+        })
+    }
+}
+
+impl<'a> Editor<'a> {
+    pub(super) fn spell_all(&mut self, file: &'a DataFile, lines: &Lines<'a>) {
+        let declared =
+            file.labels.header.parts(&file.name).into_iter().filter_map(|part| part.sample);
+        for name in lines.groups.values().chain(&lines.rest).copied().chain(declared) {
+            self.spell(name);
+        }
+    }
+
+    /// Gives lanes to the groups that a sheet names. Returns whether each has one then. A group gets none if it
+    /// may be among settled reads, which the lane would take from their person.
+    fn divide(&mut self, place: Place, lines: &Lines<'_>, is_trial: bool) -> bool {
+        let record = self.table.record(place);
+        let parts = lines.unknown_groups(record);
+        let is_settled =
+            |lane: &Lane| lane.is_settled() && !matches!(lane.part, FilePart::Group(_));
+        if parts.is_empty() {
+            return true;
+        } else if is_trial || record.certain().any(is_settled) {
+            return false;
+        }
+        self.change(place, |record, numbering| record.split_off(&parts, || numbering.lane()));
+        true
+    }
+}
+
+impl FileRecord {
+    /// Withdraws the lanes that have turned out to be those of an [unplaced](FileRecord::unplaced) person.
+    pub(super) fn place_the_unplaced(&mut self) {
+        for name in self.unplaced.clone() {
+            let is_theirs = |lane: &Lane| lane.is_settled() && lane.holder == Some(name);
+            let is_divided = self.certain().any(is_theirs);
+            // Once their own groups are named, the header's name for them may be on another's reads.
+            let is_stale = |lane: &Lane| {
+                is_divided && lane.part == FilePart::Sample(name) && !lane.is_certain()
+            };
+            for lane in self.lanes.iter_mut().filter(|lane| is_theirs(lane) && !is_stale(lane)) {
+                lane.withdraw_as(name);
+                // The file has had this mark all along.
+                lane.mark = name;
+                self.unplaced.retain(|other| *other != name);
+            }
+        }
+    }
+}

@@ -1,0 +1,146 @@
+//! Keeps each data set's table of [`Persons`] in step with its files, and records the lanes that each job reads.
+
+use crate::cohort::may_write;
+use crate::persons::{NameHash, Numbering, Persons};
+use crate::{Entry, JobRecord, MetaState, Origin, Resource, dataset_names};
+use serde::{Deserialize, Serialize};
+use sluice_protocol::{Attachment, FileRule, JobId, JobSpec, Lanes, Refusal, Sheet, name_hash};
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+
+/// What a job reads of the data sets, also by way of other outputs.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Reads {
+    /// Every lane of which it may have reads.
+    pub lanes: Lanes,
+    /// Whether it may lack the reads of some of them. Only its own list of samples can then tell.
+    pub is_partial: bool,
+    /// Its sheet, until it ends, if it is an owner's.
+    pub(crate) sheet: Option<Sheet>,
+}
+
+impl Entry {
+    /// Whose its reads are. An output or an attachment has no lanes of its own.
+    pub fn persons(&self) -> &Persons {
+        &self.persons
+    }
+
+    pub(crate) fn has_lanes(&self) -> bool {
+        matches!(self.origin, Origin::Client { .. }) && !Attachment::is_dataset(&self.dataset.name)
+    }
+}
+
+impl MetaState {
+    /// The lanes of which a job may have reads.
+    pub fn lanes_of(&self, job: JobId) -> Option<&Lanes> {
+        self.jobs.get(&job).map(|record| &record.reads.lanes)
+    }
+
+    /// The lanes that are withdrawn from any data set.
+    pub fn withdrawn_lanes(&self) -> Lanes {
+        let all = self.datasets.values().map(|entry| entry.persons.withdrawn_lanes());
+        all.filter(|lanes| !lanes.is_empty()).fold(Lanes::default(), |all, lanes| all.union(lanes))
+    }
+
+    /// What a job would read if it were accepted now, and the rules for its files.
+    pub(crate) fn reads_of(
+        &self,
+        spec: &JobSpec,
+    ) -> Result<(Reads, BTreeMap<NameHash, FileRule>), Refusal> {
+        let naming = spec.program.labels.naming.as_deref();
+        let mut reads = Reads::default();
+        let mut rules = BTreeMap::new();
+        for entry in dataset_names(&spec.inputs).filter_map(|name| self.datasets.get(name)) {
+            if let Resource::Job(earlier) = Resource::in_catalog(&entry.dataset.name)
+                && let Some(JobRecord { reads: earlier, .. }) = self.jobs.get(&earlier)
+            {
+                reads.lanes = reads.lanes.union(&earlier.lanes);
+                reads.is_partial |= earlier.is_partial;
+                continue;
+            }
+            let reading = entry.persons.reading(&entry.dataset.files, naming)?;
+            reads.lanes = reads.lanes.union(&reading.lanes);
+            reads.is_partial |= reading.is_partial;
+            // Which of the files that are yet to be listed it chooses, nobody will record.
+            reads.is_partial |= entry.is_growing() && spec.program.labels.is_subset;
+            rules.extend(reading.rules);
+            if may_write(spec, &entry.owner) {
+                reads.sheet = naming.and_then(|naming| naming.sheet.clone());
+            }
+        }
+        self.check_rules_are_unambiguous(spec, &rules)?;
+        Ok((reads, rules))
+    }
+
+    /// A map finds the rule for its file by that file's name.
+    fn check_rules_are_unambiguous(
+        &self,
+        spec: &JobSpec,
+        rules: &BTreeMap<NameHash, FileRule>,
+    ) -> Result<(), Refusal> {
+        if spec.inputs.len() < 2 || rules.is_empty() {
+            return Ok(());
+        }
+        let mut seen = BTreeSet::new();
+        let mut ruled = self.files(spec)?;
+        ruled.retain(|file| rules.contains_key(&name_hash(&file.name)));
+        match ruled.into_iter().find(|file| !seen.insert(&file.name)) {
+            None => Ok(()),
+            Some(file) => Err(Refusal::invalid(format!(
+                "two inputs have a file called {}, and some reads of one are withdrawn or divided by \
+                 a sample sheet; add one of them under another name",
+                file.name
+            ))),
+        }
+    }
+
+    /// Changes a data set's table.
+    pub(crate) fn change_persons(
+        &mut self,
+        name: &str,
+        change: impl FnOnce(&mut Persons, &Entry, &mut Numbering) -> BTreeSet<NameHash>,
+    ) {
+        let Some(entry) = self.datasets.get_mut(name).filter(|entry| entry.has_lanes()) else {
+            return;
+        };
+        self.numbering.offset = self.id_offset;
+        let mut persons = std::mem::take(&mut entry.persons);
+        change(Arc::make_mut(&mut persons), entry, &mut self.numbering);
+        entry.persons = persons;
+    }
+
+    /// Follows any change to a data set's files but an edit. The jobs that read it meanwhile read the new files too.
+    pub fn record_files(&mut self, name: &str) {
+        let Some(before) = self.datasets.get(name).map(|entry| entry.persons.recorded_files())
+        else {
+            return;
+        };
+        self.change_persons(name, |persons, entry, numbering| {
+            persons.follow(&entry.dataset.files, numbering)
+        });
+        let gained = self.datasets[name].persons.lanes_of_files_after(before);
+        for record in self.jobs.values_mut().filter(|_| !gained.is_empty()) {
+            if dataset_names(&record.spec.inputs).any(|input| input == name) {
+                let reads = Arc::make_mut(&mut record.reads);
+                reads.lanes = reads.lanes.union(&gained);
+            }
+        }
+    }
+
+    /// Records the sheet of a job that is ending, if it commits.
+    pub(crate) fn record_sheet(&mut self, job: JobId, commits: bool) {
+        let record = self.jobs.get_mut(&job).filter(|record| record.reads.sheet.is_some());
+        let Some(record) = record else { return };
+        let sheet = Arc::make_mut(&mut record.reads).sheet.take().filter(|_| commits);
+        let Some(sheet) = sheet else { return };
+        let spec = record.spec.clone();
+        for name in dataset_names(&spec.inputs) {
+            if self.datasets.get(name).is_some_and(|entry| may_write(&spec, &entry.owner)) {
+                self.change_persons(name, |persons, entry, numbering| {
+                    let files = entry.files_for(Some(job));
+                    persons.record_sheet(&sheet, &files, !spec.stands_for_input, numbering)
+                });
+            }
+        }
+    }
+}
