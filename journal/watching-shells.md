@@ -48,6 +48,12 @@ A program that exists and fails can go unseen in these places. The output is the
 
 Watching those last pipelines has a cost. A review measured a piped `while read` loop over 3,000 lines at 3.0 s, where it had taken 0.66 s.
 
-A script for `sh` gets the words of bash's complaints. [Other differences](bugs/sh-script-gets-the-result-of-bash.md) that we know of are matched or refused.
+[The differences of dash](bugs/sh-script-gets-the-result-of-bash.md) that we know of are matched or refused. The last two were the words of the shell's own complaints, and a `return` outside a function. Both now fail the job.
+A complaint is judged after the fact: the last command was a builtin that failed, a missing program, a failed redirection or a death by a signal, and its standard error may have been kept. Refusing every script with `2>&1` would have been simpler, and would have refused most sound ones.
+The first rule for `return` refused every script that ends with a call of a function, since `BASH_COMMAND` still names that function's `return` during the trap for `EXIT`.
+
+A review of the design proposed to delete the watch, run the real shell, and judge only `PIPESTATUS`. That would make `nosuch >f; cat f` succeed again, which is a promise that users have. So the watch stays as it is, and gets no further work.
+The places above are now among the assumptions. The proof is that `tool && next` and `tool | head` have the same text, statuses and output whether their author meant a test or a sequence. One author needs the job to fail and the other needs it to succeed, and the watch can see nothing that tells them apart.
+Where it has the text it fails the job and says what to write. Where it has not, the answer is the plain shell's.
 
 A review found three mistakes in the handling of checks and background jobs. `sort f | uniq -c | tool` passed for the check `sort -c`. A job that watched for the script's end waited for ever, since the script waited for it. And `$$-1` was read as `$-`. Each has a line in `stream_shells.rs`.

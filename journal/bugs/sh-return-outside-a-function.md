@@ -6,6 +6,6 @@
 
 **Cause.** Bash runs the script so that it can be watched, and its `return` fails there.
 
-**Fix.** None was tried.
+**Fix.** The job fails, and says that the two shells read it differently.
 
-**Test.** `a_return_outside_a_function_succeeds_as_in_dash` is expected to fail.
+**Test.** `a_return_outside_a_function_is_as_in_dash_or_fails`.

@@ -325,11 +325,10 @@ n=0; eval "echo $((n += 1)) $(echo a >>g)"; cat g; echo $n"#;
     check(tested, &[IN_SH[0], IN_BASH[1]], is_same);
 }
 
-/// This is expected to fail: see the known issues.
+/// Only its author knows whether `a && b` is a test. Where the watch cannot even see the text, it is taken for one.
 #[test]
-#[should_panic = "Ok(\"end\\n\")"]
-fn a_failure_before_and_is_seen_in_a_script_from_standard_input() {
-    check("echo 'cat absent && echo more; echo end' | bash", &IN_BASH[..1], has_failed);
+fn a_failure_before_and_in_a_script_from_standard_input_gives_what_a_plain_shell_gives() {
+    check("echo 'cat absent && echo more; echo end' | bash", &IN_BASH[..1], is_same);
 }
 
 #[test]
@@ -351,18 +350,32 @@ old=$(set +o); set -f; eval "$old"; echo f*"#;
     check("cd absent; echo end\ncd absent && ls; echo end", &IN_SH[..1], has_failed);
 }
 
-/// This is expected to fail: see the known issues.
 #[test]
-#[should_panic = "No such file or directory"]
-fn a_complaint_of_the_shell_has_the_words_of_dash() {
-    check("cd absent 2>&1 || true", &IN_SH[..1], is_same_or_advised);
+fn a_script_that_keeps_a_complaint_of_the_shell_gets_the_words_of_dash_or_fails() {
+    let kept = r#"cd absent 2>&1 || true
+nosuchtool 2>&1 || true
+./f 2>g || cat g
+words=$(cd absent 2>&1) || echo "$words"
+{ cd absent; } 2>&1 || true
+exec 2>&1; [ a -eq 1 ] || true
+g() { cd absent; }; g 2>&1 || true
+cat 2>&1 <absent || true
+sh -c 'cd absent || true' 2>&1"#;
+    check(kept, &IN_SH, is_same_or_advised);
+    let sound = r#"cat absent 2>&1 || true
+sort f 2>g >h; cd absent || echo absent
+exec 2>&1; cd absent 2>/dev/null || echo absent; [ -e g ] || echo none; grep -q x f || echo no
+{ command -v nosuchtool || echo without; read -r n </dev/null || echo empty; } 2>&1
+sh -c 'exit 3' 2>g || echo $?"#;
+    check(sound, &IN_SH, is_same);
 }
 
-/// This is expected to fail: see the known issues.
 #[test]
-#[should_panic = "Ok(\"run\\n\")"]
-fn a_return_outside_a_function_succeeds_as_in_dash() {
-    check("(return 0 2>/dev/null) && echo sourced || echo run", &IN_SH[..1], is_same_or_advised);
+fn a_return_outside_a_function_is_as_in_dash_or_fails() {
+    let outside = "(return 0 2>/dev/null) && echo sourced || echo run\necho a; return; echo b";
+    check(outside, &IN_SH, is_same_or_advised);
+    let inside = "main() { echo a; return 0; }; main\necho 'return 3' >lib; . ./lib || echo $?";
+    check(inside, &IN_SH, is_same);
 }
 
 #[test]

@@ -39,6 +39,9 @@ if [[ -e /sluice/dash ]]; then
         [[ "$BASH_COMMAND " != @(cd|type|umask|ulimit|'command '@(-[vV]|echo|printf))' '* ]] ||
             declare -F "${BASH_COMMAND%% *}" >/dev/null || __sluice_cover "${BASH_COMMAND%% *}"
         [[ $BASH_COMMAND != *'$?'* || $1 != 1 ]] || __sluice_demand_files
+        [[ $1 == @(0|141) ]] || __sluice_demand_silence "$1"
+        [[ "$BASH_COMMAND " != 'return '* || ${FUNCNAME[2]-main}${BASH_LINENO[2]-0} != main0 || -v __sluice_is_ending ]] ||
+            __sluice_refuse "$BASH_COMMAND"
         [[ ! ${__sluice_portable[/$BASH_COMMAND]-} ]] || return 0
         local __rest=$BASH_COMMAND __head= __form
         __sluice_portable[/$__rest]=yes
@@ -85,6 +88,30 @@ if [[ -e /sluice/dash ]]; then
     # The script is about to read a status of 1. If a redirection has failed, dash would have 2.
     __sluice_demand_files() {
         [[ $BASH_COMMAND != @('exit '*|'return '*|*' 1>&2'|*'$?'?(\")' '@(-eq|-ne|-gt|=|!=)' '?(\")0*) ]] || return 0
+        __sluice_has_its_files || __sluice_refuse "$__sluice_last; $BASH_COMMAND"
+    }
+
+    # The last command has ended with the status $1. If the shell itself has complained, the script must not have kept its words.
+    __sluice_demand_silence() {
+        local __words=${__sluice_last#+([[:word:]])=?(\")'$('}
+        [[ $__words != *@('2> /dev/null'|'> /dev/null 2>&1')* ]] || return 0
+        [[ $__sluice_is_heard || "$__words;${__sluice_at_depth[*]:0:__sluice_depth}" =~ $__sluice_kept ||
+            $__sluice_script =~ (exec|[\}\)]|done|fi|esac)[^\;$'\n']*$__sluice_kept ]] || return 0
+        # A "no" and a program's own failure draw no complaint. A signal, a missing program and a failed builtin do.
+        if [[ "$1 $__words " == @(+([0-9])' command -v'|'1 '@('['|test|read|getopts))' '* || ($1 != @(12[6-9]|1[3-5]?) &&
+            "$__words " != @('['|test|read|getopts|cd|.|exec|export|hash|kill|printf|set|shift|trap|ulimit|umask|unalias|unset)' '*) ]]; then
+            __sluice_has_its_files && return 0
+        fi
+        builtin printf 'failed since it keeps the complaint of the shell about `%.100s`, which sh and bash word differently; add 2>/dev/null, or name bash\n' \
+            "${__words//$'\n'/ }" >/proc/1/fd/8
+        builtin kill -KILL 0
+    }
+    # A redirection of standard error, and whether this shell's caller has made one.
+    __sluice_kept=' 2>(&[13-9]|>? *([^ &/]|/[^d]))' __sluice_is_heard=
+    [[ /dev/stderr -ef /proc/1/fd/2 || /dev/stderr -ef /dev/null ]] || __sluice_is_heard=yes
+
+    # Whether the redirections of the last command could be made.
+    __sluice_has_its_files() {
         local - __rest=$__sluice_last __file __way __form='^(.*) [0-9]?(<|>>?) (("[^"`(=?]*"|[[:alnum:]_./${}-])+)$'
         set +u
         while __rest=${__rest% 2>&1} && [[ $__rest =~ $__form ]]; do
@@ -93,7 +120,7 @@ if [[ -e /sluice/dash ]]; then
             [[ ${BASH_REMATCH[3]} != *'$'?(\{)[0-9@*]* && $__file != /dev/* ]] || continue
             [[ $__file == */* ]] || __file=./$__file
             [[ ($__way == '<' && -r $__file) || ($__way != '<' && ! -d $__file && (-w $__file || (! -e $__file && -w ${__file%/*}/))) ]] ||
-                __sluice_refuse "$__sluice_last; $BASH_COMMAND"
+                return 1
         done
     }
 
