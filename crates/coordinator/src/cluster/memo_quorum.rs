@@ -187,6 +187,11 @@ impl Cluster {
         )))
     }
 
+    /// Whether a job's user may have lost the right to it in a history that the log lacks. No job commits until that is known.
+    pub fn may_have_lost_a_right(&self) -> bool {
+        self.settings.has_credentials && self.meta.memos.doubt().is_some()
+    }
+
     /// No earlier credential has this name, since each start's offset is random.
     fn check_issued_for_start(&self, id: RequestId) -> Result<(), Refusal> {
         let (session, name) =

@@ -330,6 +330,38 @@ fn a_revoked_users_job_fails_again_after_a_rollback() {
 }
 
 #[test]
+fn a_revoked_users_job_does_not_commit_on_the_workers_that_have_missed_the_revocation() {
+    let sandbox = Sandbox::with_cluster("--threads 1 --schedulers 1 --workers 5");
+    let kill = |workers: &[u32]| {
+        workers.iter().for_each(|id| sandbox.signal(&format!("worker-{id}"), Signal::KILL));
+    };
+    let start = |id: u32| sandbox.start(&format!("worker --config cluster/worker-{id}.toml"));
+    sandbox.ok("credentials issue cluster/credentials --user eve");
+    sandbox.shell("mkdir text; echo some words >text/a; sluice share $PWD/text eve");
+    kill(&[1, 2, 3, 4, 5]);
+    until("no worker is up", || sandbox.workers_up() == 0);
+    sandbox.ok("--credential cluster/credentials/client-eve.pem submit wordcount text/a");
+    sandbox.signal("scheduler", Signal::KILL);
+    sandbox.shell("cp -a cluster/scheduler-1 old");
+
+    // These three store the revocation, and cannot read the job's input.
+    sandbox.shell(r#"sed -i "s|^root = .*|root = [\"$PWD/cluster\"]|" cluster/worker-[345].toml"#);
+    let scheduler = sandbox.start("scheduler --config cluster/scheduler-1.toml");
+    let informed = [3, 4, 5].map(start);
+    sandbox.ok(REVOKE);
+    assert_eq!(sandbox.ok("jobs")["jobs"][0]["state"], "failed");
+    drop((scheduler, informed));
+
+    sandbox.shell("rm -r cluster/scheduler-1; mv old cluster/scheduler-1");
+    let _scheduler = sandbox.start("scheduler --config cluster/scheduler-1.toml");
+    let _uninformed = [1, 2].map(start);
+    until("its part has two copies", || sandbox.blobs().len() >= 2);
+    let _informed = [3, 4, 5].map(start);
+    until("her job ends", || sandbox.status(1).state.is_final());
+    assert_eq!(sandbox.ok("jobs")["jobs"][0]["state"], "failed");
+}
+
+#[test]
 fn a_revoked_users_cancelled_job_does_not_run_after_a_rollback() {
     let sandbox = shared_with_eve();
     (1..=3).for_each(|worker| _ = sandbox.ok(&format!("admin drain worker-{worker}")));
