@@ -13,6 +13,11 @@ const REQUEST_TIMEOUT: &str = "10m";
 /// A connection on which nothing has arrived for this long is given up.
 const READ_TIMEOUT: &str = "2m";
 const MAX_RETRIES: usize = 6;
+/// The settings by which a profile gets its keys from elsewhere, whatever keys it has itself.
+const OVERRULING_SETTINGS: [&str; 3] = ["role_arn", "sso_session", "sso_start_url"];
+/// Those that show that a profile without a pair of keys was meant to have one.
+const INCOMPLETE_SETTINGS: [&str; 4] =
+    ["credential_process", "login_session", "aws_access_key_id", "aws_secret_access_key"];
 
 /// A named section of the credentials file and of the configuration file.
 #[derive(Debug)]
@@ -44,6 +49,24 @@ impl Profile {
             Some(AwsCredential { key_id, secret_key, token: find("aws_session_token") })
         })
     }
+
+    /// Refuses a profile that stands for another identity than its own keys or the machine's role.
+    fn check_identity(&self) -> Result<(), String> {
+        let texts = self.texts();
+        let has_keys = self.keys().is_some();
+        let incomplete = INCOMPLETE_SETTINGS.into_iter().filter(|_| !has_keys);
+        let is_set =
+            |name: &&str| texts.iter().any(|text| setting(text, &self.name, name).is_some());
+        let Some(setting) = OVERRULING_SETTINGS.into_iter().chain(incomplete).find(is_set) else {
+            return Ok(());
+        };
+        let name = &self.name;
+        Err(format!(
+            "the AWS profile {name} has {setting}, but Sluice can use only a profile's own pair of \
+             keys; set the variables that `aws configure export-credentials --profile {name} \
+             --format env` prints, or name another profile in AWS_PROFILE"
+        ))
+    }
 }
 
 #[derive(Debug)]
@@ -66,7 +89,7 @@ impl CredentialProvider for ProfileKeys {
     }
 }
 
-/// Fails if `AWS_PROFILE` names no profile, since the machine's role is then not what was meant.
+/// Fails if `AWS_PROFILE` names no profile or the profile's keys cannot be had, since the machine's role is then not what was meant.
 pub fn builder() -> Result<AmazonS3Builder, String> {
     let (mut builder, profile) = (AmazonS3Builder::from_env(), Profile::of_this_process());
     let texts = profile.texts();
@@ -82,9 +105,12 @@ pub fn builder() -> Result<AmazonS3Builder, String> {
     let from_profile = |name| texts.iter().find_map(|text| setting(text, &profile.name, name));
     let mut defaults =
         vec![(Key::Region, from_profile("region")), (Key::Endpoint, from_profile("endpoint_url"))];
-    if let (None, Some(keys)) = (builder.get_config_value(&Key::AccessKeyId), profile.keys()) {
-        let latest = Mutex::new(Arc::new(keys));
-        builder = builder.with_credentials(Arc::new(ProfileKeys { profile, latest }));
+    if builder.get_config_value(&Key::AccessKeyId).is_none() {
+        profile.check_identity()?;
+        if let Some(keys) = profile.keys() {
+            let latest = Mutex::new(Arc::new(keys));
+            builder = builder.with_credentials(Arc::new(ProfileKeys { profile, latest }));
+        }
     }
     defaults.push((Key::Client(ClientConfigKey::ReadTimeout), Some(READ_TIMEOUT)));
     for (key, value) in defaults {

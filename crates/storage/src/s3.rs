@@ -30,6 +30,8 @@ const SCHEME: &str = "s3://";
 const MAX_CACHED_BUCKETS: usize = 64;
 /// A delivery leaves up to two fragments for each part, and each takes a request to delete.
 const DELETIONS_AT_ONCE: usize = 128;
+/// How often a write may find that another has come between its look at an object and its request.
+const MAX_OVERTAKEN_WRITES: usize = 8;
 
 /// The metadata by which an object is known to have been delivered by Sluice.
 const MARK: Attribute = Attribute::Metadata(std::borrow::Cow::Borrowed("sluice"));
@@ -232,19 +234,30 @@ impl Object {
         outcome
     }
 
-    /// Makes or replaces the object.
+    /// Makes or replaces the object. The request has a condition, since a bucket's policy may demand one.
     pub fn write(&self, content: Vec<u8>) -> Result<()> {
         let content = PutPayload::from(content);
-        self.call(async |Object { store, key, .. }| store.put(&key, content).await).map(drop)
+        let mut etag = None;
+        for _ in 0..MAX_OVERTAKEN_WRITES {
+            if self.put_if(etag, content.clone())? {
+                return Ok(());
+            }
+            etag = self.find()?.and_then(|found| found.etag);
+        }
+        Err(Failure::Retryable(format!("{} is changed by others all the time", self.url())))
     }
 
     /// Writes the object if it has this ETag or, without one, if it does not exist. Returns whether
     /// that was so.
     pub fn write_if(&self, etag: Option<String>, content: Vec<u8>) -> Result<bool> {
+        self.put_if(etag, content.into())
+    }
+
+    fn put_if(&self, etag: Option<String>, content: PutPayload) -> Result<bool> {
         let update = |etag| PutMode::Update(UpdateVersion { e_tag: Some(etag), version: None });
         let mode = etag.map_or(PutMode::Create, update);
         self.call(async |Object { store, key, .. }| {
-            match store.put_opts(&key, content.into(), mode.into()).await {
+            match store.put_opts(&key, content, mode.into()).await {
                 Err(Error::AlreadyExists { .. } | Error::Precondition { .. }) => Ok(false),
                 made => made.map(|_| true),
             }
@@ -333,7 +346,14 @@ impl Object {
         const OTHER_ETAG: &str = "\"00000000000000000000000000000000\"";
         let tried = self.call(async |Object { store, key, .. }| {
             let content = PutPayload::from_static(b"trial");
-            if store.put(&key, content.clone()).await?.version.is_some_and(|id| id != "null") {
+            // An earlier try may have left the object.
+            let mode = match store.head(&key).await {
+                Ok(left) => PutMode::Update(UpdateVersion { e_tag: left.e_tag, version: None }),
+                Err(Error::NotFound { .. }) => PutMode::Create,
+                Err(error) => return Err(error),
+            };
+            let made = store.put_opts(&key, content.clone(), mode.into()).await?;
+            if made.version.is_some_and(|id| id != "null") {
                 return Ok(true);
             }
             // Each condition is false, so the store must refuse each request.

@@ -1465,6 +1465,51 @@ fn workers_take_up_rotated_keys_and_a_mistyped_profile_is_an_error() {
 }
 
 #[test]
+fn a_profile_that_gets_its_keys_elsewhere_is_not_replaced_by_another_identity() {
+    let mut sandbox = Sandbox::new();
+    let _server = Server::start(&mut sandbox);
+    s3(&sandbox, "echo word >text; s3 /in/text -T text");
+    let run = "AWS_SHARED_CREDENTIALS_FILE=$PWD/none AWS_CONFIG_FILE=$PWD/config \
+               sluice run wordcount s3://lab/in --overwrite -o out";
+    let by_profile = format!("env -u AWS_ACCESS_KEY_ID -u AWS_SECRET_ACCESS_KEY {run}");
+    let keys = format!("aws_access_key_id = reader\naws_secret_access_key = {SECRET}");
+    for (setting, other_lines) in [
+        ("role_arn", ""),
+        ("role_arn", &*keys),
+        ("sso_session", ""),
+        ("credential_process", ""),
+        ("aws_access_key_id", ""),
+    ] {
+        sandbox.write("config", format!("[default]\n{setting} = made-up\n{other_lines}\n"));
+        let said = sandbox.shell(&format!("! {by_profile} 2>&1"));
+        assert!(said.contains(&format!("the AWS profile default has {setting}")), "{said}");
+        // Keys in the variables come before any profile.
+        sandbox.shell(run);
+    }
+    sandbox.write("config", format!("[default]\n{keys}\n[profile other]\nrole_arn = made-up\n"));
+    sandbox.shell(&by_profile);
+}
+
+#[test]
+fn a_bucket_that_takes_only_conditional_writes_is_delivered_to() {
+    let mut sandbox = Sandbox::new();
+    let server = Server::start(&mut sandbox);
+    gateway(&mut sandbox, &server, |request, pass_on| {
+        let target = request.lines().next().unwrap_or_default();
+        let makes_an_object = target.starts_with("PUT") && !target.contains('?')
+            || target.starts_with("POST") && target.contains("uploadId=");
+        match makes_an_object && !request.contains("match:") {
+            true => bare_answer("403 Forbidden"),
+            false => pass_on(),
+        }
+    });
+    sandbox.shell("echo old >old; printf '%0100d' 0 >records");
+    sandbox.ok("run wordcount old -o s3://lab/out");
+    sandbox.ok("run sort records --overwrite -o s3://lab/out");
+    assert_eq!(keys(&sandbox, "out"), ["out/_SUCCESS", "out/part-00000.bin"]);
+}
+
+#[test]
 fn a_restarted_node_keeps_its_settings_for_s3_and_asks_no_cloud_for_keys() {
     let mut sandbox = Sandbox::new();
     sandbox.set("AWS_ACCESS_KEY_ID", "first");

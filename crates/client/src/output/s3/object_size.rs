@@ -20,8 +20,8 @@ pub(crate) fn check(name: &str, bytes: u64) -> Result<()> {
         return Ok(());
     }
     Err(Failure::Input(format!(
-        "{name} would have about {}, and an object on S3 can have {} at most; deliver it in shards, as \
-         with --shard-size 1TB, or to a folder",
+        "{name} would have about {}, and Sluice writes {} at most to one object on S3; deliver it in \
+         shards, as with --shard-size 1TB, or to a folder",
         show_bytes(bytes),
         show_bytes(MAX_BYTES)
     )))
