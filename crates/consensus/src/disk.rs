@@ -33,6 +33,8 @@ const DAMAGED_FILE: &str = "raft.redb.damaged";
 /// The log as it was before it was last brought up to date from a peer's.
 const PREVIOUS_FILE: &str = "raft.redb.previous";
 const CACHE_BYTES: usize = 16 << 20;
+/// `redb` takes no row of over 3 GiB, so a longer value than this goes on in further rows.
+const ROW_BYTES: usize = 16 << 20;
 
 /// The version in which the file's values are encoded. It also stands for the layout of its tables.
 const FORMAT: Version = 3;
@@ -289,12 +291,14 @@ fn get<T: DeserializeOwned>(
     values: &impl ReadableTable<&'static str, &'static [u8]>,
     name: &str,
 ) -> Result<T, redb::Error> {
-    decode(
-        values
-            .get(name)?
-            .ok_or_else(|| redb::Error::Corrupted(format!("it has no {name}")))?
-            .value(),
-    )
+    let first =
+        values.get(name)?.ok_or_else(|| redb::Error::Corrupted(format!("it has no {name}")))?;
+    let mut bytes = first.value().to_vec();
+    for key in row_keys(name).skip(1) {
+        let Some(row) = values.get(&*key)? else { break };
+        bytes.extend_from_slice(row.value());
+    }
+    decode(&bytes)
 }
 
 fn set(
@@ -302,8 +306,22 @@ fn set(
     name: &str,
     value: &impl Serialize,
 ) -> Result<(), redb::Error> {
-    transaction.open_table(VALUES)?.insert(name, &encode(value)?[..])?;
+    let mut values = transaction.open_table(VALUES)?;
+    let mut keys = row_keys(name);
+    for (row, key) in encode(value)?.chunks(ROW_BYTES).zip(&mut keys) {
+        values.insert(&*key, row)?;
+    }
+    // The value may have been longer before.
+    for key in keys {
+        if values.remove(&*key)?.is_none() {
+            break;
+        }
+    }
     Ok(())
+}
+
+fn row_keys(name: &str) -> impl Iterator<Item = String> {
+    std::iter::once(name.to_owned()).chain((1..).map(move |row: u64| format!("{name}/{row}")))
 }
 
 fn encode(value: &impl Serialize) -> io::Result<Vec<u8>> {
@@ -317,6 +335,18 @@ fn decode<T: DeserializeOwned>(bytes: &[u8]) -> Result<T, redb::Error> {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn a_snapshot_of_several_rows_is_read_back_and_leaves_none_behind() {
+        let folder = tempfile::tempdir().unwrap();
+        let open = || Disk::open(folder.path(), &[1].into()).unwrap();
+        for length in [2 * ROW_BYTES + 5, ROW_BYTES, 7] {
+            let snapshot = bytes::Bytes::from_iter((0..length).map(|at| (at % 251) as u8));
+            let write = Write::Snapshot((Default::default(), snapshot.clone()));
+            open().0.sync([&Write::Replace(Box::default()), &write]).unwrap();
+            assert!(open().1.snapshot.is_some_and(|(_, read)| read == snapshot), "{length}");
+        }
+    }
 
     #[test]
     fn a_second_damaged_log_does_not_replace_the_first() {

@@ -5,6 +5,7 @@ use crate::duplicate_id::Verdict;
 use crate::history;
 use crate::leader_term::{self, LeaderTerm, Raft};
 use crate::peers::{Call, Card, Greeting, MAX_CALL_BYTES, Peers, Progress, Reply};
+use crate::pieces::{self, Pieces};
 use crate::raft::{self, Snapshot};
 use crate::state_machine::StateMachine;
 use crate::store::{LogStore, Write};
@@ -99,6 +100,8 @@ pub struct Member<S: State> {
     /// Empty until the member has caught up, so that until then it *cannot* vote or acknowledge.
     raft: OnceCell<Raft<S>>,
     last_term_led: AtomicU64,
+    /// The task that has snapshots made, which ends with the member.
+    background: std::sync::Mutex<tokio::task::JoinSet<()>>,
 }
 
 impl<S: State> Member<S> {
@@ -125,6 +128,7 @@ impl<S: State> Member<S> {
             machine,
             raft: OnceCell::new(),
             last_term_led: AtomicU64::new(0),
+            background: Default::default(),
         })
     }
 
@@ -173,9 +177,21 @@ impl<S: State> Member<S> {
         tracing::info!("scheduler {} has caught up with its peers", self.config.id);
         let (peers, store, machine) =
             (self.peers.clone(), self.store.clone(), self.machine.clone());
-        Raft::new(self.config.id, Arc::new(raft::config(may_end_a_term)), peers, store, machine)
-            .await
-            .map_err(io::Error::other)
+        let config = Arc::new(raft::config(may_end_a_term));
+        let started = Raft::new(self.config.id, config, peers, store, machine).await;
+        let raft = started.map_err(io::Error::other)?;
+        self.background.lock().expect("nothing panics with the lock").spawn({
+            let raft = raft.clone();
+            let due = self.machine.snapshot_due.clone();
+            async move {
+                loop {
+                    due.notified().await;
+                    // If Raft has stopped, `next_term` says why.
+                    _ = raft.trigger().snapshot().await;
+                }
+            }
+        });
+        Ok(raft)
     }
 
     /// A term since which enough members have been running at every moment, so that the log cannot
@@ -261,18 +277,27 @@ impl<S: State> Member<S> {
             sender.feed(&(self.peers.card(), me, reply));
             sender.flush_unless_stalled(IDLE_TIMEOUT).await
         };
+        let mut pieces = Pieces::default();
         loop {
             let arrival = async { timeout(IDLE_TIMEOUT, receiver.recv_or_progress()).await? };
-            let Some((card, call)) = self.peers.unless_stopped(arrival).await? else {
-                let bytes = receiver.unfinished_bytes() as u64;
+            let arrived = match self.peers.unless_stopped(arrival).await? {
+                Some((_, Call::Piece(piece))) => {
+                    pieces.push(&piece);
+                    None
+                }
+                other => other,
+            };
+            let Some((card, mut call)) = arrived else {
+                let bytes = (pieces.bytes() + receiver.unfinished_bytes()) as u64;
                 send(Reply::Progress(Progress::Receiving(bytes))).await?;
                 continue;
             };
+            pieces.complete(call.snapshot_mut());
             let verdict = match call {
                 Call::Identify => Verdict::Member,
                 _ => self.peers.judge_caller(&caller, &card, receiver.version(), replied).await,
             };
-            let reply = match verdict {
+            let mut reply = match verdict {
                 Verdict::Member => {
                     let patience = match call {
                         Call::Append(_) | Call::Snapshot(..) => Duration::MAX,
@@ -297,6 +322,9 @@ impl<S: State> Member<S> {
                 Verdict::Unproven => Reply::Repeat,
                 Verdict::Duplicate => Reply::Duplicate,
             };
+            for piece in pieces::split(reply.snapshot_mut()) {
+                send(Reply::Piece(piece)).await?;
+            }
             replied = Some(std::time::Instant::now());
             send(reply).await?;
         }
@@ -324,6 +352,7 @@ impl<S: State> Member<S> {
             }
             (Call::State, _) => Reply::State(Box::new(self.store.read(Clone::clone))),
             (Call::Revoked, _) => Reply::Revoked(self.config.security.revoked()),
+            (Call::Piece(_), _) => Reply::Refused("a piece of a snapshot is no call".into()),
             (_, None) => Reply::CatchingUp,
             _ if self.store.room().is_waiting() => Reply::CatchingUp,
             _ if self.peers.is_foreign(card) => {

@@ -10,6 +10,7 @@ use crate::catch_up::LogPosition;
 use crate::disk::StoredProcesses;
 use crate::duplicate_id::{Place, ProcessHistory, ProcessId, Roster, Verdict};
 use crate::history::origins_differ;
+use crate::pieces::{self, Pieces};
 use crate::raft::{LogId, SnapshotMeta, Types, Vote};
 use crate::store::{LogStore, RaftState, Write};
 use crate::{Config, MemberId, pace};
@@ -29,7 +30,7 @@ use std::time::{Duration, Instant};
 use tokio::sync::SetOnce;
 use tokio::time::timeout;
 
-/// The largest message, which is a whole log with its snapshot.
+/// The largest message, which is a whole log. A snapshot is sent in [pieces].
 pub const MAX_CALL_BYTES: usize = 1 << 30;
 
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(1);
@@ -102,6 +103,17 @@ pub enum Call {
     HandOver(TransferLeaderRequest<Types>),
     /// Asks which credentials it refuses.
     Revoked,
+    /// A piece of the snapshot in the next call. It has no reply.
+    Piece(Bytes),
+}
+
+impl Call {
+    pub(crate) fn snapshot_mut(&mut self) -> Option<&mut Bytes> {
+        match self {
+            Call::Snapshot(_, _, snapshot) => Some(snapshot),
+            _ => None,
+        }
+    }
 }
 
 /// The answer to a [`Call`]. It is sent with the [`Card`] and the [`ProcessId`] of the process that
@@ -127,6 +139,8 @@ pub enum Reply {
     /// The call has been passed on to Raft, and has no answer.
     Noted(()),
     Revoked(Vec<Revocation>),
+    /// A piece of the snapshot in the answer, which is still to come.
+    Piece(Bytes),
 }
 
 /// How far the one called has come with a long call.
@@ -139,6 +153,13 @@ pub enum Progress {
 }
 
 impl Reply {
+    pub(crate) fn snapshot_mut(&mut self) -> Option<&mut Bytes> {
+        match self {
+            Reply::State(state) => state.snapshot.as_mut().map(|(_, snapshot)| snapshot),
+            _ => None,
+        }
+    }
+
     /// The error for a reply that is not of the kind asked for.
     pub fn unexpected(self) -> io::Error {
         match self {
@@ -598,6 +619,7 @@ impl Peers {
         let answer = async {
             receiver.forget_silence();
             let mut silence = CALL_TIMEOUT;
+            let mut pieces = Pieces::default();
             loop {
                 match receiver.recv_unless_silent(silence).await? {
                     (_, _, Reply::Progress(progress)) => {
@@ -607,7 +629,14 @@ impl Peers {
                         });
                         silence = STALL_TIMEOUT;
                     }
-                    answer => return Ok(answer),
+                    (_, _, Reply::Piece(piece)) => {
+                        pieces.push(&piece);
+                        silence = STALL_TIMEOUT;
+                    }
+                    (card, process, mut reply) => {
+                        pieces.complete(reply.snapshot_mut());
+                        return Ok((card, process, reply));
+                    }
                 }
             }
         };
@@ -615,8 +644,14 @@ impl Peers {
             Call::Append(append) => append.prev_log_id.and_then(|it| self.store.hash_of(it)),
             _ => None,
         };
-        let call = (Card { previous, ..self.card() }, call.clone());
-        tokio::try_join!(sender.send(&call), answer).map(|((), answer)| answer)
+        let mut call = call.clone();
+        let send = async {
+            for piece in pieces::split(call.snapshot_mut()) {
+                sender.send(&(self.card(), Call::Piece(piece))).await?;
+            }
+            sender.send(&(Card { previous, ..self.card() }, call)).await
+        };
+        tokio::try_join!(send, answer).map(|((), answer)| answer)
     }
 
     fn try_other_address(&self, to: MemberId, failed: &str) {

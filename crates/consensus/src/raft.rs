@@ -66,13 +66,13 @@ pub fn config(may_end_a_term: bool) -> openraft::Config {
         // With this, one that led when it stopped raises the term at its start, without asking.
         enable_leader_restore: Some(may_end_a_term),
         // A follower's log can be shorter than what it acknowledged once an operator has overridden
-        // `catch_up`.
+        // `catch_up`, and the leader is not told of that. Without this it would go on counting entries that
+        // the follower has lost, and never send them again. Safety rests on `catch_up` either way.
         allow_log_reversion: Some(true),
         backoff: Some("100ms 100ms 100ms".into()),
         max_payload_entries: 16,
-        // The log is held in memory, and these bound it to 320 MiB. Most entries are far below the
-        // limit.
-        snapshot_policy: SnapshotPolicy::LogsSinceLast(512),
+        // `compaction` has them made. With the entries that are kept, it bounds the log to 320 MiB.
+        snapshot_policy: SnapshotPolicy::Never,
         max_in_snapshot_log_to_keep: 128,
         ..Default::default()
     }

@@ -7,6 +7,7 @@
 //! Snapshots are written in it, so a member that can read the log can also read any other
 //! member's snapshot.
 
+use crate::compaction::Backlog;
 use crate::history::{Claim, Epochs};
 use crate::raft::{Entry, LogId, Snapshot, SnapshotMeta, Types};
 use crate::store::{LogStore, RaftState, Write};
@@ -20,6 +21,7 @@ use sluice_protocol::Term;
 use sluice_protocol::encoding::{Version, Versions, decode, encode_versioned};
 use std::sync::{Arc, Mutex, MutexGuard};
 use std::{io, mem};
+use tokio::sync::Notify;
 use tokio::sync::mpsc::UnboundedSender;
 use tokio::task::spawn_blocking;
 
@@ -34,6 +36,9 @@ pub struct StateMachine<S: State> {
     applied: Arc<Mutex<Applied<S>>>,
     store: LogStore,
     versions: Versions,
+    backlog: Arc<Mutex<Backlog>>,
+    /// Is notified after each entry for as long as a snapshot is [due](Backlog::is_due).
+    pub snapshot_due: Arc<Notify>,
 }
 
 struct Applied<S: State> {
@@ -48,7 +53,13 @@ struct Applied<S: State> {
 
 impl<S: State> StateMachine<S> {
     pub fn new(store: LogStore, versions: Versions) -> StateMachine<S> {
-        StateMachine { applied: Arc::new(Mutex::new(Applied::new(versions))), store, versions }
+        StateMachine {
+            applied: Arc::new(Mutex::new(Applied::new(versions))),
+            store,
+            versions,
+            backlog: Arc::default(),
+            snapshot_due: Arc::default(),
+        }
     }
 
     /// Finds the history of a stored log, by applying it to a state of its own.
@@ -97,6 +108,10 @@ impl<S: State> StateMachine<S> {
 
     fn lock(&self) -> MutexGuard<'_, Applied<S>> {
         self.applied.lock().expect("a change that panics stops the member")
+    }
+
+    fn backlog(&self) -> MutexGuard<'_, Backlog> {
+        self.backlog.lock().expect("nothing panics with the lock")
     }
 
     /// Runs work that grows with the state on another thread, where it cannot delay a heartbeat.
@@ -178,6 +193,7 @@ impl<S: State> RaftStateMachine<Types> for StateMachine<S> {
         E: Stream<Item = io::Result<EntryResponder<Types>>> + Unpin + Send,
     {
         while let Some((entry, responder)) = entries.try_next().await? {
+            self.backlog().add(&entry);
             self.run_blocking(|machine| {
                 let mut applied = machine.lock();
                 applied.apply(entry, machine.versions)?;
@@ -188,11 +204,18 @@ impl<S: State> RaftStateMachine<Types> for StateMachine<S> {
             if let Some(responder) = responder {
                 responder.send(());
             }
+            let snapshot_bytes = self
+                .store
+                .read(|state| state.snapshot.as_ref().map_or(0, |(_, bytes)| bytes.len()));
+            if self.backlog().is_due(snapshot_bytes) {
+                self.snapshot_due.notify_one();
+            }
         }
         Ok(())
     }
 
     async fn get_snapshot_builder(&mut self) -> Self {
+        *self.backlog() = Backlog::default();
         self.clone()
     }
 

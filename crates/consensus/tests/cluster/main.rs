@@ -2,6 +2,7 @@
 
 mod duplicate_ids;
 mod histories;
+mod large_states;
 mod leading;
 mod old_disks;
 mod randomized;

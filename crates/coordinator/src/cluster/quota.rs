@@ -24,8 +24,7 @@ use sluice_slots::{NodeId, Port};
 use std::time::Duration;
 
 const MAX_METADATA_BYTES: u64 = 256 << 20;
-/// What all metadata may take, encoded. With the reserve and with 640 entries of the log, it fits
-/// the 1 GiB that schedulers can send to each other.
+/// What all metadata may take, encoded. Every scheduler holds it in memory several times.
 const ALL_METADATA_BYTES: u64 = 640 << 20;
 /// A job that, with its user's other jobs and their outputs, takes no more than the first of a pair may fill
 /// the reserve up to the second. It takes 8, another 32 and another 512 analysts to fill each step.
