@@ -201,6 +201,9 @@ impl Key {
     /// Follows the sample if a read's name does. No sample's name has it, so claims sort directly
     /// after their pileup.
     const CLAIMS: u8 = 0;
+    /// Follows the sample if the number of a unit does. So a sample's units lie side by side. No
+    /// read's name begins with a zero.
+    const UNIT: &str = "\0\0";
     const INSERTION: u8 = 0;
     const DELETION: u8 = 1;
 
@@ -236,7 +239,18 @@ impl Key {
     #[inline]
     pub fn pileup_of_claims(key: &[u8]) -> Option<&[u8]> {
         let rest = key.get(KEY_BYTES..).filter(|_| Key::is_pileup(key))?;
-        Some(&key[..KEY_BYTES + memchr::memchr(Key::CLAIMS, rest)?])
+        let end = memchr::memchr(Key::CLAIMS, rest)?;
+        (!rest[end..].starts_with(Key::UNIT.as_bytes())).then(|| &key[..KEY_BYTES + end])
+    }
+
+    /// What stands in a cohort store's keys for one unit of a sample. The first has no number.
+    pub fn name_of_unit(sample: &str, number: Option<u32>) -> String {
+        number.map_or_else(|| sample.into(), |number| format!("{sample}{}{number}", Key::UNIT))
+    }
+
+    /// The sample that such a name begins with.
+    pub fn sample_of_unit(name: &str) -> &str {
+        name.split_once('\0').map_or(name, |(sample, _)| sample)
     }
 
     /// The sample in a pileup's key.

@@ -179,10 +179,8 @@ pub enum CohortStep {
     Append(Arc<Vec<Member>>),
     /// Make one batch of these members, and leave out all others.
     Merge(Members, BatchLabel),
-    /// Make a batch with a copy of each of these members that lacks the job's withdrawn labels. The copies are
-    /// numbered from this one on, and the label has their files' keys. Only the [`LEDGER`] can tell which labels are
-    /// kept. Its task reports them, and the others are given them.
-    Carve(Members, MemberId, BatchLabel, Option<KeptLabels>),
+    /// Make a batch with a copy of each of some members. The copies lack what is withheld from the job, and have its labels.
+    Carve(CopyOrder),
     /// Judge a version as a whole, report a [`Review`], and make the summary of the [`LEDGER`].
     Review(ReviewOrder),
     /// Make the summary of any other range.
@@ -227,6 +225,8 @@ pub struct ReviewOrder {
     pub baseline: Option<Baseline>,
     /// The paths that the data set has dropped, as [`Cautions::judge`](crate::Cautions::judge) takes them.
     pub dropped: Vec<u64>,
+    /// The members that are not to be called [doubtful](Review::Doubtful), since their files have been sought.
+    pub excused: Members,
 }
 
 impl ReviewOrder {
@@ -260,17 +260,45 @@ pub struct SummaryOrder {
 /// What a [`CohortStep::Review`] has found. If the version must be refused, the task fails instead.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum Review {
-    /// This job would give these members' files other labels, so it needs new members for them. The
+    /// This job would give some members' files other labels, so it needs new members for them. The
     /// task's blob is of no use.
-    Relabelled(Members),
+    Relabelled {
+        /// Those whose files it must map.
+        unfit: Members,
+        /// Those that it can [copy](CohortStep::Carve).
+        renamed: Members,
+    },
+    /// These were copied, and only their files can tell whether others have the same reads. The task's blob is of no use.
+    Doubtful(Members),
     /// The version is sound.
     Sound(Box<Findings>),
     /// What a [`CohortStep::Carve`] has found.
-    Carved(KeptLabels),
+    Carved(Vec<KeptUnits>),
 }
 
-/// For each member that is carved, in order, the labels that have nothing of a withdrawn person.
-pub type KeptLabels = Vec<Vec<String>>;
+/// A [`CohortStep::Carve`].
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct CopyOrder {
+    /// The originals.
+    pub members: Members,
+    /// The copies are numbered from this one on, in the same order.
+    pub first: MemberId,
+    /// The key of each copy's file.
+    pub files: Vec<[u8; 16]>,
+    /// The batch has one if its originals are erased.
+    pub label: Option<BatchLabel>,
+    /// What each copy keeps. Only the [`LEDGER`] can tell, so its task has none, and reports them for the others.
+    pub kept: Option<Vec<KeptUnits>>,
+}
+
+/// What a copy has of one member's records.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct KeptUnits {
+    /// The units that are copied, each with its name in the copy.
+    pub units: BTreeMap<String, String>,
+    /// The copy's labels.
+    pub labels: BTreeSet<String>,
+}
 
 /// What is known of a sound version.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]

@@ -40,6 +40,7 @@ mod profile;
 mod quorum;
 mod read_sample;
 mod refusal;
+mod renamed_reads;
 mod request;
 mod roster;
 mod session;

@@ -34,11 +34,6 @@ impl Store {
         originals.filter_map(|original| Some((original.next.as_ref()?.0, original.member)))
     }
 
-    /// The labels that the member which is carved for each key is to lack.
-    pub fn marks_to_carve(&self) -> impl Iterator<Item = &(MemberKey, BTreeSet<u64>)> {
-        self.carvings.originals.values().filter_map(|original| original.next.as_ref())
-    }
-
     /// The key that a file has in the data set, given that or the one for which it is to be carved.
     pub(super) fn listed_key(&self, key: MemberKey) -> MemberKey {
         let mut all = self.carvings.originals.iter();
@@ -135,6 +130,21 @@ impl Store {
             }
         }
         self.carvings.originals = originals;
+    }
+
+    /// Notes that these members are copies of those, in order, and lack whatever those do.
+    pub(super) fn note_renamed(&mut self, copies: &Members, originals: &Members) {
+        let inherit = |set: &mut Members| {
+            let pairs = copies.iter().zip(originals.iter());
+            let heirs = pairs.filter(|(_, original)| set.contains(*original));
+            *set = set.union(&heirs.map(|(copy, _)| copy).collect());
+        };
+        inherit(&mut self.blank);
+        inherit(&mut self.to_renew);
+        inherit(&mut self.carvings.carved);
+        for (copy, original) in copies.iter().zip(originals.iter()) {
+            self.inherit_names(copy, original, &BTreeSet::new());
+        }
     }
 
     /// Lets go of the originals whose files have a member, or have left the data set and are not `awaited`.

@@ -48,6 +48,8 @@ pub enum StoreChange {
     Found { members: Members, label: BatchLabel, blobs: Vec<BasePart> },
     /// Adds a batch of members that were [carved](Store::to_carve) for these files.
     Carve { first: MemberId, files: Vec<MemberKey>, blobs: Vec<BasePart> },
+    /// Adds a batch of copies of these members, which have other labels. They supersede those.
+    Rename { first: MemberId, files: Vec<MemberKey>, originals: Members, blobs: Vec<BasePart> },
     /// Has these members made again by the next night that finds their files. One whose file is archived first still counts.
     Renew(Members),
     /// Lets go of members that nothing needs, and whose batch is lost. If that comes back, it is rewritten without them.
@@ -69,6 +71,7 @@ impl Change {
                 StoreChange::Append { blobs, .. }
                 | StoreChange::Merge { blobs, .. }
                 | StoreChange::Found { blobs, .. }
+                | StoreChange::Rename { blobs, .. }
                 | StoreChange::Carve { blobs, .. } => blobs,
                 StoreChange::Head(version) => &version.summaries,
                 _ => &[],
@@ -196,7 +199,9 @@ impl MetaState {
             _ => self.store(id)?,
         };
         match change {
-            StoreChange::Append { .. } | StoreChange::Head(_) if !store.is_attached => {
+            StoreChange::Append { .. } | StoreChange::Rename { .. } | StoreChange::Head(_)
+                if !store.is_attached =>
+            {
                 Err(MetaState::no_dataset(&store.dataset))
             }
             StoreChange::Carve { files, .. }
@@ -205,11 +210,17 @@ impl MetaState {
             {
                 Err(Refusal::conflict("a file has been taken in or marked anew meanwhile"))
             }
+            StoreChange::Rename { files, originals, .. }
+                if !store.keys(originals).values().eq(files) =>
+            {
+                Err(Refusal::conflict("a member has left the store meanwhile"))
+            }
             StoreChange::Found { members, label, blobs } => {
                 require(store.recognizes(members, label), "that batch has other members")?;
                 self.check_new_blobs(store, blobs)
             }
             StoreChange::Append { first, files, blobs, .. }
+            | StoreChange::Rename { first, files, blobs, .. }
             | StoreChange::Carve { first, files, blobs } => {
                 let members = numbered(*first, files);
                 let is_new = members.len() == files.len() && !members.intersects(&store.used);
@@ -323,6 +334,7 @@ impl MetaState {
                 store.reserve(members);
             }
             StoreChange::Append { first, files, blobs, .. }
+            | StoreChange::Rename { first, files, blobs, .. }
             | StoreChange::Carve { first, files, blobs } => {
                 let members = numbered(*first, files);
                 let batch = store.new_batch(&members, files.clone(), blobs);
@@ -332,6 +344,9 @@ impl MetaState {
                     StoreChange::Append { blank, names, .. } => {
                         store.note_names(&members, names);
                         store.blank = store.blank.union(&blank.intersection(&members))
+                    }
+                    StoreChange::Rename { originals, .. } => {
+                        store.note_renamed(&members, originals)
                     }
                     _ => store.note_carved(&members, files),
                 }

@@ -9,9 +9,9 @@ use super::input::MapStage;
 use sluice_catalog::cohort::{BatchId, MemberKey, Names, StoreChange, StoreId, Version};
 use sluice_catalog::{MetaState, hash_of};
 use sluice_protocol::{
-    BasePart, Baseline, BatchLabel, CohortSpec, CohortStep, CohortTask, DataFile, Findings, JobId,
-    JobReport, LEDGER, Labelling, Member, MemberId, Members, Partition, Review, ReviewOrder,
-    Subset, SummaryOrder,
+    BasePart, Baseline, BatchLabel, CohortSpec, CohortStep, CohortTask, CopyOrder, DataFile,
+    Findings, JobId, JobReport, LEDGER, Labelling, Member, MemberId, Members, Partition, Review,
+    ReviewOrder, Subset, SummaryOrder,
 };
 use std::sync::Arc;
 
@@ -45,15 +45,8 @@ pub(super) enum Work {
         members: Members,
         label: BatchLabel,
     },
-    /// These members are copied, in order, to become those of these files.
-    Carve {
-        members: Members,
-        first: MemberId,
-        files: Vec<MemberKey>,
-        label: BatchLabel,
-        /// What the ledger's task has found.
-        kept: Option<sluice_protocol::KeptLabels>,
-    },
+    /// Some members are copied. The order has a label if that is to erase somebody, and none if it is to rename.
+    Carve(Box<CopyOrder>),
 }
 
 pub(super) struct Append {
@@ -116,9 +109,8 @@ impl Goal {
         let Some(step) = self.step() else { return Vec::new() };
         match &step.work {
             Work::Append(_) => Vec::new(),
-            Work::Merge { members, .. } | Work::Carve { members, .. } => {
-                step.blobs_of(meta, members, range)
-            }
+            Work::Merge { members, .. } => step.blobs_of(meta, members, range),
+            Work::Carve(order) => step.blobs_of(meta, &order.members, range),
             Work::Version(version) if range == LEDGER => {
                 let batches = step.blobs_of(meta, &version.all_members(), range);
                 [&batches, version.order.baseline_blobs()].concat()
@@ -139,14 +131,14 @@ impl Goal {
     /// Whether a part may count. If the review was lost on its way, the ledger's part is made again.
     pub fn accepts_parts(&self) -> bool {
         self.version().is_none_or(|version| version.findings().is_some())
-            && !matches!(self.step(), Some(Step { work: Work::Carve { kept: None, .. }, .. }))
+            && !matches!(self.step(), Some(Step { work: Work::Carve(order), .. }) if order.kept.is_none())
     }
 
     pub fn take_review(&mut self, review: Review) {
         let Goal::Store(step) = self else { return };
         match (&mut step.work, review) {
             (Work::Version(version), review) => _ = version.review.get_or_insert(review),
-            (Work::Carve { kept, .. }, Review::Carved(labels)) => _ = kept.get_or_insert(labels),
+            (Work::Carve(order), Review::Carved(kept)) => _ = order.kept.get_or_insert(kept),
             _ => {}
         }
     }
@@ -184,15 +176,10 @@ impl Goal {
             Work::Merge { members, label, .. } => {
                 (CohortStep::Merge(members.clone(), label.clone()), members.clone())
             }
-            Work::Carve { members, first, label, kept, .. } => (
-                CohortStep::Carve(
-                    members.clone(),
-                    *first,
-                    label.clone(),
-                    kept.clone().filter(|_| range != LEDGER),
-                ),
-                members.clone(),
-            ),
+            Work::Carve(order) => {
+                let kept = order.kept.clone().filter(|_| range != LEDGER);
+                (CohortStep::Carve(CopyOrder { kept, ..*order.clone() }), order.members.clone())
+            }
             Work::Version(version) if range == LEDGER => {
                 (CohortStep::Review(version.order.clone()), version.all_members())
             }
@@ -219,6 +206,15 @@ impl Goal {
 }
 
 impl Step {
+    /// Whether it gives members to files for a job's sake. A store has one such step at a time.
+    pub fn appends(&self) -> bool {
+        match &self.work {
+            Work::Append(_) => true,
+            Work::Carve(order) => order.label.is_none(),
+            Work::Version(_) | Work::Merge { .. } => false,
+        }
+    }
+
     fn blobs_of(&self, meta: &MetaState, members: &Members, range: Partition) -> Vec<BasePart> {
         meta.stores.get(&self.store).map_or(Vec::new(), |store| store.blobs_of(members, range))
     }
@@ -234,8 +230,18 @@ impl Step {
                 let blank = blank.map(|file| first + file).collect();
                 StoreChange::Append { first: *first, files: files.clone(), blank, blobs, names }
             }
-            Work::Carve { first, files, .. } => {
-                StoreChange::Carve { first: *first, files: files.clone(), blobs }
+            Work::Carve(order) => {
+                let first = order.first;
+                let files = order.files.iter().copied().map(MemberKey).collect();
+                match order.label {
+                    Some(_) => StoreChange::Carve { first, files, blobs },
+                    None => StoreChange::Rename {
+                        first,
+                        files,
+                        originals: order.members.clone(),
+                        blobs,
+                    },
+                }
             }
             Work::Merge { replaced, members, .. } => {
                 StoreChange::Merge { replaced: replaced.clone(), members: members.clone(), blobs }

@@ -1,123 +1,150 @@
-//! Makes the member of a file that a withdrawal has marked, out of the member that it had before.
+//! Makes a member out of another's records, without its file: after a withdrawal has marked that file, or for a job
+//! that gives its records other labels.
 //!
-//! Each record has one label, so the others' records are just those that a map of the file would give. So is
-//! the identity in the ledger, since nobody must seem to have changed when the file is read after all. The file's
-//! counters cannot be divided among its labels, and are left out. If the job cannot tell which records are hers, the copy has
+//! Each record belongs to one unit, which is one person's. So the units that are kept have just the records that a map
+//! of the file would give, and the copy has the identity that such a map would. The file's counters cannot be divided
+//! among its units, and are left out with any of them. If the job cannot tell which records are whose, the copy has
 //! none, and no job accepts it, so the next night reads the file.
 
 use super::batch::{BatchWriter, Batches, StoredMember};
 use super::ledger::Entry;
 use super::scan::Scan;
-use super::trailer::decode;
-use super::{FileFacts, Members, Summarizes, malformed, summarizer};
+use super::{FileCopy, FileFacts, Schema, Summarizes, malformed, summarizer};
 use crate::tasks::{catching_panics, write_part};
 use crate::{ContentHash, FileReads, Job, KeyRange, PartBytes, Result};
-use sluice_protocol::{BatchLabel, KeptLabels, Labelling, MemberId, Partition, Review};
+use sluice_protocol::{BatchLabel, CopyOrder, KeptUnits, MemberId, Partition, Review};
 use std::collections::BTreeMap;
 use std::io::Write;
 
-/// Writes one range of a batch that has a copy of each of these members, numbered from `first` on. Their files
-/// have the keys in the label now. The ledger's task is not told which labels are `kept`, and returns them.
+/// Writes one range of a batch that has a copy of each of some members. The ledger's task returns what the others
+/// are to keep.
 pub fn carve(
     job: &dyn Job,
     batches: PartBytes<'_>,
-    (members, kept): (&Members, Option<KeptLabels>),
-    first: MemberId,
-    label: (Partition, &BatchLabel),
+    range: Partition,
+    order: &CopyOrder,
     out: &mut dyn Write,
 ) -> Result<Option<Review>> {
-    let keys = &Vec::from_iter(label.1.carved.iter().map(|(_, key)| *key));
     catching_panics(|| {
-        let (job, batches) = (summarizer(job)?, Batches::pop(&mut batches.into())?);
-        let (schema, originals) = (job.schema(), batches.members(members)?);
-        let is_ledger = kept.is_none();
-        let kept = kept.map_or_else(|| labels_to_keep(job, &batches, members, &originals), Ok)?;
-        if kept.len() != originals.len() {
-            return Err(malformed());
-        }
-        // Only the ledger can tell a copy's identity, and only there is that read.
-        let copies = (first..).zip(&kept).map(|(id, labels)| StoredMember {
-            id,
-            identity: 0,
-            labels: labels.iter().map(String::as_str).collect(),
-        });
-        let mut copies = Vec::from_iter(copies);
-        let places = BTreeMap::from_iter(members.iter().zip((0..copies.len()).zip(keys)));
-        let mut scan = Scan::new(schema, &batches, members.clone(), &KeyRange::ALL)?;
-        write_part(out, |out| {
-            let (mut batch, mut key) = (BatchWriter::new(schema, out), Vec::new());
-            while let Some((next, member)) = scan.peek() {
-                next.clone_into(&mut key);
-                let (place, file_key) = *places.get(&member).ok_or_else(malformed)?;
-                let (original, copy) = (&originals[place], &mut copies[place]);
-                scan.take(|value| {
-                    if key.is_empty() {
-                        let facts = facts_of(job, value, original, copy)?;
-                        let labels = copy.labels.iter().map(|label| label.to_string()).collect();
-                        let premises = facts.accumulators.premises.clone();
-                        copy.identity = Labelling { labels, premises }.identity(file_key);
-                        // No job has this labelling key, so each judges the member by its notes.
-                        return batch.push(&key, copy.id, &facts.to_entry(ContentHash::default()));
-                    }
-                    let label = schema.label(&key)?;
-                    let stays = copy.labels.iter().any(|kept| kept.as_bytes() == label);
-                    if stays { batch.push(&key, copy.id, value) } else { Ok(()) }
-                })?;
+        let job = summarizer(job)?;
+        let batches = Batches::pop(&mut batches.into())?;
+        let label = order.label.as_ref().map(|label| (range, label));
+        match &order.kept {
+            Some(kept) => {
+                copy_records(job.schema(), &batches, order, kept, label, out).map(|()| None)
             }
-            batch.finish(&copies, Some(label))
-        })?;
-        Ok(is_ledger.then_some(Review::Carved(kept)))
+            None => copy_ledger(job, &batches, order, label, out).map(Review::Carved).map(Some),
+        }
     })
 }
 
-/// She may go by any label in this store, and only the notes of the maps say by which.
-fn labels_to_keep(
-    job: &dyn Summarizes,
-    ledger: &Batches<'_>,
-    members: &Members,
-    originals: &[StoredMember<'_>],
-) -> Result<KeptLabels> {
-    let mut scan = Scan::new(job.schema(), ledger, members.clone(), &KeyRange::ALL)?;
-    let mut all = vec![Vec::new(); originals.len()];
-    while let Some(([], member)) = scan.peek() {
-        let place = originals.binary_search_by_key(&member, |original| original.id);
-        let place = place.map_err(|_| malformed())?;
-        scan.take(|value| {
-            let (entry, had): (Entry<'_>, _) = (decode(value)?, &originals[place].labels);
-            let (notes, mut kept) = (entry.notes()?, had.clone());
-            for hers in notes.iter().flat_map(|note| job.withdrawn_labels(entry.name, note)) {
-                kept.retain(|label| *label != hers);
-            }
-            if notes.iter().all(|note| job.narrow_note(entry.name, note, had, &kept).is_some()) {
-                all[place] = kept.into_iter().map(String::from).collect();
-            }
-            Ok(())
-        })?;
-    }
-    Ok(all)
+fn stored<'a>(id: MemberId, identity: u64, kept: &'a KeptUnits) -> StoredMember<'a> {
+    StoredMember { id, identity, labels: kept.labels.iter().map(String::as_str).collect() }
 }
 
-fn facts_of(
+fn copy_ledger(
     job: &dyn Summarizes,
-    entry: &[u8],
-    original: &StoredMember<'_>,
-    copy: &StoredMember<'_>,
-) -> Result<FileFacts> {
-    let entry: Entry<'_> = decode(entry)?;
-    let mut facts = FileFacts { name: entry.name.into(), ..FileFacts::default() };
-    let narrow = |note| job.narrow_note(entry.name, note, &original.labels, &copy.labels);
-    match entry.notes()?.into_iter().map(narrow).collect::<Option<(_, Vec<_>)>>() {
-        None => facts.notes = [Vec::new()].into(),
-        Some((notes, premises)) => {
-            facts.accumulators.premises = premises.into_iter().flatten().collect();
-            let FileReads { mut lanes, named_after_file, .. } = entry.reads()?;
-            let stays = |label: &String| copy.labels.contains(&label.as_str());
-            lanes.retain(|label, _| stays(label));
-            let named_after_file = named_after_file.filter(stays);
-            let reads = FileReads { lanes, named_after_file, ..FileReads::default() };
-            facts.accumulators.marks = entry.marks()?.into_iter().collect();
-            (facts.notes, facts.accumulators.reads) = (notes, reads);
-        }
+    ledger: &Batches<'_>,
+    order: &CopyOrder,
+    label: Option<(Partition, &BatchLabel)>,
+    out: &mut dyn Write,
+) -> Result<Vec<KeptUnits>> {
+    let originals = ledger.members(&order.members)?;
+    let records = super::ledger::read_records(job.schema(), ledger, &order.members)?;
+    if order.files.len() != originals.len() {
+        return Err(malformed());
     }
-    Ok(facts)
+    let mut all_kept = Vec::new();
+    let mut identities = Vec::new();
+    let mut entries = Vec::new();
+    for ((original, record), file_key) in originals.iter().zip(&records).zip(&order.files) {
+        let entry = Entry::parse(record)?;
+        let copy = job.copy(entry.name, &entry.notes()?, &original.labels);
+        let copy = copy.unwrap_or(FileCopy { notes: [Vec::new()].into(), ..FileCopy::default() });
+        identities.push(copy.labelling.identity(file_key));
+        entries.push(entry_of(&entry, &copy)?);
+        all_kept.push(KeptUnits { units: copy.units, labels: copy.labelling.labels });
+    }
+    write_part(out, |out| {
+        let mut batch = BatchWriter::new(job.schema(), out);
+        let mut copies = Vec::new();
+        for (place, id) in (0..all_kept.len()).zip(order.first..) {
+            batch.push(&[], id, &entries[place])?;
+            copies.push(stored(id, identities[place], &all_kept[place]));
+        }
+        batch.finish(&copies, label)
+    })?;
+    Ok(all_kept)
+}
+
+fn entry_of(original: &Entry<'_>, copy: &FileCopy) -> Result<Vec<u8>> {
+    let mut facts =
+        FileFacts { name: original.name.into(), notes: copy.notes.clone(), ..FileFacts::default() };
+    let mut reads = original.reads()?;
+    if copy.is_whole {
+        for (counter, count) in original.counters()? {
+            facts.accumulators.counters.insert(String::from_utf8_lossy(counter).into(), count);
+        }
+    } else {
+        // Nothing may stay of the withheld reads, and only a label tells whose these are.
+        let mut lanes = reads.lanes;
+        lanes.retain(|label, _| copy.whole_labels.contains(label));
+        reads = FileReads { lanes, ..FileReads::default() };
+    }
+    let is_renamed = copy.labels.iter().any(|(old, new)| !new.iter().eq([old]));
+    if is_renamed {
+        reads.rename(&copy.labels);
+    }
+    reads.named_after_file.clone_from(&copy.named_after_file);
+    facts.accumulators.reads = reads;
+    facts.accumulators.marks = original.marks()?.into_iter().collect();
+    // No job has this labelling key, so each judges the member by its notes.
+    let entry = facts.to_entry(ContentHash::default());
+    Ok(if is_renamed || original.is_renamed { Entry::as_renamed(entry) } else { entry })
+}
+
+fn copy_records(
+    schema: &dyn Schema,
+    batches: &Batches<'_>,
+    order: &CopyOrder,
+    kept: &[KeptUnits],
+    label: Option<(Partition, &BatchLabel)>,
+    out: &mut dyn Write,
+) -> Result<()> {
+    batches.check(&order.members)?;
+    if kept.len() != order.members.len() {
+        return Err(malformed());
+    }
+    let copies = BTreeMap::from_iter(order.members.iter().zip((order.first..).zip(kept)));
+    let mut scan = Scan::new(schema, batches, order.members.clone(), &KeyRange::ALL)?;
+    write_part(out, |out| {
+        let mut batch = BatchWriter::new(schema, out);
+        // Other names change the order only among the records whose keys differ in nothing else.
+        let keeps_order = kept.iter().flat_map(|kept| &kept.units).all(|(old, new)| old == new);
+        let mut stem = Vec::new();
+        let mut records = BTreeMap::<(Vec<u8>, MemberId), Vec<u8>>::new();
+        loop {
+            let next = scan.peek();
+            let split = next.map(|(key, _)| Ok(key.split_at(key.len() - schema.unit(key)?.len())));
+            let split = Option::<Result<_>>::transpose(split)?;
+            if keeps_order || split.is_none_or(|(next_stem, _)| next_stem != stem) {
+                for ((key, member), value) in std::mem::take(&mut records) {
+                    batch.push(&key, member, &value)?;
+                }
+            }
+            let Some(((_, member), (next_stem, unit))) = next.zip(split) else { break };
+            next_stem.clone_into(&mut stem);
+            let (copy, kept) = *copies.get(&member).ok_or_else(malformed)?;
+            let new_unit = kept.units.get(str::from_utf8(unit).map_err(|_| malformed())?);
+            scan.take(|value| {
+                if let Some(unit) = new_unit {
+                    records.insert(([&stem, unit.as_bytes()].concat(), copy), value.into());
+                }
+                Ok(())
+            })?;
+        }
+        // Only the ledger's identities are ever read.
+        let copies = copies.values().map(|(id, kept)| stored(*id, 0, kept));
+        batch.finish(&Vec::from_iter(copies), label)
+    })
 }

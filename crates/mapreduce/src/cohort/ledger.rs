@@ -4,9 +4,11 @@
 //! as each member's one record in the first range. They reach it through the shuffle, and so are
 //! counted exactly once like any other. An [`Entry`] is a stored format.
 
-use super::malformed;
+use super::batch::Batches;
+use super::scan::Scan;
 use super::trailer::{decode, encode};
-use crate::{Accumulators, ContentHash, FileReads, Result};
+use super::{Members, Schema, malformed};
+use crate::{Accumulators, ContentHash, FileReads, KeyRange, Result};
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeSet;
 
@@ -42,6 +44,7 @@ impl FileFacts {
             counters: &encode(counters),
             marks: &encode(marks),
             reads: &encode(&(lanes, named_after_file, sample)),
+            is_renamed: false,
         })
     }
 }
@@ -57,9 +60,42 @@ pub struct Entry<'a> {
     counters: &'a [u8],
     marks: &'a [u8],
     reads: &'a [u8],
+    /// Whether it was copied from a member with other labels. A byte after the other fields says so.
+    #[serde(skip)]
+    pub is_renamed: bool,
+}
+
+/// The one record that each of these members has, in their order.
+pub(super) fn read_records(
+    schema: &dyn Schema,
+    batches: &Batches<'_>,
+    members: &Members,
+) -> Result<Vec<Vec<u8>>> {
+    let mut scan = Scan::new(schema, batches, members.clone(), &KeyRange::ALL)?;
+    let next = |member| {
+        scan.peek().filter(|(_, found)| *found == member).ok_or_else(malformed)?;
+        let mut record = Vec::new();
+        scan.take(|value| {
+            record = value.into();
+            Ok(())
+        })?;
+        Ok(record)
+    };
+    members.iter().map(next).collect()
 }
 
 impl<'a> Entry<'a> {
+    pub fn parse(record: &'a [u8]) -> Result<Entry<'a>> {
+        let (entry, rest) = postcard::take_from_bytes(record).map_err(|_| malformed())?;
+        Ok(Entry { is_renamed: !rest.is_empty() && decode(rest)?, ..entry })
+    }
+
+    /// The same record, for a member that [is renamed](Entry::is_renamed).
+    pub fn as_renamed(mut record: Vec<u8>) -> Vec<u8> {
+        record.extend(encode(&true));
+        record
+    }
+
     pub fn was_labelled_by(&self, key: ContentHash) -> bool {
         self.labelling_key == key.id().0
     }
@@ -111,8 +147,17 @@ mod tests {
     fn an_entry_of_version_6_is_read_and_compared_with_new_files() {
         let reads = &encode(&(file(9, 1).lanes, None::<String>));
         let (name, labelling_key, is_named_after_file, notes, counters, marks) = Default::default();
-        let entry =
-            Entry { name, labelling_key, is_named_after_file, notes, counters, marks, reads };
+        let is_renamed = false;
+        let entry = Entry {
+            name,
+            labelling_key,
+            is_named_after_file,
+            notes,
+            counters,
+            marks,
+            reads,
+            is_renamed,
+        };
         let passes =
             |new| compare_reads(&[("old", entry.reads().unwrap()), ("new", new)], true).is_ok();
         assert_eq!([file(9, 1), file(8, 1), file(9, 2)].map(passes), [false, false, true]);

@@ -1,19 +1,21 @@
 //! A store in memory, for testing a job's summaries without a cluster. It runs the real tasks.
 
 use super::trailer::encode;
-use super::{FileFacts, FileRecords, Members, append, flush, merge_batches, review, summarize};
+use super::{
+    FileFacts, FileRecords, Members, append, carve, flush, merge_batches, review, summarize,
+};
 use super::{malformed, summarizer};
 use crate::{
     Failure, FlushInput, InputSplit, Job, PartBytes, PartitionContext, ReadAt, Result, Workspace,
     map,
 };
 use sluice_protocol::{
-    BasePart, Baseline, Findings, JobPlan, LEDGER, MapOutputId, Member, MemberId, Partition,
-    Review, ReviewOrder, Subset, SummaryOrder,
+    BasePart, Baseline, CopyOrder, Findings, JobPlan, LEDGER, Labelling, MapOutputId, Member,
+    MemberId, Partition, Review, ReviewOrder, Subset, SummaryOrder,
 };
 use std::collections::BTreeSet;
 use std::io::Read;
-use xxhash_rust::xxh3::xxh3_64;
+use xxhash_rust::xxh3::xxh3_128;
 
 /// Some batches.
 pub struct LocalStore {
@@ -36,6 +38,10 @@ pub struct LocalVersion {
 
 fn whole(file: &Vec<u8>) -> PartBytes<'_> {
     PartBytes { file, bytes: file.len() as u64 }
+}
+
+fn key_of(name_and_content: (&str, &[u8])) -> [u8; 16] {
+    xxh3_128(&encode(&name_and_content)).to_le_bytes()
 }
 
 /// A summary and some batches as one file. To copy them would cost a night more than all of its work.
@@ -71,7 +77,9 @@ impl LocalStore {
             let result = map(job, &split, Some(bounds))?;
             let (accumulators, partitions) = (result.accumulators, FlushInput::of([&result.run]));
             let labels = accumulators.labels.clone();
-            let identity = xxh3_64(&encode(&(name, file, &labels, &accumulators.premises)));
+            let labelling =
+                Labelling { labels: labels.clone(), premises: accumulators.premises.clone() };
+            let identity = labelling.identity(&key_of((name, file)));
             members.push(Member { id: self.next_member + number, identity, labels });
             let facts = FileFacts { name: name.into(), notes: [result.note].into(), accumulators };
             mapped.push(FileRecords { file: number, partitions, facts: Some(facts) });
@@ -84,6 +92,29 @@ impl LocalStore {
         }
         self.next_member += members.len() as MemberId;
         Ok(members.iter().map(|member| member.id).collect())
+    }
+
+    /// Copies a member for this job, as if its file had this name and content now. Returns the copy.
+    pub fn copy(
+        &mut self,
+        job: &dyn Job,
+        member: &Members,
+        file: (&str, &[u8]),
+    ) -> Result<Members> {
+        let first = self.next_member;
+        let files = vec![key_of(file)];
+        let mut order =
+            CopyOrder { members: member.clone(), first, files, label: None, kept: None };
+        for (range, blobs) in (0..).zip(&mut self.ranges) {
+            let mut blob = Vec::new();
+            if let Some(Review::Carved(kept)) = carve(job, whole(blobs), range, &order, &mut blob)?
+            {
+                order.kept = Some(kept);
+            }
+            blobs.extend(blob);
+        }
+        self.next_member += 1;
+        Ok(Members::from_iter([first]))
     }
 
     /// Merges all batches into one, which has only these members.
@@ -101,14 +132,14 @@ impl LocalStore {
     }
 
     /// Makes a version of these members, from an `earlier` one that has the same summary key. The inner
-    /// error has the members that this job would label otherwise.
+    /// error has the members that this job cannot read as they are.
     pub fn version(
         &self,
         job: &dyn Job,
         members: Members,
         earlier: Option<&LocalVersion>,
         baseline: Option<Baseline>,
-    ) -> Result<std::result::Result<LocalVersion, Members>> {
+    ) -> Result<std::result::Result<LocalVersion, Review>> {
         let (labels, mut summaries) = (BTreeSet::new(), vec![Vec::new(); self.ranges.len()]);
         let keys =
             Vec::from_iter((0..summaries.len() as u32).map(|range| self.plan.keys_of(range)));
@@ -118,11 +149,16 @@ impl LocalStore {
             ..PartitionContext::sole(&labels, &self.workspace)
         };
         let were = earlier.map(|earlier| earlier.members.clone()).unwrap_or_default();
-        let order =
-            ReviewOrder { members: members.clone(), earlier: were, baseline, dropped: vec![] };
+        let order = ReviewOrder {
+            members: members.clone(),
+            earlier: were,
+            baseline,
+            dropped: vec![],
+            excused: Members::default(),
+        };
         let (ledger, others) = summaries.split_first_mut().ok_or_else(malformed)?;
         let findings = match review(job, &about(LEDGER), whole(&self.ranges[0]), &order, ledger)? {
-            Review::Relabelled(members) => return Ok(Err(members)),
+            misfits @ (Review::Relabelled { .. } | Review::Doubtful(_)) => return Ok(Err(misfits)),
             Review::Sound(findings) => *findings,
             Review::Carved(_) => return Err(malformed()),
         };

@@ -9,8 +9,9 @@
 //! | `append` | how records keep their file through the shuffle, and become a batch |
 //! | `batch` | the format of a batch's blob |
 //! | `scan` | reading some members of several batches in order, and merging batches |
-//! | `carve` | copying a member without a withdrawn label |
+//! | `carve` | copying a member without its withheld units, or under other labels |
 //! | `ledger` | the record about each member |
+//! | `misfits` | finding the members that a job cannot read as they are |
 //! | `review` | judging a version as a whole, and comparing it with earlier ones |
 //! | `version` | summaries, and the parts of an output |
 //! | `trailer` | how each blob ends, so that several can be read as one file |
@@ -20,6 +21,7 @@ mod batch;
 mod carve;
 mod ledger;
 mod local;
+mod misfits;
 mod review;
 mod scan;
 mod trailer;
@@ -32,11 +34,11 @@ pub use ledger::FileFacts;
 pub use local::{LocalStore, LocalVersion};
 pub use review::review;
 pub use scan::merge_batches;
-pub use sluice_protocol::{BatchesRead, Changes, CohortSpec, Members, Remarks, Subset};
+pub use sluice_protocol::{BatchesRead, Changes, CohortSpec, Labelling, Members, Remarks, Subset};
 pub use version::{Update, Version, summarize};
 
 use crate::{ContentHash, Failure, Job, PartBytes, PartitionContext, Result};
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::io::Write;
 
 /// What must be known of a job's records in order to read them from a store. An output format has
@@ -48,8 +50,42 @@ pub trait Schema: Sync {
     /// The [label](crate::Emit::label) that a record belongs to.
     fn label<'k>(&self, key: &'k [u8]) -> Result<&'k [u8]>;
 
+    /// The end of a key, which names the record's *unit*: some of a file's input that is one person's. It begins with
+    /// the label. The units of one label must sort side by side, and are combined when they are read.
+    fn unit<'k>(&self, key: &'k [u8]) -> Result<&'k [u8]>;
+
     /// As [`Job::combine`].
     fn combine(&self, key: &[u8], value: &mut Vec<u8>, other: &[u8]) -> Result<()>;
+}
+
+/// What a job can do with a member.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub enum Fit {
+    /// It reads the member as it is.
+    AsItIs,
+    /// It needs a [copy](Summarizes::copy) under other labels.
+    Renamed,
+    /// It must map the file.
+    Unfit,
+}
+
+/// A member that is made of another's records.
+#[derive(Debug, Default)]
+pub struct FileCopy {
+    /// The [units](Schema::unit) that it has, each after its name in the original.
+    pub units: BTreeMap<String, String>,
+    /// What a map of the file would give. So nobody seems to have changed when the file is read after all.
+    pub labelling: Labelling,
+    /// Each label of the original that is kept, with those that its records have now.
+    pub labels: BTreeMap<String, BTreeSet<String>>,
+    /// Those of them that have lost no record.
+    pub whole_labels: BTreeSet<String>,
+    /// As [`FileReads::named_after_file`](crate::FileReads::named_after_file).
+    pub named_after_file: Option<String>,
+    /// Whether it has all of the original's records.
+    pub is_whole: bool,
+    /// The notes that such a map would leave.
+    pub notes: BTreeSet<Vec<u8>>,
 }
 
 /// A job that can run on a cohort store. It must also be [`Reusable`](crate::Reusable).
@@ -58,7 +94,7 @@ pub trait Summarizes: Sync {
     fn spec(&self) -> std::result::Result<CohortSpec, String>;
 
     /// Stands for the options that decide a file's labels. While it stays the same, the members are not
-    /// put to [`Reusable::accepts`](crate::Reusable::accepts) again.
+    /// put to [`Summarizes::fit`] again.
     fn labelling_key(&self) -> ContentHash;
 
     /// The [`CohortSpec::remarks`].
@@ -72,22 +108,13 @@ pub trait Summarizes: Sync {
         None
     }
 
-    /// The labels under which the map that has left this note of a file may have counted somebody who is now withdrawn.
-    fn withdrawn_labels(&self, _file: &str, _note: &[u8]) -> Vec<String> {
-        Vec::new()
-    }
+    /// Whether the member whose maps have left these [notes](crate::Emit::note) of a file, and have given these
+    /// labels, serves this job.
+    fn fit(&self, file: &str, notes: &[&[u8]], labels: &[&str]) -> Fit;
 
-    /// A map of this file has left this note, and given the labels `had`. Returns the note that a map by this job would
-    /// leave, and its [premises](crate::Emit::premise), if that would give exactly the same records of the labels `kept`, and no others.
-    fn narrow_note(
-        &self,
-        _file: &str,
-        _note: &[u8],
-        _had: &[&str],
-        _kept: &[&str],
-    ) -> Option<(Vec<u8>, Vec<u64>)> {
-        None
-    }
+    /// How to copy such a member without what is withheld from this job. The copy has this
+    /// job's labels if those divide no unit. There is none if the notes do not tell which records are whose.
+    fn copy(&self, file: &str, notes: &[&[u8]], labels: &[&str]) -> Option<FileCopy>;
 
     /// How to read the job's records.
     fn schema(&self) -> &dyn Schema;

@@ -4,15 +4,14 @@
 //! This is the only task of a night that looks at every member, so it does little for each.
 
 use super::batch::{Batches, StoredMember, subset_of};
-use super::ledger::Entry;
-use super::scan::Scan;
-use super::trailer::decode;
+use super::ledger::{Entry, read_records};
+use super::misfits::find_misfits;
 use super::version::write_summary;
 use super::{Changes, Members, Subset, Update, Version, malformed, summarizer};
 use crate::tasks::catching_panics;
-use crate::{Cautions, Failure, Job, KeyRange, PartBytes, PartitionContext, Result};
+use crate::{Cautions, Failure, Job, PartBytes, PartitionContext, Result};
 use rustc_hash::{FxBuildHasher, FxHashMap};
-use sluice_protocol::{Baseline, Findings, MemberId, Review, ReviewOrder, compare_reads};
+use sluice_protocol::{Baseline, Findings, Review, ReviewOrder, compare_reads};
 use std::collections::{BTreeMap, BTreeSet, HashSet};
 use std::io::Write;
 
@@ -28,11 +27,11 @@ pub fn review(
     catching_panics(|| {
         let before_batches = &mut ledger.into();
         let batches = Batches::pop(before_batches)?;
-        let records = read_records(job, &batches, &order.members)?;
-        let entries = records.iter().map(|record| decode(record)).collect::<Result<Vec<_>>>()?;
-        let relabelled = relabelled(job, order.members.iter().zip(&entries))?;
-        if !relabelled.is_empty() {
-            return Ok(Review::Relabelled(relabelled));
+        let records = read_records(summarizer(job)?.schema(), &batches, &order.members)?;
+        let entries = records.iter().map(|record| Entry::parse(record));
+        let entries = entries.collect::<Result<Vec<_>>>()?;
+        if let Some(misfits) = find_misfits(job, &batches, &entries, order)? {
+            return Ok(misfits);
         }
 
         let baseline = Version::open(before_batches.as_part())?;
@@ -84,36 +83,6 @@ fn narrow(
         chosen: Some(subset),
         ..all
     })
-}
-
-/// The one record that each of these members has, in their order.
-fn read_records(job: &dyn Job, batches: &Batches<'_>, members: &Members) -> Result<Vec<Vec<u8>>> {
-    let mut scan = Scan::new(summarizer(job)?.schema(), batches, members.clone(), &KeyRange::ALL)?;
-    let next = |member| {
-        scan.peek().filter(|(_, found)| *found == member).ok_or_else(malformed)?;
-        let mut record = Vec::new();
-        scan.take(|value| {
-            record = value.into();
-            Ok(())
-        })?;
-        Ok(record)
-    };
-    members.iter().map(next).collect()
-}
-
-/// The members whose files this job would not map as they were mapped.
-fn relabelled<'a>(
-    job: &dyn Job,
-    entries: impl Iterator<Item = (MemberId, &'a Entry<'a>)>,
-) -> Result<Members> {
-    let (key, mut found) = (summarizer(job)?.labelling_key(), Vec::new());
-    for (member, entry) in entries.filter(|(_, entry)| !entry.was_labelled_by(key)) {
-        let accepts = |note| job.reusable().is_some_and(|job| job.accepts(entry.name, note));
-        if !entry.notes()?.into_iter().all(accepts) {
-            found.push(member);
-        }
-    }
-    Ok(found.into_iter().collect())
 }
 
 /// Fails if two files have the same reads, or would be one label only by chance.

@@ -97,7 +97,7 @@ impl PartialEq for Earliest<'_> {
 
 impl Eq for Earliest<'_> {}
 
-/// The records of some labels as a reducer gets them: each key once, combined over all members.
+/// The records of some labels as a reducer gets them: each key once, combined over all members and units.
 pub struct Totals<'a> {
     schema: &'a dyn Schema,
     scan: Scan<'a>,
@@ -124,12 +124,15 @@ impl Records for Totals<'_> {
     fn next(&mut self) -> Result<Option<(&[u8], &[u8])>> {
         let Totals { schema, scan, except, key, value } = self;
         while let Some((next, _)) = scan.peek() {
-            next.clone_into(key);
+            without_unit(*schema, next)?.clone_into(key);
             scan.take(|first| {
                 first.clone_into(value);
                 Ok(())
             })?;
-            while scan.peek().is_some_and(|(next, _)| next == key) {
+            while let Some((next, _)) = scan.peek()
+                && next.starts_with(key)
+                && without_unit(*schema, next)? == key
+            {
                 scan.take(|other| schema.combine(key, value, other))?;
             }
             if except.is_empty() || !except.contains(schema.label(key)?) {
@@ -138,4 +141,10 @@ impl Records for Totals<'_> {
         }
         Ok(None)
     }
+}
+
+/// A key as a job without a store has it.
+fn without_unit<'k>(schema: &dyn Schema, key: &'k [u8]) -> Result<&'k [u8]> {
+    let suffix = schema.unit(key)?.len() - schema.label(key)?.len();
+    Ok(&key[..key.len() - suffix])
 }

@@ -280,7 +280,7 @@ impl<'a> PileupBuilders<'a> {
                 let (name, mut pileup) = (&self.samples[sample as usize], Pileup::default());
                 pileup.columns[Track::Blank as usize].push(0, gaps as u64);
                 pileup.encode(&mut self.value);
-                self.out.label(name);
+                self.out.label(Key::sample_of_unit(name));
                 for index in from..end.index {
                     Key::write(Window { index, ..end }, None, name.as_bytes(), &mut self.key);
                     self.out.emit(&self.key, &self.value)?;
@@ -298,7 +298,7 @@ impl<'a> PileupBuilders<'a> {
         for builder in self.builders.extract_if(.., |builder| is_due(builder.id.0)) {
             let name = &self.samples[builder.id.1 as usize];
             // A trial reduces this split alone, and needs a column for each of its samples.
-            self.out.label(name);
+            self.out.label(Key::sample_of_unit(name));
             let (window, sample) = (builder.id.0, name.as_bytes());
             pileup.usual_length = builder.usual_length;
             let (tally, columns) = (self.tally.get_or_insert_with(Tally::new), &mut pileup.columns);

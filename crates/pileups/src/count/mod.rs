@@ -91,6 +91,7 @@ pub struct Counter<'a> {
     kernel: Kernel<'a>,
     backlog: Backlog<'a>,
     outcomes: [u64; COUNTERS.len()],
+    /// Whether a read without a known group was counted.
     saw_ungrouped: bool,
     saw_unlisted: bool,
     /// Whether a read without a known group was left out.
@@ -119,11 +120,11 @@ impl<'a> Counter<'a> {
         out: &'a mut dyn Emit,
     ) -> Counter<'a> {
         if split.range.start == 0 {
-            header.samples.declared().iter().for_each(|sample| out.label(sample));
+            header.samples.lanes.declared().iter().for_each(|sample| out.label(sample));
             marks(options, &header.read_groups).into_iter().for_each(|mark| out.mark(mark));
         }
         let memory_bytes = split.workspace.memory_bytes;
-        let builders = PileupBuilders::new(&header.samples.names, out, memory_bytes / 3);
+        let builders = PileupBuilders::new(&header.samples.units, out, memory_bytes / 3);
         let kernel =
             Kernel::new(builders, PageCache::new(reference, memory_bytes / 4), &options.pileup);
         Counter {
@@ -138,8 +139,8 @@ impl<'a> Counter<'a> {
             saw_unlisted: false,
             omitted_ungrouped: false,
             allows_plain: !options.pileup.count_mates_once
-                && header.samples.omissions(false).is_none(),
-            declares_ungrouped: header.samples.declares_ungrouped(),
+                && header.samples.lanes.omissions(false).is_none(),
+            declares_ungrouped: header.samples.lanes.declares_rest(),
             order: ReadOrder::default(),
             precedent: None,
             last_sample: Samples::UNGROUPED,
@@ -312,7 +313,7 @@ impl<'a> Counter<'a> {
         // No entry of a read without `SEQ` reaches any least quality.
         let applies = options.count_mates_once && (read.length > 0 || options.min_baseq == 0);
         let Some(halves) = applies.then(|| read.halves()).flatten() else { return Ok(None) };
-        if read.name == b"*" {
+        if read.name == b"*" || read.name.starts_with(&[0]) {
             let problem = "it has no name to find its mate by; leave out --count-mates-once";
             return Err(bad(problem.into()));
         }
@@ -328,9 +329,8 @@ impl<'a> Counter<'a> {
             self.saw_unlisted = true;
             self.options.sheet.iter().try_for_each(|it| it.check_unlisted(group))?;
         }
-        let group = listed.unwrap_or(Group::UNKNOWN);
-        self.saw_ungrouped |= group.sample == Samples::UNGROUPED;
-        Ok(group)
+        self.saw_ungrouped |= listed.is_none();
+        Ok(listed.unwrap_or(Group::UNKNOWN))
     }
 
     /// Reads outside the regions are left out of the report too, which an index then does not
@@ -371,14 +371,12 @@ impl<'a> Counter<'a> {
         self.kernel.builders.flush()?;
         let out = self.kernel.builders.out;
         COUNTERS.iter().zip(self.outcomes).for_each(|(counter, reads)| out.count(counter, reads));
-        let Header { samples, read_groups, .. } = self.header;
-        let met_ungrouped = self.saw_ungrouped || self.omitted_ungrouped;
-        let premises = self.options.premises(
-            self.file,
-            (samples, read_groups),
-            met_ungrouped,
-            self.saw_ungrouped,
-        );
+        let samples = &self.header.samples;
+        // Nothing is known of a file that was not read.
+        let met_ungrouped =
+            self.saw_ungrouped || self.omitted_ungrouped || samples.left_out.is_everything();
+        let skipped = self.options.index_chunks.checksum(self.file);
+        let premises = samples.lanes.premises(met_ungrouped, skipped);
         premises.into_iter().for_each(|premise| out.premise(premise));
         if self.saw_ungrouped {
             out.label(&samples.names[Samples::UNGROUPED as usize]);

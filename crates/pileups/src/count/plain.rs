@@ -47,6 +47,7 @@ impl Counter<'_> {
             let region = self.next_region.get();
             starts = starts.start.max(region.start)..starts.end.min(region.until.into());
         }
+        let allows_ungrouped = self.declares_ungrouped && self.saw_ungrouped;
         let (kernel, samples) = (&mut self.kernel, &self.header.samples);
         let page = kernel.pages.get(window)?;
         let Some(builder) = kernel.builders.resume((window, sample)) else { return Ok(reads) };
@@ -64,7 +65,7 @@ impl Counter<'_> {
                 break;
             }
             let group = match read.group {
-                GroupTag::Missing => self.declares_ungrouped.then_some(Group::UNKNOWN),
+                GroupTag::Missing => allows_ungrouped.then_some(Group::UNKNOWN),
                 tag => tag.find_in(samples),
             };
             let Some(group) = group.filter(|group| group.sample == sample) else { break };

@@ -94,14 +94,6 @@ impl GroupIndex {
             slot += 1;
         }
     }
-
-    pub fn is_empty(&self) -> bool {
-        self.entries.is_empty()
-    }
-
-    pub fn groups(&self) -> impl Iterator<Item = Group> {
-        self.entries.iter().map(|entry| entry.group)
-    }
 }
 
 #[cfg(test)]

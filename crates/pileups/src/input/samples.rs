@@ -1,11 +1,14 @@
 //! Whose reads a file has, by its read groups, its name and the job's options.
 
 use super::group_index::GroupIndex;
-use super::left_out::{LeftOut, Names, pseudonym};
+use super::lane_map::{LaneMap, LaneUse};
+use super::left_out::{LeftOut, Owners, pseudonym};
 use crate::options::MapOptions;
+use crate::selection::SampleSheet;
 use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
-use std::collections::{BTreeMap, BTreeSet};
+use sluice_mapreduce::Whose;
+use std::collections::BTreeMap;
 use std::path::Path;
 
 /// A read group as a header lists it.
@@ -21,6 +24,7 @@ pub struct ReadGroup {
 pub struct Group {
     /// Its place in the header, from 1.
     pub number: u32,
+    /// The place of its [unit](super::lane_map) in [`Samples::names`] and [`Samples::units`].
     pub sample: u32,
 }
 
@@ -43,177 +47,61 @@ impl ReadGroup {
     }
 }
 
+/// What is wrong, and what to do.
+pub type Problem = (String, &'static str);
+
 pub struct Samples {
-    /// The distinct names. The first is for reads without a known group.
+    /// The sample of each unit. The first is for reads without a known group.
     pub names: Vec<String>,
+    /// How the keys of each unit's records end.
+    pub units: Vec<String>,
     by_group: GroupIndex,
-    /// Whether nothing but the file's name gives the first.
-    is_named_after_file: bool,
+    pub lanes: LaneMap,
     /// The groups that the sheet names without their file, each with the sample that it would be otherwise.
     pub named_by_group: BTreeMap<String, String>,
     pub left_out: LeftOut,
 }
 
 impl Samples {
-    /// The sample of reads without a known group.
+    /// The unit of reads without a known group.
     pub const UNGROUPED: u32 = 0;
 
-    /// Names the samples of the file at `path`, or says what is wrong and what to do.
+    /// Names the samples of the file at `path`.
     pub fn name(
         options: &MapOptions<'_>,
         path: &str,
         groups: &[ReadGroup],
-    ) -> Result<Samples, (String, &'static str)> {
-        let stem = stem(path);
-        let sheet = options.sheet;
-        let named = |group| sheet.and_then(|sheet| sheet.sample(path, group));
-        let ungrouped = if options.pileup.pooled { "pooled" } else { named(None).unwrap_or(stem) };
-
-        let (mut names, mut by_group) = (vec![ungrouped.to_owned()], GroupIndex::default());
-        let mut numbers = FxHashMap::from_iter([(ungrouped, Samples::UNGROUPED)]);
-        let mut is_named_after_file = !options.pileup.pooled && named(None).is_none();
-        let is_named_alone =
-            |id: &[u8]| sheet.is_some_and(|sheet| sheet.names_by_group_alone(path, id));
-        let mut named_by_group = BTreeMap::new();
-        for (ReadGroup { id, sample: own }, place) in groups.iter().zip(1..) {
-            if is_named_alone(id) {
-                let in_header =
-                    if own.is_empty() { stem.into() } else { String::from_utf8_lossy(own) };
-                let otherwise = named(None).unwrap_or(&in_header);
-                named_by_group.insert(id.escape_ascii().to_string(), otherwise.to_owned());
-            }
-            let sample = match named(Some(id)) {
-                Some(in_sheet) => in_sheet,
-                None if own.is_empty() || options.pileup.pooled => ungrouped,
-                None => str::from_utf8(own).map_err(|_| {
-                    ("a sample's name is not UTF-8".into(), "correct it with samtools reheader")
-                })?,
-            };
-            let is_given = named(Some(id)).is_some() || !own.is_empty();
-            is_named_after_file &= !(is_given && sample == ungrouped);
-            let number = *numbers.entry(sample).or_insert_with(|| {
-                names.push(sample.to_owned());
-                names.len() as u32 - 1
-            });
-            let group = Group { number: place, sample: number };
-            let other = by_group.get_or_insert(id, group).sample;
-            if other != number {
-                let (id, other) = (id.escape_ascii(), &names[other as usize]);
-                let problem = format!("read group {id} is listed both as {other} and as {sample}");
-                return Err((problem, "correct it with samtools reheader"));
-            }
-        }
-        sheet.map_or(Ok(()), |sheet| sheet.check_groups(path, groups))?;
-        // A misspelt name in the sheet must not leave reads quietly under their old sample.
-        if let Some(sheet) = sheet
-            && named(None).is_none()
-            && groups.iter().all(|group| named(Some(&group.id)).is_none())
-        {
-            let problem = "the sample sheet names neither this file nor any of its read groups";
-            return Err(match sheet.paths().find(|line| Path::new(line).ends_with(path)) {
-                Some(line) => (
-                    format!("{problem}, but has {line}"),
-                    "a data set drops the folders above its files, so write the names that \
-                     `sluice data ls NAME` gives",
-                ),
-                None => (problem.into(), "add a line for it"),
-            });
-        }
-        if let Some(name) =
-            names.iter().find(|name| name.is_empty() || name.contains(['\t', '\n', '\r', '\0']))
-        {
-            let problem = format!("{name:?} cannot be the name of a sample in a VCF file");
-            return Err((problem, "rename the file or the sample"));
-        }
-        let mut samples = Samples {
-            names,
-            by_group,
-            is_named_after_file,
-            named_by_group,
-            left_out: LeftOut::default(),
-        };
-        let given = samples.names.first().into_iter().chain(samples.by_group(groups));
-        let own = [stem].into_iter().chain(groups.iter().map(|group| group.own_sample(path)));
-        let ids = [&[][..]].into_iter().chain(groups.iter().map(|group| &group.id[..]));
-        let names = given.zip(own).zip(ids).map(|((given, own), id)| Names {
-            id,
-            is_in_sheet: !options.pileup.pooled && named(Some(id)).is_some(),
-            has_own_line: sheet.is_some_and(|sheet| sheet.has_line_for(path, id)),
-            given: if options.pileup.pooled { own } else { given },
-            own,
-        });
-        let is_all_in_sheet =
-            sheet.is_some() && groups.iter().all(|group| named(Some(&group.id)).is_some());
-        samples.left_out =
-            LeftOut::new(options.choice, path, &Vec::from_iter(names), is_all_in_sheet)?;
+    ) -> Result<Samples, Problem> {
+        let lanes = LaneMap::of_job(options, path, groups)?;
+        let mut samples = Samples::of_lanes(lanes, groups);
+        samples.named_by_group = named_by_group(options, path, groups);
         Ok(samples)
     }
 
     /// Only tells which groups are listed, for a reader that counts nothing.
     pub fn unnamed(groups: &[ReadGroup]) -> Samples {
+        let lane = LaneUse { is_counted: true, ..LaneUse::default() };
+        let lanes = LaneMap { lanes: vec![lane; groups.len() + 1], is_named_after_file: false };
+        Samples::of_lanes(lanes, groups)
+    }
+
+    fn of_lanes(lanes: LaneMap, groups: &[ReadGroup]) -> Samples {
+        let mut names = Vec::new();
+        let mut units = Vec::new();
+        let mut places = FxHashMap::default();
         let mut by_group = GroupIndex::default();
-        for (ReadGroup { id, .. }, number) in groups.iter().zip(1..) {
-            by_group.get_or_insert(id, Group { number, sample: Samples::UNGROUPED });
-        }
-        let (names, (named_by_group, left_out)) = (vec![String::new()], Default::default());
-        Samples { names, by_group, is_named_after_file: false, named_by_group, left_out }
-    }
-
-    /// The same for a map that has given only these labels, and has met reads of the first sample or has not.
-    pub fn with_only(
-        mut self,
-        labels: &[&str],
-        groups: &[ReadGroup],
-        saw_ungrouped: bool,
-    ) -> Samples {
-        let is_out = |name: &String| !labels.contains(&name.as_str());
-        let ungrouped = match saw_ungrouped || self.declares_ungrouped() {
-            true => is_out(&self.names[Samples::UNGROUPED as usize]),
-            false => self.left_out.has(Group::UNKNOWN),
-        };
-        let listed = self.by_group(groups).into_iter().map(is_out);
-        self.left_out = LeftOut::of([ungrouped].into_iter().chain(listed).collect());
-        self
-    }
-
-    /// The header's groups with a pseudonym for each withdrawn sample, if any group is left out.
-    pub fn without_withdrawn_names(
-        &self,
-        options: &MapOptions<'_>,
-        groups: &[ReadGroup],
-    ) -> Option<Vec<ReadGroup>> {
-        let hide = |(group, given): (&ReadGroup, &String)| {
-            let is_out = self.group(&group.id).is_some_and(|group| self.left_out.has(group));
-            let is_hers = |own: &&str| {
-                let rules = &options.choice.rules;
-                is_out && !own.is_empty() && (rules.withholds(own) || rules.withholds(given))
-            };
-            let own = str::from_utf8(&group.sample).ok().filter(is_hers);
-            let sample = own.map_or_else(|| group.sample.clone(), |own| pseudonym(own).into());
-            ReadGroup { id: group.id.clone(), sample }
-        };
-        (!self.left_out.is_empty())
-            .then(|| groups.iter().zip(self.by_group(groups)).map(hide).collect())
-    }
-
-    /// The same with a pseudonym for each withdrawn sample who is left out.
-    pub fn with_pseudonyms(mut self, options: &MapOptions<'_>) -> Samples {
-        let groups = self.by_group.groups().chain([Group::UNKNOWN]);
-        let out = groups.filter(|group| self.left_out.has(*group));
-        for sample in BTreeSet::from_iter(out.map(|group| group.sample as usize)) {
-            if options.choice.rules.withholds(&self.names[sample]) {
-                self.names[sample] = pseudonym(&self.names[sample]);
+        for (number, lane) in lanes.lanes.iter().enumerate() {
+            let sample = *places.entry((&lane.sample, lane.unit)).or_insert_with(|| {
+                names.push(lane.sample.clone());
+                units.push(lane.unit_name());
+                names.len() as u32 - 1
+            });
+            if let Some(place) = number.checked_sub(1) {
+                by_group.get_or_insert(&groups[place].id, Group { number: number as u32, sample });
             }
         }
-        self
-    }
-
-    /// What is left out of a map that has seen reads of the first sample, or has not.
-    pub fn omissions(&self, saw_ungrouped: bool) -> Option<&[bool]> {
-        if self.left_out.is_empty() {
-            return None;
-        }
-        self.left_out.in_effect(saw_ungrouped || self.declares_ungrouped())
+        let left_out = LeftOut::of(lanes.lanes.iter().map(|lane| !lane.is_counted).collect());
+        Samples { names, units, by_group, lanes, named_by_group: BTreeMap::new(), left_out }
     }
 
     /// A group, if the header lists it.
@@ -222,16 +110,14 @@ impl Samples {
         self.by_group.get(id)
     }
 
-    /// The sample of a group, if the header lists it.
+    /// The unit of a group, if the header lists it.
     pub fn of(&self, id: &[u8]) -> Option<u32> {
         self.group(id).map(|group| group.sample)
     }
 
     /// The sample that gets a column, and that only the file's name has named.
     pub fn named_after_file(&self, saw_ungrouped: bool) -> Option<&String> {
-        let has_column = saw_ungrouped || self.declares_ungrouped();
-        (self.is_named_after_file && has_column && !self.left_out.has(Group::UNKNOWN))
-            .then(|| &self.names[Samples::UNGROUPED as usize])
+        self.lanes.named_after_file(saw_ungrouped)
     }
 
     /// The name that each of these groups has.
@@ -239,19 +125,148 @@ impl Samples {
         let number = |group: &ReadGroup| self.of(&group.id).unwrap_or(Samples::UNGROUPED);
         groups.iter().map(|group| &self.names[number(group) as usize]).collect()
     }
+}
 
-    /// Whether the first sample gets a column even if it has no reads.
-    pub fn declares_ungrouped(&self) -> bool {
-        let mut groups = self.by_group.groups();
-        self.by_group.is_empty() || groups.any(|group| group.sample == Samples::UNGROUPED)
+/// See [`Samples::named_by_group`].
+pub fn named_by_group(
+    options: &MapOptions<'_>,
+    path: &str,
+    groups: &[ReadGroup],
+) -> BTreeMap<String, String> {
+    let Some(sheet) = options.sheet else { return BTreeMap::new() };
+    let owners = Owners::of(&options.choice.rules, path);
+    let otherwise = |group: &ReadGroup| {
+        let in_header = match group.sample.is_empty() {
+            true => stem(path).into(),
+            false => String::from_utf8_lossy(&group.sample),
+        };
+        let name = sheet.sample(path, None).unwrap_or(&in_header);
+        let name = if owners.is_withdrawn(name) { pseudonym(name) } else { name.to_owned() };
+        (group.id.escape_ascii().to_string(), name)
+    };
+    let named = groups.iter().filter(|group| sheet.names_by_group_alone(path, &group.id));
+    named.filter(|group| owners.whose(Some(group)) != Whose::Withheld).map(otherwise).collect()
+}
+
+/// The read group of a lane, which is none for the rest of the file.
+pub fn group_of_lane(groups: &[ReadGroup], number: usize) -> Option<&ReadGroup> {
+    groups.get(number.checked_sub(1)?)
+}
+
+/// A lane's sample if no option names another.
+pub fn own_sample<'a>(path: &'a str, group: Option<&'a ReadGroup>) -> &'a str {
+    group.map_or_else(|| stem(path), |group| group.own_sample(path))
+}
+
+impl LaneMap {
+    /// What a job makes of the file at `path`.
+    pub fn of_job(
+        options: &MapOptions<'_>,
+        path: &str,
+        groups: &[ReadGroup],
+    ) -> Result<LaneMap, Problem> {
+        let mut map = LaneMap::named(options.sheet, options.pileup.pooled, path, groups)?;
+        let owners = Owners::of(&options.choice.rules, path);
+        check_sheet(options.sheet, owners, path, groups)?;
+        let declares_rest = map.declares_rest();
+        for (number, lane) in map.lanes.iter_mut().enumerate() {
+            let group = group_of_lane(groups, number);
+            let own = own_sample(path, group);
+            let is_pooled = options.pileup.pooled;
+            let name = if is_pooled { own } else { &lane.sample };
+            let is_misnamed = !is_pooled && owners.is_withdrawn(name);
+            let id = group.map(|group| &group.id[..]);
+            let is_in_sheet = options.sheet.is_some_and(|sheet| sheet.sample(path, id).is_some());
+            // The rest of a file is mostly empty, and then its name must not stop a job.
+            let goes_by_name = is_in_sheet || group.is_none() && !declares_rest;
+            if owners.withholds(group, name) || is_misnamed && goes_by_name {
+                lane.is_counted = false;
+                if !is_pooled {
+                    lane.sample = pseudonym(own);
+                }
+            } else if !options.choice.maps(&lane.sample) {
+                lane.is_counted = false;
+            } else if is_misnamed {
+                return Err((
+                    "it has a withdrawn sample's name on another person's reads".into(),
+                    "give the --sample-sheet that says whose they are",
+                ));
+            }
+        }
+        if options.choice.rules.is_on_store {
+            map.divide(|number| {
+                let group = group_of_lane(groups, number);
+                (own_sample(path, group), owners.whose(group))
+            });
+        }
+        Ok(map)
     }
 
-    /// The samples that get a column even if they have no reads.
-    pub fn declared(&self) -> Vec<&String> {
-        let groups =
-            self.by_group.groups().chain(self.by_group.is_empty().then_some(Group::UNKNOWN));
-        let counted = groups.filter(|group| !self.left_out.has(*group));
-        let samples = BTreeSet::from_iter(counted.map(|group| group.sample as usize));
-        samples.into_iter().map(|sample| &self.names[sample]).collect()
+    /// The samples that a sheet or pooling gives to the lanes, all of which count.
+    pub fn named(
+        sheet: Option<&SampleSheet>,
+        is_pooled: bool,
+        path: &str,
+        groups: &[ReadGroup],
+    ) -> Result<LaneMap, Problem> {
+        let named = |group| sheet.and_then(|sheet| sheet.sample(path, group));
+        let rest = if is_pooled { "pooled" } else { named(None).unwrap_or(stem(path)) };
+        let mut is_named_after_file = !is_pooled && named(None).is_none();
+        let mut samples = vec![rest];
+        let mut by_id = FxHashMap::default();
+        for ReadGroup { id, sample: own } in groups {
+            let sample = match named(Some(id)) {
+                Some(in_sheet) => in_sheet,
+                None if own.is_empty() || is_pooled => rest,
+                None => str::from_utf8(own).map_err(|_| {
+                    ("a sample's name is not UTF-8".into(), "correct it with samtools reheader")
+                })?,
+            };
+            let is_given = named(Some(id)).is_some() || !own.is_empty();
+            is_named_after_file &= !(is_given && sample == rest);
+            let other = *by_id.entry(id).or_insert(sample);
+            if other != sample {
+                let id = id.escape_ascii();
+                let problem = format!("read group {id} is listed both as {other} and as {sample}");
+                return Err((problem, "correct it with samtools reheader"));
+            }
+            samples.push(sample);
+        }
+        if let Some(name) =
+            samples.iter().find(|name| name.is_empty() || name.contains(['\t', '\n', '\r', '\0']))
+        {
+            let problem = format!("{name:?} cannot be the name of a sample in a VCF file");
+            return Err((problem, "rename the file or the sample"));
+        }
+        let lane = |sample: &str| LaneUse { sample: sample.into(), unit: None, is_counted: true };
+        Ok(LaneMap { lanes: samples.into_iter().map(lane).collect(), is_named_after_file })
     }
+}
+
+/// A misspelt name in the sheet must not leave reads quietly under their old sample.
+fn check_sheet(
+    sheet: Option<&SampleSheet>,
+    owners: Owners<'_>,
+    path: &str,
+    groups: &[ReadGroup],
+) -> Result<(), Problem> {
+    let Some(sheet) = sheet else { return Ok(()) };
+    sheet.check_groups(path, groups)?;
+    // The file's only line may have been a withdrawn sample's, and need not be kept.
+    let is_settled = |group: Option<&ReadGroup>| {
+        sheet.sample(path, group.map(|group| &group.id[..])).is_some()
+            || owners.whose(group) == Whose::Withheld
+    };
+    if is_settled(None) || groups.iter().map(Some).any(is_settled) {
+        return Ok(());
+    }
+    let problem = "the sample sheet names neither this file nor any of its read groups";
+    Err(match sheet.paths().find(|line| Path::new(line).ends_with(path)) {
+        Some(line) => (
+            format!("{problem}, but has {line}"),
+            "a data set drops the folders above its files, so write the names that \
+             `sluice data ls NAME` gives",
+        ),
+        None => (problem.into(), "add a line for it"),
+    })
 }

@@ -66,9 +66,9 @@ impl SampleChoice {
         self.chosen().filter(|_| !self.rules.is_on_store)
     }
 
-    /// Whether the maps count this sample's reads.
+    /// Whether the maps count this sample's reads, unless they are withheld.
     pub fn maps(&self, sample: &str) -> bool {
-        self.mapped().is_none_or(|names| names.contains(sample)) && !self.rules.withholds(sample)
+        self.mapped().is_none_or(|names| names.contains(sample))
     }
 
     /// Whether the output is to have this sample.

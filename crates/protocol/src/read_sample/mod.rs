@@ -25,6 +25,7 @@ pub(crate) use overlap::find_overlap;
 
 use crate::RecordTotals;
 use serde::{Deserialize, Serialize};
+use std::collections::{BTreeMap, BTreeSet};
 use xxhash_rust::xxh3::xxh3_64;
 
 /// So many contents are chosen by rank. Each takes about 30 bytes in a map output's report and in a ledger.
@@ -167,6 +168,21 @@ impl ReadSample {
             self.by_name.iter().chain(&other.by_name).for_each(|read| both.add_by_name(*read));
             *self = both.finish();
         }
+    }
+
+    /// Gives the reads of each of these owners to those that it has become.
+    pub(crate) fn rename(&mut self, owners: &BTreeMap<String, BTreeSet<String>>) {
+        let hash = |name: &String| ReadSample::owner(name.as_bytes());
+        let by_hash = BTreeMap::from_iter(owners.iter().map(|(old, new)| (hash(old), new)));
+        let renamed = |(owner, read): Owned| match by_hash.get(&owner) {
+            Some(names) => Vec::from_iter(names.iter().map(|name| (hash(name), read))),
+            None => vec![(owner, read)],
+        };
+        let mut sampler = ReadSampler::under(self.ceiling);
+        sampler.totals = self.totals;
+        sampler.reads.extend(self.reads().flat_map(renamed));
+        self.by_name.iter().copied().flat_map(renamed).for_each(|read| sampler.add_by_name(read));
+        *self = sampler.finish();
     }
 
     fn reads(&self) -> impl Iterator<Item = Owned> {

@@ -110,7 +110,7 @@ fn review(records: &Records, order: &ReviewOrder, options: &str) -> Review {
     let stale = of(records, &order.members).filter(|record| is_stale(&record.1));
     let stale = Members::from_iter(stale.map(|record| record.0.id));
     if !stale.is_empty() {
-        return Review::Relabelled(stale);
+        return Review::Relabelled { unfit: stale, renamed: Members::default() };
     }
     let digests = |members: &Members| {
         by_label(of(records, members).map(|record| (&record.1, record.0.identity)))

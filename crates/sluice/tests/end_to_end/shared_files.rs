@@ -256,9 +256,7 @@ fn a_night_between_two_withdrawals_does_not_ask_for_the_archived_file() {
     }
 }
 
-/// This is expected to fail: see the known issues.
 #[test]
-#[should_panic = "it asks for the file"]
 fn a_night_without_her_line_for_the_whole_file_does_not_ask_for_it() {
     let (sandbox, _) = family(RIGHT);
     let night = || counted_without_the_file(&sandbox, &submit_night(&sandbox));

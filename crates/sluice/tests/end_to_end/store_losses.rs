@@ -635,7 +635,6 @@ fn a_job_that_is_cancelled_before_its_workers_join_a_new_leader_leaves_no_part()
 }
 
 #[test]
-#[should_panic = "the pooled pileups are lost"]
 fn a_pooled_store_outlasts_a_withdrawal_from_an_archived_file() {
     let sandbox = Sandbox::with_cluster("--threads 1 --schedulers 1");
     write_family(&sandbox);

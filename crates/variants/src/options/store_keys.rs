@@ -85,11 +85,10 @@ impl Variants {
             &self.prepared.0;
         let key = hash(&(sheet, index_chunks));
         let rules = &self.choice.rules;
-        let key = match rules.withdrawn.is_empty() {
+        let key = match rules.withdrawn.is_empty() && rules.files.is_empty() {
             true => key,
-            false => hash(&(key, &rules.withdrawn, &rules.marked_files)),
+            false => hash(&(key, &rules.withdrawn, &rules.files)),
         };
-        let key = if rules.sheet_lines.is_empty() { key } else { hash(&(key, &rules.sheet_lines)) };
         // A job with `--only-sites` may be reading the store of the whole genome.
         if regions.is_some() { hash(&key) } else { key }
     }

@@ -24,7 +24,7 @@ pub use file::{RowsOf, Summary};
 use crate::job::Counting;
 use crate::output::Style;
 use crate::ploidy::Ploidy;
-use sluice_mapreduce::cohort::{CohortSpec, Remarks, Schema, Summarizes, Update};
+use sluice_mapreduce::cohort::{CohortSpec, FileCopy, Fit, Remarks, Schema, Summarizes, Update};
 use sluice_mapreduce::{ContentHash, Failure, PartBytes, PartitionContext, Result};
 use sluice_pileups::pileup::{self, Strands};
 use sluice_pileups::reference::Reference;
@@ -65,6 +65,11 @@ impl Schema for Pileups {
     }
 
     fn label<'k>(&self, key: &'k [u8]) -> Result<&'k [u8]> {
+        let unit = self.unit(key)?;
+        Ok(memchr::memchr(0, unit).map_or(unit, |end| &unit[..end]))
+    }
+
+    fn unit<'k>(&self, key: &'k [u8]) -> Result<&'k [u8]> {
         match Key::is_pileup(key) {
             true => key.get(KEY_BYTES..).ok_or_else(undecodable),
             false => Key::long_indel_sample(key),
@@ -107,18 +112,12 @@ impl Summarizes for Counting {
         Ok(sexes(&Summary::open(summary)?.manifest.style))
     }
 
-    fn withdrawn_labels(&self, file: &str, note: &[u8]) -> Vec<String> {
-        self.options.of_map().withdrawn_labels(file, note).unwrap_or_default()
+    fn fit(&self, file: &str, notes: &[&[u8]], labels: &[&str]) -> Fit {
+        self.options.of_map().fit(file, notes, labels)
     }
 
-    fn narrow_note(
-        &self,
-        file: &str,
-        note: &[u8],
-        had: &[&str],
-        kept: &[&str],
-    ) -> Option<(Vec<u8>, Vec<u64>)> {
-        self.options.of_map().narrow_note(file, note, had, kept)
+    fn copy(&self, file: &str, notes: &[&[u8]], labels: &[&str]) -> Option<FileCopy> {
+        self.options.of_map().copy(file, notes, labels)
     }
 
     fn labelling_key(&self) -> ContentHash {

@@ -2,7 +2,8 @@
 
 use libdeflater::{CompressionLvl, Compressor, crc32};
 use sluice_mapreduce::{
-    Accumulators, Cache, Host, Job, LocalOptions, Registry, Result, Workspace, run_locally,
+    Accumulators, Cache, Host, Job, LabelRules, LocalOptions, Program, Registry, Result, Workspace,
+    run_locally,
 };
 use sluice_variants::Variants;
 use std::cell::Cell;
@@ -118,6 +119,13 @@ impl Bench {
         self.job_after(options, &[], || ())
     }
 
+    /// As `job`, as a step on a cohort store has it.
+    pub fn job_on_store(&self, options: &str, rules: &LabelRules) -> Box<dyn Job> {
+        let mut program = self.program(options, &[]).unwrap();
+        program.labels = LabelRules { is_on_store: true, ..rules.clone() }.into();
+        self.open(&program).unwrap()
+    }
+
     /// As `job`, for these files, with something happening between the client's part and the
     /// worker's.
     pub fn job_after(
@@ -126,14 +134,22 @@ impl Bench {
         files: &[&str],
         meanwhile: impl FnOnce(),
     ) -> Result<Box<dyn Job>> {
-        let registry = Registry::default().with::<Variants>();
+        let program = self.program(options, files)?;
+        meanwhile();
+        self.open(&program)
+    }
+
+    fn program(&self, options: &str, files: &[&str]) -> Result<Program> {
         let line = format!("variants --reference @ref.fa {options}");
         let line = line.replace('@', &self.path("").to_string_lossy());
         let files: Vec<_> = files.iter().map(|name| self.path(name)).collect();
-        let program = registry.prepare_line(&Vec::from_iter(line.split_whitespace()), &files)?;
-        meanwhile();
-        registry.open(
-            &program,
+        let registry = Registry::default().with::<Variants>();
+        registry.prepare_line(&Vec::from_iter(line.split_whitespace()), &files)
+    }
+
+    fn open(&self, program: &Program) -> Result<Box<dyn Job>> {
+        Registry::default().with::<Variants>().open(
+            program,
             &Host { roots: vec![self.path("")], cache: self.cache.clone(), ..Host::default() },
         )
     }

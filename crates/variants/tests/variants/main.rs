@@ -29,3 +29,4 @@ mod staged;
 mod store;
 mod strips;
 mod tables;
+mod units;

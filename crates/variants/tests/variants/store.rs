@@ -25,7 +25,7 @@ fn spec(job: &dyn Job) -> Result<CohortSpec, String> {
 }
 
 /// The text of the file that a format makes of some parts. Printing them must give the same.
-fn text(format: &str, parts: &Parts) -> String {
+pub fn text(format: &str, parts: &Parts) -> String {
     let (is_plain, format) = (format == "changes", Variants::output_format(format));
     let (mut file, mut printed, mut text) = (Vec::new(), Vec::new(), String::new());
     for part in parts {
@@ -70,7 +70,7 @@ fn all_of(parts: &Parts) -> Vec<PartBytes<'_>> {
 }
 
 /// The ordinary parts of a job over some files.
-fn count_plainly(bench: &Bench, line: &str, files: &BTreeMap<String, String>) -> Parts {
+pub fn count_plainly(bench: &Bench, line: &str, files: &BTreeMap<String, String>) -> Parts {
     files.iter().for_each(|(name, sam)| bench.write(name, sam));
     let paths = Vec::from_iter(files.keys().map(|name| bench.path(name)));
     let scratch = tempfile::tempdir_in(bench.path("")).unwrap();
@@ -81,31 +81,35 @@ fn count_plainly(bench: &Bench, line: &str, files: &BTreeMap<String, String>) ->
 }
 
 /// A data set, and its store.
-struct Cohort {
-    store: LocalStore,
-    files: BTreeMap<String, String>,
-    members: BTreeMap<String, Members>,
+pub struct Cohort {
+    pub store: LocalStore,
+    pub files: BTreeMap<String, String>,
+    pub members: BTreeMap<String, Members>,
 }
 
 impl Cohort {
-    fn new(bench: &Bench, job: &dyn Job) -> Cohort {
+    pub fn new(bench: &Bench, job: &dyn Job) -> Cohort {
         let store = LocalStore::new(job, Workspace::new(bench.path(""), 1 << 20)).unwrap();
         Cohort { store, files: BTreeMap::new(), members: BTreeMap::new() }
     }
 
     /// Adds a file, or replaces it.
-    fn put(&mut self, job: &dyn Job, name: &str, sam: String) {
+    pub fn put(&mut self, job: &dyn Job, name: &str, sam: String) {
         let members = self.store.append(job, &[(name, &sam.clone().into_bytes())]).unwrap();
         self.members.insert(name.into(), members);
         self.files.insert(name.into(), sam);
     }
 
-    fn present(&self) -> Members {
+    pub fn present(&self) -> Members {
         self.files.keys().flat_map(|name| self.members[name].iter()).collect()
     }
 
     /// A version that is brought up to date from `earlier`, and tells its changes `since` another.
-    fn night(&self, job: &dyn Job, [earlier, since]: [Option<&LocalVersion>; 2]) -> LocalVersion {
+    pub fn night(
+        &self,
+        job: &dyn Job,
+        [earlier, since]: [Option<&LocalVersion>; 2],
+    ) -> LocalVersion {
         let of_version =
             |since: &LocalVersion| Baseline::Version(JobId(7), since.members.clone(), None);
         let baseline = since.map_or(Baseline::Empty, of_version);
@@ -253,7 +257,7 @@ fn random_nights_give_what_one_machine_does_and_leave_no_trace() {
     }
 }
 
-fn lane(sample: &str, reads: &[&str]) -> String {
+pub fn lane(sample: &str, reads: &[&str]) -> String {
     let reads = sam_lines(reads).replace('\n', "\tRG:Z:a\n");
     format!("{SMALL_HEADER}@RG\tID:a\tSM:{sample}\n{reads}")
 }
@@ -428,10 +432,11 @@ fn a_version_that_was_stored_in_the_first_form_is_still_read() {
     let path =
         |form| format!("{}/tests/variants/{form}-store-form.bin", env!("CARGO_MANIFEST_DIR"));
     if std::env::var_os("WRITE_STORE_FIXTURE").is_some() {
-        std::fs::write(path("second"), postcard::to_stdvec(&fresh).unwrap()).unwrap();
+        std::fs::write(path("third"), postcard::to_stdvec(&fresh).unwrap()).unwrap();
     }
     // The second form's ledger has a sample of each file's reads, and its batches say what they were merged from.
-    let [stored, latest]: [Parts; 2] = ["first", "second"]
+    // The third's has the lane map of each file.
+    let [stored, second, latest]: [Parts; 3] = ["first", "second", "third"]
         .map(|form| postcard::from_bytes(&std::fs::read(path(form)).unwrap()).unwrap());
     for format in ["vcf", "sites", "new-samples", "changes"] {
         assert_eq!(text(format, &stored), text(format, &fresh));
@@ -441,15 +446,19 @@ fn a_version_that_was_stored_in_the_first_form_is_still_read() {
     // No export reads the ledger or the sums, but the next night does.
     assert!(latest == fresh, "a stored form has changed, and later nights must read the old one");
 
-    let (job, (mut cohort, version)) = (&*bench.job(SMALL_OPTIONS).unwrap(), small_night(&bench));
-    cohort.store.load(&version, &stored).expect("the form of the sums has changed");
+    [stored, second].iter().for_each(|stored| count_on_from(&bench, stored));
+}
+
+fn count_on_from(bench: &Bench, stored: &Parts) {
+    let (job, (mut cohort, version)) = (&*bench.job(SMALL_OPTIONS).unwrap(), small_night(bench));
+    cohort.store.load(&version, stored).expect("the form of the sums has changed");
     cohort.put(job, "bea-2.sam", lane("bea", &["0 one 1 4M AGGT *"; 3]));
     cohort.files.remove("ann-2.sam");
     cohort
         .store
         .merge(job, &version.members.iter().chain(cohort.present().iter()).collect())
         .unwrap();
-    let next = checked_parts(&bench, &cohort, &cohort.night(job, [Some(&version); 2]));
+    let next = checked_parts(bench, &cohort, &cohort.night(job, [Some(&version); 2]));
     assert!(text("changes", &next).ends_with("change\nann\tchanged\nbea\tchanged\n"));
     cohort.put(job, "copy.sam", cohort.files["bea.sam"].clone());
     let refusal =

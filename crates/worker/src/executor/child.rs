@@ -254,10 +254,8 @@ impl OpenJob {
                             (input.partition, label),
                             out,
                         )?,
-                        CohortStep::Carve(members, first, label, kept) => {
-                            let (members, label) =
-                                ((members, kept.clone()), (input.partition, label));
-                            review = cohort::carve(code, blobs, members, *first, label, out)?
+                        CohortStep::Carve(order) => {
+                            review = cohort::carve(code, blobs, input.partition, order, out)?
                         }
                         CohortStep::Review(order) => {
                             review = Some(cohort::review(code, about, blobs, order, out)?)

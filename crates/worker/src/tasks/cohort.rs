@@ -69,7 +69,7 @@ impl Runner<'_> {
         let earlier = match &step {
             CohortStep::Summarize(SummaryOrder { earlier, .. }) => earlier.as_slice(),
             CohortStep::Review(order) => order.baseline_blobs(),
-            CohortStep::Append(_) | CohortStep::Merge(..) | CohortStep::Carve(..) => &[],
+            CohortStep::Append(_) | CohortStep::Merge(..) | CohortStep::Carve(_) => &[],
         };
         let (blob, blobs) = (part.blob, [earlier, &batches].concat());
         let call = |blobs: InputFile| Call::ReduceRange { step, input, blobs, part };

@@ -97,12 +97,20 @@ pub(in crate::job) fn coverage<'a>(
     check_appending(cluster, spec, store, &coverage).map(|()| coverage)
 }
 
-/// Why a job had better do without its store, provided that it can read all of its files.
-pub(super) fn lacks_most(cluster: &Cluster, spec: &JobSpec, coverage: &Coverage) -> Option<String> {
+/// Why a job had better do without its store, provided that it can read all of its files. It need not read
+/// those of the `renamed` members.
+pub(super) fn lacks_most(
+    cluster: &Cluster,
+    spec: &JobSpec,
+    coverage: &Coverage,
+    renamed: &Members,
+) -> Option<String> {
     let store = cluster.meta().store_for(spec).filter(|_| !needs_store(cluster.meta(), spec))?;
     // No fill would take the file of a carved member in.
-    let is_carved = |file| store.member_of(file).is_some_and(|id| store.carved().contains(id));
-    let new = Vec::from_iter(coverage.lacking.iter().copied().filter(|file| !is_carved(file)));
+    let is_stored = |file| {
+        store.member_of(file).is_some_and(|id| store.carved().contains(id) || renamed.contains(id))
+    };
+    let new = Vec::from_iter(coverage.lacking.iter().copied().filter(|file| !is_stored(file)));
     (bytes_of(&new) > coverage.input_bytes / 2)
         .then(|| format!("the cohort store of {} lacks most of the input", store.dataset))
 }
@@ -168,7 +176,9 @@ pub(in crate::job) fn files_to_read<'a>(
 ) -> Result<Option<Coverage<'a>>, Refusal> {
     let coverage = coverage(cluster, None, spec, &Members::default());
     if !needs_store(cluster.meta(), spec) {
-        return Ok(coverage.ok().filter(|coverage| lacks_most(cluster, spec, coverage).is_none()));
+        return Ok(coverage.ok().filter(|coverage| {
+            lacks_most(cluster, spec, coverage, &Members::default()).is_none()
+        }));
     }
     let (meta, coverage) = (cluster.meta(), coverage.map_err(|refusal| explain(spec, refusal))?);
     if meta.store_for(spec).is_none() {

@@ -34,7 +34,7 @@ pub(super) use steps::suppose;
 pub(super) use upkeep::is_merge_due;
 
 use super::context::{Conclusion, Phase};
-use super::goal::{Goal, Step, Work};
+use super::goal::{Goal, Step};
 use super::{RunningJob, report};
 use crate::cluster::Cluster;
 use night::{Next, Night};
@@ -97,7 +97,7 @@ impl Cohorts {
     /// Commits the steps that are done, and begins those that are due. Says whether it has begun any.
     pub fn advance(&mut self, cluster: &mut Cluster, running: &mut Running) -> bool {
         let is_done = |job: &RunningJob| {
-            matches!(job.core.phase, Phase::Concluded(_)) || relabelled(&job.core.goal).is_some()
+            matches!(job.core.phase, Phase::Concluded(_)) || misfits(&job.core.goal).is_some()
         };
         for id in steps_where(running, |_, job| is_done(job)) {
             self.conclude(cluster, running, id);
@@ -173,9 +173,7 @@ impl Cohorts {
                     None => self.upkeep.note_failure(cluster, step),
                 }
             }
-            (_, Some(night)) => {
-                night.relabel(relabelled(&job.core.goal).cloned().unwrap_or_default())
-            }
+            (_, Some(night)) => night.note_misfits(cluster, misfits(&job.core.goal)),
             (_, None) => self.upkeep.note_failure(cluster, step),
         }
         self.close(cluster, running, id);
@@ -248,14 +246,12 @@ fn steps_where(running: &Running, is_chosen: impl Fn(&Step, &RunningJob) -> bool
 }
 
 fn append_to(running: &Running, store: StoreId) -> Option<&RunningJob> {
-    let appends = |step: &Step| step.store == store && matches!(step.work, Work::Append(_));
+    let appends = |step: &Step| step.store == store && step.appends();
     running.values().find(|job| job.core.goal.step().is_some_and(appends))
 }
 
-fn relabelled(goal: &Goal) -> Option<&sluice_protocol::Members> {
-    if let Some(Review::Relabelled(members)) = &goal.version()?.review {
-        Some(members)
-    } else {
-        None
-    }
+/// A review that has found members which the version cannot have as they are.
+fn misfits(goal: &Goal) -> Option<&Review> {
+    let review = goal.version()?.review.as_ref();
+    review.filter(|review| matches!(review, Review::Relabelled { .. } | Review::Doubtful(_)))
 }

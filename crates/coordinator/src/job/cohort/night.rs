@@ -17,17 +17,20 @@ use crate::cluster::Cluster;
 use crate::job::goal::{Sponsor, Step, Work};
 use crate::job::report::trace::Trace;
 use crate::job::{RunningJob, report};
-use crate::tuning::{MAX_TRIES, MAX_UPKEEP_DELAY};
+use crate::tuning::{MAX_BATCH_MEMBERS, MAX_TRIES, MAX_UPKEEP_DELAY};
 use rustc_hash::FxHashMap;
 use sluice_catalog::bases::FileKeys;
-use sluice_catalog::cohort::{Coverage, NewVersion, Store, StoreChange, StoreId, Version};
+use sluice_catalog::cohort::{
+    Coverage, MemberKey, NewVersion, Store, StoreChange, StoreId, Version,
+};
 use sluice_catalog::duplicates::describe;
 use sluice_catalog::limits::needs_store;
 use sluice_catalog::{Change, Ending, JobRecord};
 use sluice_protocol::{
-    BaseReport, DataFile, JobId, JobReport, JobSpec, MAX_HEADER_BYTES, Members, Refusal, Reread,
-    Reuse, StoreReport, TaskWarnings, Time, equal_inputs,
+    BaseReport, DataFile, JobId, JobReport, JobSpec, MAX_HEADER_BYTES, MemberId, Members, Refusal,
+    Reread, Reuse, Review, StoreReport, TaskWarnings, Time, equal_inputs,
 };
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -43,6 +46,10 @@ pub(super) struct Night {
     appended: Members,
     /// The members that it replaces. Each serves other jobs until then, since its file may be gone.
     stale: Members,
+    /// Those of them that need only other labels, and so are copied.
+    renamed: Members,
+    /// The copied members whose files it has sought, in order to compare their reads with others'.
+    doubted: Members,
     /// The members that its present append makes again only because they cannot be read.
     remade: Members,
     /// Whether that has failed, so that it waits for their holders after all.
@@ -106,6 +113,8 @@ impl Night {
             is_optional: !needs_store(cluster.meta(), &record.spec),
             appended: Members::default(),
             stale: Members::default(),
+            renamed: Members::default(),
+            doubted: Members::default(),
             remade: Members::default(),
             awaits_holders: false,
             rewritten: RewriteCheck::default(),
@@ -131,17 +140,24 @@ impl Night {
         self.is_optional && self.stay.is_none()
     }
 
+    /// The members from which it can take nothing.
+    fn useless(&self) -> Members {
+        self.stale.difference(&self.renamed)
+    }
+
     /// Ends its stay, if all of its files have been found.
     pub fn review_stay(&mut self, cluster: &mut Cluster) {
+        let useless = self.useless();
         self.stay.take_if(|search| {
-            search.must_stay(cluster, self.job, &self.spec, &self.stale) == Some(false)
+            search.must_stay(cluster, self.job, &self.spec, &useless) == Some(false)
         });
     }
 
     /// What to do, now that it has no step.
     pub fn advance(&mut self, cluster: &mut Cluster, running: &Running) -> Next {
+        let useless = self.useless();
         if let State::Searching(why, search) = &mut self.state {
-            match search.must_stay(cluster, self.job, &self.spec, &self.stale) {
+            match search.must_stay(cluster, self.job, &self.spec, &useless) {
                 None => return Next::Wait,
                 Some(false) => self.state = State::Leaving(std::mem::take(why)),
                 Some(true) => {
@@ -235,12 +251,12 @@ impl Night {
             coverage => coverage?,
         };
         if let Some((why, store)) =
-            choice::lacks_most(cluster, spec, &coverage).zip(meta.store_for(spec))
+            choice::lacks_most(cluster, spec, &coverage, &self.renamed).zip(meta.store_for(spec))
             && !self.has_archived_files
         {
             // Lost members count too, since they may come back.
             let stored =
-                (store.id, &meta.coverage(store, Some(job)).members.difference(&self.stale));
+                (store.id, &meta.coverage(store, Some(job)).members.difference(&self.useless()));
             match self.rewritten.advance(cluster, job, Some(stored)) {
                 Ok(true) if self.rewritten.has_found_all() => return Ok(Next::DoWithout(why)),
                 Ok(true) => {
@@ -315,13 +331,16 @@ impl Night {
                 self.stale = stale;
                 return self.next_step(cluster, running);
             }
-            self.order(id).version(cluster, members, baseline)
+            let excused = self.doubted.union(&cluster.meta().stores[&id].to_renew);
+            self.order(id).version(cluster, members, baseline, excused)
         } else if let Some(other) = append_to(running, id) {
             if other.core.goal.is_background() && !other.core.is_over() {
                 return Ok(Next::Displace(other.core.id));
             }
             self.state = State::Behind(other.core.id);
             return Ok(Next::Wait);
+        } else if let Some(files) = self.to_rename(cluster, store, &coverage) {
+            self.order(id).rename(cluster, files)
         } else {
             let files = steps::round(&coverage.lacking);
             let members = Members::from_iter(files.iter().filter_map(|file| store.member_of(file)));
@@ -331,6 +350,21 @@ impl Night {
         step.core.queued_for = self.elapsed(cluster);
         step.core.trace = std::mem::take(&mut self.trace);
         Ok(Next::Run(Box::new(steps::launch(cluster, step))))
+    }
+
+    /// The next batch of lacking files whose members it can copy, if there are any.
+    fn to_rename(
+        &self,
+        cluster: &Cluster,
+        store: &Store,
+        coverage: &Coverage,
+    ) -> Option<BTreeMap<MemberId, MemberKey>> {
+        let unreadable = self.absent(cluster, store).union(&cluster.lost_members(store));
+        let renamed = self.renamed.difference(&unreadable);
+        let lacking = coverage.lacking.iter();
+        let files = lacking.filter_map(|file| store.member_of(file).zip(MemberKey::of(file)));
+        let files = files.filter(|(member, _)| renamed.contains(*member)).take(MAX_BATCH_MEMBERS);
+        Some(BTreeMap::from_iter(files)).filter(|files| !files.is_empty())
     }
 
     fn must_wait(&mut self, cluster: &Cluster, running: &Running) -> Result<bool, Refusal> {
@@ -395,6 +429,7 @@ impl Night {
             Work::Version(version) => {
                 self.absent(cluster, store).intersects(&version.order.members)
             }
+            Work::Carve(order) => self.absent(cluster, store).intersects(&order.members),
             _ if self.remade.is_empty() => false,
             _ => !self.remade.difference(&cluster.unreadable_members(store)).is_empty(),
         }
@@ -413,10 +448,24 @@ impl Night {
         Order { store, spec: &self.spec, sponsor: Sponsor::Night { job, is_optional, so_far } }
     }
 
-    /// A version has found that these members will not do.
-    pub fn relabel(&mut self, members: Members) {
-        self.stale = self.stale.union(&members);
-        self.note_setback();
+    /// A version has come to nothing, perhaps because some members will not do.
+    pub fn note_misfits(&mut self, cluster: &mut Cluster, review: Option<&Review>) {
+        match review {
+            Some(Review::Relabelled { unfit, renamed }) => {
+                self.stale = self.stale.union(unfit).union(renamed);
+                self.renamed = self.renamed.union(renamed).difference(unfit);
+                self.note_setback();
+            }
+            Some(Review::Doubtful(members)) => {
+                self.doubted = self.doubted.union(members);
+                let store = cluster.meta().store_for(&self.spec);
+                if let Some(store) = store.filter(|store| store.is_written_by(&self.spec)) {
+                    cluster.propose(StoreChange::Renew(members.clone()).of(store.id), None);
+                    self.rewritten = RewriteCheck::default();
+                }
+            }
+            _ => self.note_setback(),
+        }
     }
 
     /// The catalog has taken one of its steps.

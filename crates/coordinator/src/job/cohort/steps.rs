@@ -9,8 +9,8 @@ use crate::job::policy::sites;
 use crate::tuning::{MAX_BATCH_MEMBERS, MAX_ROUND_BYTES};
 use sluice_catalog::cohort::{BatchId, MemberKey, Source, Store, StoreId, Version};
 use sluice_protocol::{
-    Baseline, CohortUse, DataFile, JobId, JobPlan, JobSpec, LEDGER, LabelRules, MemberId, Members,
-    Refusal, Reuse, ReviewOrder,
+    Baseline, BatchLabel, CohortUse, CopyOrder, DataFile, JobId, JobPlan, JobSpec, LEDGER,
+    LabelRules, MemberId, Members, Refusal, Reuse, ReviewOrder,
 };
 use sluice_slots::{Flow, IDLE_PRIORITY};
 use std::collections::BTreeMap;
@@ -54,12 +54,13 @@ impl Order<'_> {
         })
     }
 
-    /// Makes the summaries of these members.
+    /// Makes the summaries of these members. See [`ReviewOrder::excused`].
     pub fn version(
         self,
         cluster: &mut Cluster,
         members: Members,
         baseline: Option<Baseline>,
+        excused: Members,
     ) -> RunningJob {
         let (meta, spec) = (cluster.meta(), self.spec);
         let store = &meta.stores[&self.store];
@@ -88,6 +89,7 @@ impl Order<'_> {
             dropped: dropped.collect(),
             members,
             baseline,
+            excused,
         };
         let night = if let Sponsor::Night { job, .. } = self.sponsor { Some(job) } else { None };
         self.build(cluster, Vec::new(), |cluster, flow, store| {
@@ -118,35 +120,34 @@ impl Order<'_> {
         cluster: &mut Cluster,
         mut files: BTreeMap<MemberId, MemberKey>,
     ) -> RunningJob {
-        // The job must also withhold those whom an original lacks though they were readmitted. Files for which
-        // those are others wait for the next step.
-        let store = &cluster.meta().stores[&self.store];
-        let rules = cluster.meta().label_rules(&self.spec.program, [&store.dataset]);
-        let readmitted =
-            store.marks_to_carve().map(|(key, marks)| (*key, marks - &rules.withdrawn));
-        let readmitted = BTreeMap::from_iter(readmitted);
-        let withheld = files.values().next().and_then(|key| readmitted.get(key));
         // What only an earlier night needs is carved by that night's rules.
-        let awaited = cluster.meta().awaited_carvings(&store.dataset);
+        let dataset = &cluster.meta().stores[&self.store].dataset;
+        let awaited = cluster.meta().awaited_carvings(dataset);
         let night = files.values().next().and_then(|key| awaited.get(key));
-        files.retain(|_, key| readmitted.get(key) == withheld && awaited.get(key) == night);
-        let mut rules = night.map_or(rules, |night| {
-            let (theirs, own) =
-                (&cluster.meta().jobs[night].spec.program.labels, &self.spec.program.labels);
+        files.retain(|_, key| awaited.get(key) == night);
+        let rules = night.map(|night| {
+            let theirs = &cluster.meta().jobs[night].spec.program.labels;
+            let own = &self.spec.program.labels;
             Arc::new(LabelRules {
                 is_subset: own.is_subset,
                 names: own.names,
                 ..LabelRules::clone(theirs)
             })
         });
-        Arc::make_mut(&mut rules).withdrawn.extend(withheld.into_iter().flatten());
-        let (members, files) =
-            (files.keys().copied().collect(), Vec::from_iter(files.into_values()));
-        self.build_with_rules(cluster, Vec::new(), Some(rules), |cluster, flow, store| {
-            let first = cluster.begin_carve(flow, store, &files, &members);
-            let store = &cluster.meta().stores[&store];
-            let label = store.label_to_carve(first, &files);
-            Work::Carve { first, members, files, label, kept: None }
+        let members = files.keys().copied().collect();
+        let keys = Vec::from_iter(files.values().copied());
+        self.build_with_rules(cluster, Vec::new(), rules, |cluster, flow, store| {
+            let first = cluster.begin_carve(flow, store, &keys, &members);
+            let label = cluster.meta().stores[&store].label_to_carve(first, &keys);
+            copying(&files, first, Some(label))
+        })
+    }
+
+    /// Makes a batch for these files, out of the members that they have under other labels.
+    pub fn rename(self, cluster: &mut Cluster, files: BTreeMap<MemberId, MemberKey>) -> RunningJob {
+        let keys = Vec::from_iter(files.values().copied());
+        self.build(cluster, Vec::new(), |cluster, flow, store| {
+            copying(&files, cluster.begin_append(flow, store, &keys).start, None)
         })
     }
 
@@ -202,6 +203,16 @@ impl Order<'_> {
         let goal = Goal::Store(Box::new(Step { store, sponsor, work }));
         RunningJob::with_input(cluster, id, spec, goal, files, keeping)
     }
+}
+
+fn copying(
+    originals: &BTreeMap<MemberId, MemberKey>,
+    first: MemberId,
+    label: Option<BatchLabel>,
+) -> Work {
+    let members = originals.keys().copied().collect();
+    let files = originals.values().map(|key| key.0).collect();
+    Work::Carve(Box::new(CopyOrder { members, first, files, label, kept: None }))
 }
 
 /// For the forecast of a job that would run on a store: a job of one stage over only the files that it
@@ -277,8 +288,13 @@ pub(super) fn is_outdated(cluster: &Cluster, step: &Step, job: &RunningJob) -> b
     let Some(store) = cluster.meta().stores.get(&step.store) else { return true };
     match &step.work {
         Work::Append(_) => !store.is_attached(),
-        Work::Carve { files, .. } => {
-            store.to_carve().filter(|(key, _)| files.contains(key)).count() < files.len()
+        Work::Carve(order) if step.appends() => {
+            let readable = store.held().difference(&cluster.lost_members(store));
+            !store.is_attached() || !order.members.difference(&readable).is_empty()
+        }
+        Work::Carve(order) => {
+            let due = store.to_carve().filter(|(key, _)| order.files.contains(&key.0));
+            due.count() < order.files.len()
         }
         Work::Merge { replaced, .. } => {
             let found = store.batches().iter().filter(|batch| replaced.contains(&batch.id()));

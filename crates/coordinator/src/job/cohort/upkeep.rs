@@ -159,7 +159,7 @@ impl Upkeep {
         self.stores.entry(step.store).or_default().failures = 0;
         self.look_at = Time(0);
         let what = match (&step.work, &step.sponsor) {
-            (Work::Append(_) | Work::Carve { .. }, _) => "a cohort store has taken in a batch",
+            (Work::Append(_) | Work::Carve(_), _) => "a cohort store has taken in a batch",
             (Work::Merge { .. }, _) => "a cohort store has rewritten some batches",
             (Work::Version(_), Sponsor::Fill(job)) => {
                 self.fills.retain(|fill| fill.job != *job);
@@ -301,7 +301,7 @@ impl Upkeep {
             Chore::MoveHead if store.current().is_empty() || !can_move => StoreChange::DropHead,
             Chore::MoveHead => {
                 let members = store.current().clone();
-                return Some(order.version(cluster, members, None));
+                return Some(order.version(cluster, members.clone(), None, members));
             }
             Chore::Strike(members) => StoreChange::Strike(members),
             Chore::Merge(replaced, members) if members.is_empty() => {
@@ -362,7 +362,7 @@ impl Upkeep {
         let spec = &JobSpec { program, ..spec.clone() };
         let order = Order { store, spec, sponsor: Sponsor::Fill(fill.job) };
         let step = match files.is_empty() {
-            true => order.version(cluster, members, None),
+            true => order.version(cluster, members.clone(), None, members),
             false => order.append(cluster, files),
         };
         running.insert(step.core.id, steps::launch(cluster, step));

@@ -1,0 +1,127 @@
+//! The note that each map leaves of its file's read groups, and of what it has made of them. From it a later job
+//! learns without opening the file whether it can use that map's pileups, and which of them are whose.
+//!
+//! A cohort store keeps the notes, so this is a stored format: a [`Head`], and then a [`LaneMap`]. Earlier releases
+//! wrote only the first.
+
+mod copy;
+mod hashed;
+
+use crate::input::{Header, LaneMap, Owners, ReadGroup, named_by_group, pseudonym};
+use crate::options::MapOptions;
+use crate::selection::{SampleSheet, checksum, hash};
+use serde::{Deserialize, Serialize};
+use sluice_mapreduce::ContentHash;
+use std::collections::BTreeMap;
+
+/// More would weigh on the report of a map output, though few jobs ask for them.
+const MAX_MARKED_GROUPS: usize = 1024;
+
+#[derive(Clone, Serialize, Deserialize)]
+struct Head {
+    read_groups: Vec<ReadGroup>,
+    /// Whether the map may have met a read without a known group.
+    has_rest: bool,
+    /// Whether any of those has a group that the header does not list.
+    saw_unlisted: bool,
+    /// What a [note without a lane map](hashed) has in its place.
+    hash_of_names: ContentHash,
+    /// A hash of the file's [`marks`].
+    marks: ContentHash,
+    has_regions: bool,
+    /// What the map skipped by an index. That moves its record boundaries, so its run joins up only
+    /// with those that skipped exactly the same, even if another has all of its reads.
+    index_chunks: Option<u64>,
+}
+
+#[derive(Clone)]
+pub struct Note {
+    head: Head,
+    lanes: LaneMap,
+}
+
+impl Note {
+    pub fn write(
+        options: &MapOptions<'_>,
+        file: &str,
+        header: &Header,
+        has_rest: bool,
+        saw_unlisted: bool,
+    ) -> Vec<u8> {
+        let head = Head {
+            read_groups: header.read_groups.clone(),
+            has_rest,
+            saw_unlisted,
+            hash_of_names: ContentHash::default(),
+            marks: hash(&marks(options, &header.read_groups)),
+            has_regions: options.regions.is_some(),
+            index_chunks: options.index_chunks.checksum(file),
+        };
+        let note = Note { head, lanes: header.samples.lanes.clone() };
+        note.encode(Owners::of(&options.choice.rules, file))
+    }
+
+    /// Its bytes, which do not have the name of anybody who is withdrawn.
+    fn encode(mut self, owners: Owners<'_>) -> Vec<u8> {
+        for (group, lane) in self.head.read_groups.iter_mut().zip(self.lanes.groups()) {
+            let own = String::from_utf8_lossy(&group.sample);
+            let is_withheld = owners.withholds(Some(group), &lane.sample);
+            if !own.is_empty() && (is_withheld || owners.is_withdrawn(&own)) {
+                group.sample = pseudonym(&own).into();
+            }
+        }
+        self.head.hash_of_names = ContentHash::default();
+        postcard::to_stdvec(&(&self.head, &self.lanes)).expect("a vector can grow")
+    }
+
+    /// Reads a note of a file. Those who know the `labels` that its maps gave can read more of the old ones.
+    fn read(options: &MapOptions<'_>, file: &str, bytes: &[u8], labels: &[&str]) -> Option<Note> {
+        let (head, rest) = postcard::take_from_bytes::<Head>(bytes).ok()?;
+        let lanes: LaneMap = match rest {
+            [] => hashed::recover(&head, options, file, labels)?,
+            _ => postcard::from_bytes(rest).ok()?,
+        };
+        (lanes.lanes.len() == head.read_groups.len() + 1).then_some(Note { head, lanes })
+    }
+
+    /// What a job would make of the file, if it would look at the same reads as this map, and find no fault in them.
+    fn lanes_of(&self, options: &MapOptions<'_>, file: &str) -> Option<LaneMap> {
+        let Head { ref read_groups, has_rest, saw_unlisted, has_regions, .. } = self.head;
+        let wanted = LaneMap::of_job(options, file, read_groups).ok()?;
+        // Such a sample gets a column only if one of its reads lies in the job's regions.
+        let has_undeclared = has_rest && !wanted.declares_rest();
+        // Only the reads tell whether a line of the sheet is meant for such a group.
+        let names_others = |sheet: &SampleSheet| sheet.names_other_groups_than(read_groups);
+        let is_alike = self.head.marks == hash(&marks(options, read_groups))
+            && !(saw_unlisted && options.sheet.is_some_and(names_others))
+            && !(has_undeclared && has_regions != options.regions.is_some())
+            && self.head.index_chunks == options.index_chunks.checksum(file);
+        is_alike.then_some(wanted)
+    }
+}
+
+/// The marks by which a job learns which of its sheet's read groups a file has. Those that the sheet does
+/// not name are marked too unless there are very many, since the run may be kept for another sheet.
+pub fn marks(options: &MapOptions<'_>, groups: &[ReadGroup]) -> Vec<u64> {
+    let sheet = options.sheet;
+    let is_due = |id: &&[u8]| {
+        groups.len() <= MAX_MARKED_GROUPS || sheet.is_some_and(|it| it.names_group(id))
+    };
+    groups.iter().map(|group| &group.id[..]).filter(is_due).map(|id| checksum(&id)).collect()
+}
+
+impl MapOptions<'_> {
+    /// Whether a map of this file would now give the records, and skip the bytes, that the one which left `note` did.
+    pub fn accepts(&self, file: &str, note: &[u8]) -> bool {
+        Note::read(self, file, note, &[]).is_some_and(|note| {
+            let wanted = note.lanes_of(self, file);
+            wanted.is_some_and(|wanted| note.lanes.gives_same_records(&wanted, note.head.has_rest))
+        })
+    }
+
+    /// See [`sluice_mapreduce::Reusable::named_by_group`].
+    pub fn named_by_group(&self, file: &str, note: &[u8]) -> BTreeMap<String, String> {
+        let head = postcard::from_bytes::<Head>(note).ok();
+        head.map(|head| named_by_group(self, file, &head.read_groups)).unwrap_or_default()
+    }
+}
