@@ -45,7 +45,7 @@ These ten, in this order, explain most of the design. They use today's names and
 - [A job as stages](stages.md), and the heuristics that it did not need
 - [The leader in layers](layers.md), and what went on the way
 - [One worker state machine for the cluster and the simulator](worker-state.md)
-- [Schedulers whose disks forget](rolled-back-disks.md)
+- [Schedulers whose disks forget](rolled-back-disks.md), and [a catalog of any size](large-states.md)
 - [How long a change of leader takes](failover.md), and [finding the leader](finding-the-leader.md)
 - [An encoding that can evolve](versioned-encoding.md)
 - [What a client may conclude](what-a-client-may-conclude.md), and [what a hostile one can do](hostile-analysts.md)
@@ -70,7 +70,7 @@ These ten, in this order, explain most of the design. They use today's names and
 - [A command that fails in a `stream` job fails the job](strict-shell.md)
 - [One reader for tables](tables.md)
 - [`--overwrite` keeps the old folder](overwrite-keeps-the-old-folder.md), and [workers keep a trash](trash.md)
-- [The cohort store](cohort-store.md)
+- [The cohort store](cohort-store.md), and [the design of its next format](next-store-format.md)
 - [A cohort's sums are stored, and its cells are not](sums-and-cells.md)
 - [The homes of a cohort store's ranges](homes.md)
 - [Samples, not files](samples-not-files.md), and [finding bad ones](sample-quality.md)

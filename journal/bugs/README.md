@@ -104,6 +104,7 @@ Each page is as it was written. [Rules](../README.md#all-entries) have since rep
 - [A first night committed before its copies were compared](first-night-commits-before-copies-are-compared.md)
 - [A flood erased its author's own read from the audit log](flood-erases-own-read-from-audit.md)
 - [A folder's name could forge a line of `data ls`](forged-line-in-the-list-of-data-sets.md)
+- [A revoked user's job committed after a rollback](revoked-users-job-commits-during-the-wait.md)
 - [A follower with a stalled disk served a revoked credential over HTTP](stalled-follower-serves-a-revoked-credential.md)
 - [A forgotten worker's damaged copy stopped every night](a-forgotten-workers-damaged-copy-stopped-nights.md)
 - [A former holder, or the last rack, got no stand-in](stand-ins-found-no-target.md)
