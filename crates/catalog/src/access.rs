@@ -140,7 +140,7 @@ impl Caller {
                     let Program { attachments, shared_options, .. } = &record.spec.program;
                     let is_open = |attachment: &Attachment| {
                         attachment.name != Attachment::OPTIONS
-                            || shared_options.is_none()
+                            || *shared_options == SharedOptions::Same
                             || self.may_see_options_of(meta, *job)
                     };
                     attachments
@@ -166,6 +166,17 @@ impl Caller {
         resource: &Resource,
     ) -> Result<(), Refusal> {
         if self.may(meta, action, resource) {
+            if let (Action::List | Action::Read, &Resource::Job(job)) = (action, resource)
+                && meta.has_unknown_shared_options(job)
+                && !self.may_see_options_of(meta, job)
+            {
+                return Err(Refusal::forbidden(format!(
+                    "an earlier release ran job {job}, and its options may have a sample sheet; ask {} to repeat \
+                     `sluice share job-{job} {}`, which takes that out",
+                    meta.owner(resource).unwrap_or(&String::new()),
+                    self.user
+                )));
+            }
             let is_analysts_read = action == Action::Read && !self.is_operator;
             let closed = is_analysts_read.then(|| meta.closed_folder(resource, None)).flatten();
             return closed.map_or(Ok(()), |why| Err(Refusal::forbidden(why)));
@@ -452,6 +463,12 @@ fn uses(facts: &Facts, request: &Request) -> Result<Vec<Use>, Refusal> {
         },
         Request::RemoveStore { name, store } => {
             vec![of_edit(name, format!("removal of the cohort store {store:.16}"), &[])]
+        }
+        Request::Settle(Settlement::NoLinks(name)) => {
+            vec![of_edit(name, "confirmation of its links".into(), &[])]
+        }
+        Request::Settle(Settlement::SharedOptions { job, .. }) => {
+            vec![of(Action::Share, Resource::Job(*job), "options for its readers")]
         }
         Request::Remove(name) => vec![of(Action::Remove, Resource::in_catalog(name), "")],
         Request::Share(sharing) => vec![of_sharing(Action::Share, sharing)],

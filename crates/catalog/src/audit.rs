@@ -6,7 +6,7 @@
 //! first. A flood then pushes out only its own kind of entry.
 
 use serde::{Deserialize, Serialize};
-use sluice_protocol::{Action, AuditEntry, AuditReport, Resource};
+use sluice_protocol::{Action, AuditEntry, AuditReport};
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, VecDeque};
 
@@ -113,23 +113,6 @@ impl From<AuditLog> for Stored {
 }
 
 impl AuditLog {
-    /// The folders whose adoption into a data set of this name has been asked for, the earliest first.
-    pub(crate) fn adopted_folders(&self, dataset: &str) -> impl Iterator<Item = &str> {
-        let object = Resource::Dataset(dataset.into()).to_string();
-        let mut folders = BTreeMap::new();
-        for kind in [Action::Write, Action::Edit].map(|action| (action as u8, object.clone(), true))
-        {
-            for (number, entry) in
-                self.pairs.values().filter_map(|pair| pair.0[1].queues.get(&kind)).flatten()
-            {
-                let addition = entry.detail.split("; removal of ").next();
-                let folder = addition.and_then(|addition| addition.strip_prefix("adoption of "));
-                folders.extend(folder.map(|folder| (number, folder)));
-            }
-        }
-        folders.into_values()
-    }
-
     /// The entries that jobs have made for their data sets, when they were submitted.
     pub(crate) fn inputs_of_jobs(&self) -> impl Iterator<Item = &AuditEntry> {
         let reads = self.pairs.values().flat_map(|pair| pair.0[0].queues.values().flatten());

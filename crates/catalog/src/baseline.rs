@@ -20,6 +20,13 @@ enum Known<'a> {
     Provenance(&'a Provenance),
 }
 
+fn unknown_remarks(job: JobId) -> Refusal {
+    Refusal::invalid(format!(
+        "an earlier release ran job {job} and did not record its --sexes, so a corrected sex would be missing \
+         from the changes; give --since none"
+    ))
+}
+
 impl MetaState {
     /// Stands for a job's one data set and the options that decide its rows, if it could tell its changes.
     pub fn lineage(&self, spec: &JobSpec) -> Option<ContentHash> {
@@ -70,7 +77,11 @@ impl MetaState {
             Caller { user: spec.user.clone(), is_operator: spec.program.folders.is_none() };
         caller.check(self, Action::Read, &Resource::Job(earlier))?;
         self.jobs.get(&earlier).ok_or_else(|| MetaState::no_job(earlier))?;
-        let is_known = self.known_of(earlier, spec).is_some() || self.remembers_version(earlier);
+        let known = self.known_of(earlier, spec);
+        if let Some(Known::Provenance(Provenance { remarks: None, .. })) = known {
+            return Err(unknown_remarks(earlier));
+        }
+        let is_known = known.is_some() || self.remembers_version(earlier);
         is_known.then_some(()).ok_or_else(|| {
             Refusal::invalid(format!(
                 "the samples of job {earlier} cannot be compared with this job's; give --since a job \
@@ -128,7 +139,8 @@ impl MetaState {
                         *digest = digest.wrapping_add(identity);
                     }
                 }
-                Baseline::Output(earlier, digests.into(), provenance.remarks.clone())
+                let remarks = provenance.remarks.clone().ok_or_else(|| unknown_remarks(earlier))?;
+                Baseline::Output(earlier, digests.into(), remarks)
             }
         };
         Ok((Some(baseline), unlike))
@@ -160,7 +172,9 @@ impl MetaState {
             (record.is_delivered || record.lineage.is_none())
                 && record.spec.user == spec.user
                 && dataset_of(**earlier) == Some(dataset)
-                && self.known_of(**earlier, spec).is_some()
+                && self.known_of(**earlier, spec).is_some_and(|known| {
+                    !matches!(known, Known::Provenance(Provenance { remarks: None, .. }))
+                })
         })?;
         Some(format!(
             "every sample is new, since {}; for the changes since that job, give --since {earlier}",

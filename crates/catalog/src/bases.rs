@@ -26,10 +26,9 @@ const MAX_GROWTH: u64 = 2;
 pub struct Provenance {
     pub(crate) series: ContentHash,
     pub(crate) files: Vec<LabelledFile>,
-    /// Whether its job read every file afresh. Only version 4 went by this, and not by rereads.
-    pub(crate) supersedes: bool,
     pub layout: Layout,
-    pub(crate) remarks: Arc<sluice_protocol::Remarks>,
+    /// They are unknown if an earlier release ran its job, and may have had some.
+    pub(crate) remarks: Option<Arc<sluice_protocol::Remarks>>,
     /// Whether it has counts from a copy that had yet to be hashed, also by way of its own base. Nothing has
     /// checked those against the hash, so a cold start retires it as it does all that goes by stamps.
     pub is_unchecked: bool,
@@ -122,9 +121,8 @@ impl Provenance {
         let provenance = Provenance {
             series,
             files: files.collect(),
-            supersedes: spec.reuse == Reuse::None,
             layout,
-            remarks: cohort_of(spec).map(|cohort| cohort.remarks.clone()).unwrap_or_default(),
+            remarks: Some(cohort_of(spec).map(|cohort| cohort.remarks.clone()).unwrap_or_default()),
             is_unchecked,
         };
         (size_of(&provenance) <= MAX_PROVENANCE_BYTES / 2).then_some(provenance)

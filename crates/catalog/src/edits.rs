@@ -385,6 +385,7 @@ impl MetaState {
         let removed = take_out(files, places.iter().copied());
         files.extend_from_slice(added);
         entry.index.edit(&removed, added);
+        entry.forget_unknown_links(&removed, edit);
         let toggled = removed.iter().map(|(_, file)| file).chain(added);
         entry.identity = match was_lazy {
             true => dataset_identity(&entry.dataset),

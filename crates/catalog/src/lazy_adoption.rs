@@ -429,6 +429,7 @@ impl MetaState {
         let growing = self.growing_input(spec).map(|entry| &entry.dataset.name);
         for name in dataset_names(&spec.inputs) {
             let entry = self.entry(name)?;
+            entry.check_links_known()?;
             if Some(name) != growing {
                 entry.check_whole()?;
             }

@@ -27,7 +27,6 @@ mod invariants;
 mod known_workers;
 mod lazy_adoption;
 pub mod limits;
-pub mod links;
 mod memos;
 mod missed_copies;
 pub mod persons;
@@ -41,6 +40,7 @@ mod sheet_lines;
 mod sheets;
 mod stand_ins;
 mod topics;
+mod unknowns;
 pub mod withdrawals;
 mod witnesses;
 
@@ -224,6 +224,8 @@ pub struct Entry {
     persons: Arc<persons::Persons>,
     /// The searches for copies on workers that were down at an adoption, the oldest first.
     pub searches: Vec<Arc<CopySearch>>,
+    /// The names of its adopted files of which it is not known by which links they were found.
+    pub unknown_links: BTreeSet<String>,
     /// Whether a job has committed on it. From then on a copy that differs from its file is no copy.
     has_been_counted: bool,
 }
@@ -351,6 +353,8 @@ pub enum Change {
     RosterStored(u64),
     /// Dooms the unfinished jobs of a user who has been revoked.
     Dismiss(String, Role),
+    /// Records a fact that was unknown.
+    Settle(Settlement),
     /// Notes the files of an unfinished job whose holders could not be asked whether they have changed.
     Unchecked(JobId, Vec<String>),
 }
@@ -423,6 +427,7 @@ impl Entry {
             withdrawals: Arc::default(),
             persons: Arc::default(),
             searches: Vec::new(),
+            unknown_links: BTreeSet::new(),
             has_been_counted: false,
         }
     }
@@ -619,6 +624,7 @@ impl MetaState {
                 self.dismiss_witnesses();
                 (self.memos.doubt, self.memos.waiting) = Default::default()
             }
+            Change::Settle(settlement) => self.settle(settlement),
             Change::Share(sharing) => self.access.share(sharing),
             Change::Unshare(sharing) => self.unshare(sharing),
             Change::Audit(entries) => entries.iter().for_each(|it| self.audit.append(it.clone())),
@@ -719,6 +725,7 @@ impl MetaState {
                 Err(Refusal::conflict(format!("job {job} reads {name}; wait for it or cancel it")))
             }
             Change::Edit(edit) => self.check_edit(edit),
+            Change::Settle(settlement) => self.check_settlement(settlement),
             Change::Delivering(job) => self.check_handover(*job),
             Change::Store(store, change) => self.check_store_change(*store, change),
             Change::Adoption(step) => self.check_step(step),
@@ -1012,7 +1019,7 @@ impl MetaState {
         let mut input_paths = Arc::unwrap_or_clone(std::mem::take(&mut spec.delivered_inputs));
         *spec.legend = Legend { names, ..Legend::default() };
         let options = std::mem::take(&mut spec.program.options);
-        let shared_options = spec.program.shared_options.as_mut().map(std::mem::take);
+        let shared_options = spec.program.shared_options.take();
         spec.program.labels = spec.program.labels.as_submitted().into();
         if let Ending::Committed(parts) = ending {
             input_paths.extend(input_paths::to_remember(&inputs));

@@ -170,6 +170,12 @@ pub fn check_request(request: &Request) -> Result<(), Refusal> {
         }
         Request::Adopt { folder, .. } => check_path(folder),
         Request::Share(sharing) | Request::Unshare(sharing) => check_sharing(sharing),
+        Request::Settle(sluice_protocol::Settlement::SharedOptions {
+            options, attached, ..
+        }) => match options.bytes() + attached.as_ref().map_or(0, String::len) {
+            ..=Program::MAX_OPTIONS_BYTES => Ok(()),
+            _ => Err(Refusal::too_large("upload larger options as an attachment")),
+        },
         Request::RenderAhead { format, .. } => check_name("a format's name", format),
         Request::Examine(paths) if paths.len() > sluice_protocol::MAX_PATHS_TO_EXAMINE => {
             Err(Refusal::too_large("ask about fewer paths at a time"))
@@ -279,8 +285,7 @@ fn check_program(
     Program { kind, options, shared_options, attachments, on_demand, .. }: &Program,
 ) -> Result<(), Refusal> {
     check_name("a job's kind", kind)?;
-    if options.len().max(shared_options.as_deref().map_or(0, String::len))
-        > Program::MAX_OPTIONS_BYTES
+    if options.len().max(shared_options.bytes()) > Program::MAX_OPTIONS_BYTES
         || attachments.len() + on_demand.len() > MAX_ATTACHMENTS
     {
         return Err(Refusal::too_large(format!(

@@ -7,7 +7,7 @@ use crate::typed::{Factory, MapReduce};
 use crate::{Failure, FileKind, Host, Job, JobFactory, LookUp, OutputFormat, Program, Result};
 use crate::{InputSplit, Inspection, LabelRules, ReadAt, Workspace};
 use clap::{ArgMatches, Command};
-use sluice_protocol::{NamedBy, REFUSED_REVISION, SheetLines};
+use sluice_protocol::{NamedBy, REFUSED_REVISION, SharedOptions, SheetLines};
 use std::collections::BTreeMap;
 use std::path::PathBuf;
 
@@ -30,6 +30,7 @@ struct Entry {
     inspect: fn(&InputSplit<'_>) -> Result<Inspection>,
     has_undeclared: fn(&InputSplit<'_>) -> Result<bool>,
     sheet: fn(&Program) -> Result<Option<Sheet>>,
+    shared_options: fn(&Program) -> Result<SharedOptions>,
     labels_format: Option<&'static str>,
     reported_look_up: &'static [&'static str],
     open: fn(&Program, &Host) -> Result<Box<dyn Job>>,
@@ -41,6 +42,14 @@ struct Entry {
 
 type BoxedLookUp = Box<dyn LookUp>;
 type Sheet = Box<dyn Fn(&str, &str) -> SheetLines>;
+
+fn shared_options<R: JobFactory>(mut factory: R) -> Result<SharedOptions> {
+    if !factory.withhold_input() {
+        return Ok(SharedOptions::Same);
+    }
+    let options = serde_json::to_string(&factory).map_err(bad_options::<R>)?;
+    Ok(SharedOptions::Other(options.into()))
+}
 
 impl Registry {
     /// Adds a job factory, in place of any other of its name.
@@ -67,8 +76,7 @@ impl Registry {
                 let naming = factory.naming().map(Into::into);
                 let labels =
                     LabelRules { is_subset, names, naming, ..LabelRules::default() }.into();
-                let shared = factory.withhold_input().then(|| serde_json::to_string(&factory));
-                let shared_options = shared.transpose().map_err(bad_options::<R>)?.map(Into::into);
+                let shared_options = shared_options(factory)?;
                 Ok(Program {
                     revision: R::REVISION,
                     labels,
@@ -84,6 +92,11 @@ impl Registry {
                 let has_sheet = factory.sheet().is_some();
                 let sheet: Sheet = Box::new(move |label, file| factory.sheet_lines(label, file));
                 Ok(has_sheet.then_some(sheet))
+            },
+            shared_options: |program| {
+                shared_options(
+                    serde_json::from_str::<R>(&program.options).map_err(bad_options::<R>)?,
+                )
             },
             labels_format: R::LABELS_FORMAT,
             reported_look_up: R::REPORTED_LOOK_UP,
@@ -169,6 +182,11 @@ impl Registry {
     /// A program's [`JobFactory::sheet_lines`], if it has a sheet.
     pub fn sheet(&self, program: &Program) -> Result<Option<Sheet>> {
         (self.find(&program.kind)?.sheet)(program)
+    }
+
+    /// What the readers of a program's output should get in place of its options.
+    pub fn shared_options(&self, program: &Program) -> Result<SharedOptions> {
+        (self.find(&program.kind)?.shared_options)(program)
     }
 
     /// The revision of one job.

@@ -5,7 +5,7 @@
 //! so the conversion needs little memory besides the two catalogs.
 
 use crate::value::{Name, Result, Value};
-use crate::{blobs, files, jobs, persons, stores};
+use crate::{blobs, files, jobs, links, persons, stores};
 use serde::Serialize;
 use sluice_catalog::cohort::Store;
 use sluice_catalog::{Entry, JobRecord, MetaState};
@@ -66,7 +66,8 @@ pub fn catalog(old: &v7::MetaState) -> Result<MetaState> {
     let stores = stores::Stores::new(old, &persons);
     let blobs = blobs::Blobs::new(old, &persons);
     let jobs = jobs::Jobs::new(old);
-    Conversion(&[&files, &persons, &stores, &blobs, &jobs]).catalog(old)
+    let links = links::Links::new(old);
+    Conversion(&[&files, &persons, &stores, &blobs, &jobs, &links]).catalog(old)
 }
 
 /// The subjects, in the order in which they edit each piece.

@@ -10,6 +10,7 @@ mod blobs;
 mod conversion;
 mod files;
 mod jobs;
+mod links;
 mod persons;
 mod stores;
 #[allow(dead_code, reason = "it has the edits that any conversion may need")]

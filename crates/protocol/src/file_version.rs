@@ -137,9 +137,9 @@ pub enum Question {
     /// Whether other content lies where this copy was. It is read only if it has its old length and has been
     /// touched, and then only once.
     Rewritten(AdoptedCopy),
-    /// Whether the link by which this copy was adopted now leads to another file, with other content. It is one of these
-    /// paths, of which a relative one lies below a root.
-    Relinked(AdoptedCopy, Vec<String>),
+    /// Whether the link by which this copy was adopted now leads to another file, with other content. If its
+    /// path is relative, it lies below a root.
+    Relinked(AdoptedCopy, String),
     /// Which batch of a cohort store this blob belongs to, of which the catalog knows nothing.
     Batch(crate::BlobId),
     /// The length and the hash of this blob, of which the catalog knows nothing.

@@ -33,10 +33,36 @@ pub struct Program {
     /// The operator who has submitted it, if `user` is not her name. The leader fills this in, until the job ends.
     #[serde(default)]
     pub submitter: Option<Arc<String>>,
-    /// What those with whom the job is shared get in place of its options, if these tell of its input. It is empty if it
-    /// is in the attachment [`Attachment::SHARED_OPTIONS`].
+    /// What those with whom the job is shared get in place of its options.
     #[serde(default)]
-    pub shared_options: Option<Arc<String>>,
+    pub shared_options: SharedOptions,
+}
+
+/// The options that the readers of a job get. Only the job's own code can make them.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub enum SharedOptions {
+    /// Its own, which tell nothing of its input.
+    #[default]
+    Same,
+    /// These. They are empty if they are in the attachment [`Attachment::SHARED_OPTIONS`].
+    Other(Arc<String>),
+    /// They were never made. Readers are refused until its owner [supplies](crate::Settlement::SharedOptions) them.
+    Unknown,
+}
+
+impl SharedOptions {
+    /// How much they take in a message.
+    pub fn bytes(&self) -> usize {
+        if let SharedOptions::Other(options) = self { options.len() } else { 0 }
+    }
+
+    /// Returns them, and keeps only their kind.
+    pub fn take(&mut self) -> SharedOptions {
+        match self {
+            SharedOptions::Other(options) => SharedOptions::Other(std::mem::take(options)),
+            other => other.clone(),
+        }
+    }
 }
 
 impl Program {
@@ -56,7 +82,7 @@ impl Program {
             on_demand: Vec::new(),
             labels: Arc::default(),
             submitter: None,
-            shared_options: None,
+            shared_options: SharedOptions::Same,
         }
     }
 
@@ -69,7 +95,10 @@ impl Program {
     /// Leaves only what it takes to read its output.
     pub fn withhold_input(&mut self) {
         (self.labels, self.folders) = (self.labels.as_submitted().into(), None);
-        if let Some(options) = self.shared_options.take() {
+        if self.shared_options == SharedOptions::Unknown {
+            self.options.clear();
+            self.attachments.clear();
+        } else if let SharedOptions::Other(options) = std::mem::take(&mut self.shared_options) {
             let shared = self.attachment(Attachment::SHARED_OPTIONS).cloned();
             let shared =
                 shared.map(|shared| Attachment { name: Attachment::OPTIONS.into(), ..shared });

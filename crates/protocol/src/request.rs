@@ -131,6 +131,24 @@ pub enum Request {
     StoreMemos,
     /// End all jobs that a user has submitted in this role; operators only. Answered by [`Reply::Done`] once none is left.
     StopJobsOf { user: String, role: crate::Role },
+    /// Supplies what the catalog has as unknown.
+    Settle(Settlement),
+}
+
+/// A fact that an upgrade has left unknown, as its owner supplies it.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum Settlement {
+    /// Of this data set's files whose links are unknown, none was adopted by a link that is still in use.
+    NoLinks(String),
+    /// What the readers of a job's output get in place of its options.
+    SharedOptions {
+        /// The job.
+        job: crate::JobId,
+        /// The options.
+        options: crate::SharedOptions,
+        /// The attachment's data set, if they are too large to be sent.
+        attached: Option<String>,
+    },
 }
 
 /// See [`Request::Examine`].
@@ -163,6 +181,7 @@ impl Request {
             | RemoveFiles { .. }
             | Consent { .. }
             | RemoveStore { .. }
+            | Settle(_)
             | Configure(_)
             | EditRoster(_)
             | Purge

@@ -43,9 +43,17 @@ fn principal(text: &str) -> Result<Principal, Infallible> {
     Ok(group.unwrap_or_else(|| Principal::User(text.into())))
 }
 
-pub async fn share(global: &Global, SharingArgs { what, whom }: SharingArgs) -> Result<Outcome> {
+pub async fn share(
+    global: &Global,
+    SharingArgs { what, whom }: SharingArgs,
+    registry: &sluice_mapreduce::Registry,
+) -> Result<Outcome> {
     let text = format!("{what} is shared with {}", names(&whom));
-    global.client()?.change(Request::Share(Sharing { resource: what, with: whom })).await?;
+    let mut client = global.client()?;
+    client.change(Request::Share(Sharing { resource: what.clone(), with: whom })).await?;
+    if let Resource::Job(job) = what {
+        client.settle_shared_options(job, registry).await?;
+    }
     Ok(Outcome::done(text))
 }
 

@@ -163,6 +163,13 @@ pub enum Command {
         #[arg(required = true, value_name = "SAMPLE")]
         samples: Vec<String>,
     },
+    /// After an upgrade, say that no file whose link is unknown was adopted by a link that may move
+    #[command(after_help = "Example:\n  sluice data confirm-links cohort")]
+    ConfirmLinks {
+        /// The data set
+        #[arg(value_parser = bare_name)]
+        name: String,
+    },
     /// Copy a data set into a folder
     #[command(after_help = "Example:\n  sluice data get cohort -o reads")]
     #[command(mut_arg("output", |arg| arg.required(true)))]
@@ -388,6 +395,11 @@ pub async fn run(global: &Global, command: Command, registry: &Registry) -> Resu
             samples::withdraw(&mut client, &name, samples, outputs, names_of, registry).await?
         }
         Command::Readmit { name, samples } => samples::readmit(&mut client, name, samples).await?,
+        Command::ConfirmLinks { name } => {
+            let text = format!("data:{name} has no unknown links");
+            client.change(Request::Settle(sluice_protocol::Settlement::NoLinks(name))).await?;
+            Outcome::done(text)
+        }
         Command::Ls { name: Some(name), samples: true } => {
             samples::list(&mut client, &name, registry, global.json).await?
         }

@@ -7,10 +7,10 @@
 
 use crate::error::{Error, Result, at};
 use crate::{Client, LocalFile};
-use sluice_mapreduce::{Cache, disk};
+use sluice_mapreduce::{Cache, Registry, disk};
 use sluice_protocol::{
-    Attachment, ContentHash, Copies, JobSpec, OnDemand, Program, Reply, Request, Sighting,
-    units::show_bytes,
+    Attachment, ContentHash, Copies, JobId, JobSpec, OnDemand, Program, Reply, Request, Settlement,
+    SharedOptions, Sighting, units::show_bytes,
 };
 use std::fs;
 use std::io::{self, Seek};
@@ -26,8 +26,9 @@ pub(crate) fn detach_options(spec: &JobSpec) -> Result<(JobSpec, Vec<(String, St
         let options = std::mem::take(&mut spec.program.options);
         attached.push(attach(&mut spec, Attachment::OPTIONS, options)?);
     }
-    let shared = spec.program.shared_options.as_mut();
-    if let Some(options) = shared.filter(|options| options.len() > Program::MAX_OPTIONS_BYTES) {
+    if let SharedOptions::Other(options) = &mut spec.program.shared_options
+        && options.len() > Program::MAX_OPTIONS_BYTES
+    {
         let options = std::mem::take(options).to_string();
         attached.push(attach(&mut spec, Attachment::SHARED_OPTIONS, options)?);
     }
@@ -66,6 +67,36 @@ impl Client {
         fs::write(&path, content).map_err(at(&path))?;
         let files = LocalFile::list(&[path])?;
         self.put(dataset, &files, Some(Attachment::MAX_BYTES), copies, "", None).await
+    }
+
+    /// Makes the options for the readers of a job's output, if an earlier release has run it and made none.
+    pub async fn settle_shared_options(&mut self, job: JobId, registry: &Registry) -> Result<()> {
+        let (output, program) = match self.dataset(&format!("job-{job}")).await {
+            Err(Error::Refused(refusal))
+                if refusal.code == sluice_protocol::RefusalCode::NotFound =>
+            {
+                return Ok(());
+            }
+            found => found?,
+        };
+        let Some(mut program) =
+            program.filter(|program| program.shared_options == SharedOptions::Unknown)
+        else {
+            return Ok(());
+        };
+        self.restore_options(&mut program, crate::private_folder()?.path()).await?;
+        let mut options = registry.shared_options(&program)?;
+        let mut attached = None;
+        if options.bytes() > Program::MAX_OPTIONS_BYTES
+            && let SharedOptions::Other(large) = options.take()
+        {
+            let identity = format!("{:?}", (&self.user, job, ContentHash::of(large.as_bytes())));
+            let dataset =
+                format!("{}{}", Attachment::DATASET_PREFIX, ContentHash::of(identity.as_bytes()));
+            self.put_attachment(&dataset, large.as_bytes(), output.copies).await?;
+            attached = Some(dataset);
+        }
+        self.change(Request::Settle(Settlement::SharedOptions { job, options, attached })).await
     }
 
     /// Keeps these files of the cache open, since anybody may empty that while their job waits.

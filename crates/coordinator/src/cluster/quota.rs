@@ -250,6 +250,7 @@ pub(crate) fn cost_of_request(request: &Request) -> Duration {
         | Request::Put { .. }
         | Request::Remove(_)
         | Request::RemoveStore { .. }
+        | Request::Settle(_)
         | Request::Consent { .. }
         | Request::RemoveFiles { .. } => COST_PER_CHANGE,
         _ => Duration::ZERO,

@@ -302,6 +302,9 @@ impl Leader {
                 self.cluster.check_shares(request_id.0, &sharing)?;
                 return self.change(request_id, Change::Share(sharing));
             }
+            Request::Settle(settlement) => {
+                return self.change(request_id, Change::Settle(settlement));
+            }
             Request::Unshare(sharing) => return self.change(request_id, Change::Unshare(sharing)),
             Request::Revoke(all, holder) => {
                 return self.change(request_id, Change::Revoke(all, holder));

@@ -1,5 +1,8 @@
-//! The disks and the backups of clusters that spoke versions 3 to 6. `golden/released/N-cluster.sh`
+//! The disks and the backups of clusters that spoke versions 3 to 7. `golden/released/N-cluster.sh`
 //! made each, and says what it holds. Some of that is in a snapshot, and the rest in the log.
+
+mod unknowns;
+mod version_7;
 
 use crate::sandbox::{Sandbox, has_tool, until};
 use parquet::file::reader::{FileReader, SerializedFileReader};

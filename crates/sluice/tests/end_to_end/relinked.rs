@@ -49,39 +49,6 @@ fn every_job_notices_a_file_or_a_folder_that_was_pointed_elsewhere() {
     }
 }
 
-#[test]
-fn so_it_does_if_an_earlier_release_has_not_recorded_the_link() {
-    notices_unrecorded_links(|_| {});
-}
-
-/// This is expected to fail: see the known issues.
-#[test]
-#[should_panic = "run wordcount"]
-fn so_it_does_if_the_audit_log_has_also_dropped_the_adoption() {
-    notices_unrecorded_links(|meta| meta.audit = Default::default());
-}
-
-fn notices_unrecorded_links(also: fn(&mut sluice_coordinator::MetaState)) {
-    for [link, relink] in LINKS {
-        let sandbox = with_two_versions();
-        sandbox.shell(&format!(
-            "{link} && sluice data adopt reads $PWD/reads && sluice admin backup backup"
-        ));
-        crate::backup::alter(&sandbox, "backup", |meta| {
-            also(meta);
-            let dataset =
-                std::sync::Arc::make_mut(&mut meta.datasets.get_mut("reads").unwrap().dataset);
-            dataset
-                .files
-                .iter_mut()
-                .flat_map(|file| file.ids.values_mut())
-                .for_each(|id| id.real_path = None);
-        });
-        crate::backup::wipe_and_restore(&sandbox, "backup");
-        all_jobs_notice(&sandbox, relink);
-    }
-}
-
 fn relink_while_the_holders_are_away_for(seconds: u64) {
     let sandbox = with_two_versions();
     sandbox.shell("ln -s v1 reads && sluice data adopt reads $PWD/reads && ln -sfn v2 reads");

@@ -443,9 +443,7 @@ async fn a_share_of_a_job_does_not_give_its_list_of_sexes() {
     assert!(sandbox.vcf("got") == sandbox.vcf("here"));
 }
 
-/// This is expected to fail: see the known issues.
 #[tokio::test]
-#[should_panic = "the old sheet is shared"]
 async fn a_share_of_an_earlier_releases_job_does_not_give_its_sheet() {
     let (sandbox, run) = swapped();
     sandbox.ok("credentials issue cluster/credentials --user bob");
@@ -454,7 +452,7 @@ async fn a_share_of_an_earlier_releases_job_does_not_give_its_sheet() {
     let mut client = Client::new(&contact).unwrap();
     // An upgrade leaves the program of an earlier release like this.
     let mut program = client.dataset("job-1").await.unwrap().1.unwrap();
-    program.shared_options = None;
+    program.shared_options = sluice_protocol::SharedOptions::Unknown;
     let inputs = vec![Input::Dataset("cohort".into())];
     client.submit(&JobSpec::new("old", program, inputs)).await.unwrap();
     sandbox.ok("wait 2");

@@ -92,8 +92,8 @@ fn answer_now(worker: &Arc<Worker>, examination: &Examination, uplink: &Uplink) 
                 is_rewritten(worker, &copy, copy.listed.path.as_ref(), &report_if_due)
                     .map(Finding::Rewritten)
             }
-            Question::Relinked(copy, links) => {
-                Ok(Finding::Relinked(is_relinked(worker, &copy, &links, &report_if_due)))
+            Question::Relinked(copy, link) => {
+                Ok(Finding::Relinked(is_relinked(worker, &copy, &link, &report_if_due)))
             }
             Question::Undeclared(name, copy) => {
                 let beat = || uplink.send(ToLeader::Examined(examination.number, Vec::new()));
@@ -141,12 +141,9 @@ fn is_cut_short(worker: &Worker, AdoptedCopy { listed, bytes, .. }: &AdoptedCopy
     })
 }
 
-fn is_relinked(worker: &Worker, copy: &AdoptedCopy, links: &[String], beat: &dyn Fn()) -> bool {
-    let roots = &worker.host.roots;
-    let paths = BTreeSet::from_iter(
-        links.iter().flat_map(|link| roots.iter().map(move |root| root.join(link))),
-    );
-    let targets = BTreeSet::from_iter(paths.into_iter().flat_map(std::fs::canonicalize));
+fn is_relinked(worker: &Worker, copy: &AdoptedCopy, link: &str, beat: &dyn Fn()) -> bool {
+    let paths = worker.host.roots.iter().map(|root| root.join(link));
+    let targets = BTreeSet::from_iter(paths.flat_map(std::fs::canonicalize));
     // An empty file is what a fault leaves, and nobody's correction.
     let has_bytes = |target: &&PathBuf| !target.metadata().is_ok_and(|now| now.len() == 0);
     let mut verdicts = targets

@@ -13,7 +13,6 @@ use crate::cluster::Cluster;
 use crate::cluster::examinations::Examined;
 use crate::tuning::{MAX_LOOK_BYTES, MAX_PATIENCE};
 use sluice_catalog::cohort::StoreId;
-use sluice_catalog::links::Links;
 use sluice_catalog::{Change, MetaState};
 use sluice_protocol::{
     AdoptedCopy, DataFile, Finding, Input, JobId, MemberId, Members, PlainFile, Question, Refusal,
@@ -261,7 +260,7 @@ impl RewriteCheck {
         if new.is_empty() && (!is_first || stored.is_some() || self.awaits_links) {
             return;
         }
-        for (file, (worker, listed), links) in linked_copies(meta, job) {
+        for (file, (worker, listed), link) in linked_copies(meta, job) {
             if is_first
                 && stored.is_none()
                 && cluster.stand_in_holders(file).is_empty()
@@ -272,7 +271,7 @@ impl RewriteCheck {
                 self.awaited.insert(holder, cluster.now() + MAX_PATIENCE);
             }
             let Some(worker) = new.get(worker) else { continue };
-            let question = Question::Relinked(as_adopted(file, listed), links);
+            let question = Question::Relinked(as_adopted(file, listed), link);
             self.holders.entry(*worker).or_default().unasked.push((file.name.clone(), question));
         }
         let stored = stored.map(|(store, members)| (&meta.stores[&store], members));
@@ -332,18 +331,16 @@ pub fn has_files_to_check(meta: &MetaState, job: JobId) -> bool {
         || linked_copies(meta, job).next().is_some()
 }
 
-/// The copies of a job's files that were adopted by links, each with the paths of which one is that link.
+/// The copies of a job's files that were adopted by links, each with its link.
 fn linked_copies(
     meta: &MetaState,
     job: JobId,
-) -> impl Iterator<Item = (&DataFile, &(String, PlainFile), Vec<String>)> {
+) -> impl Iterator<Item = (&DataFile, &(String, PlainFile), String)> {
     let names = sluice_catalog::dataset_names(&meta.jobs[&job].spec.inputs);
     names.filter_map(|name| meta.datasets.get(name)).flat_map(move |entry| {
-        let (links, files) = (Links::new(meta, entry), entry.files_for(Some(job)).into_iter());
+        let files = entry.files_for(Some(job)).into_iter();
         let copies = files.flat_map(|file| file.adopted_copies().map(move |copy| (file, copy)));
-        copies
-            .map(move |(file, copy)| (file, copy, links.to(file, copy)))
-            .filter(|(.., links)| !links.is_empty())
+        copies.filter_map(|(file, copy @ (worker, _))| Some((file, copy, file.link_to(worker)?)))
     })
 }
 

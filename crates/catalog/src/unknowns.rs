@@ -1,0 +1,104 @@
+//! Facts that an upgrade has left unknown, because the earlier release did not record them.
+//!
+//! Whatever depends on such a fact is refused, and the refusal names the command by which its owner supplies it.
+
+use crate::{DatasetEdit, Entry, MetaState, Origin, output_name};
+use sluice_protocol::{Attachment, DataFile, JobId, Refusal, Settlement, SharedOptions};
+use std::collections::BTreeSet;
+use std::sync::Arc;
+
+impl Entry {
+    /// Refuses a job, which could not notice that such a link was pointed at other content.
+    pub(crate) fn check_links_known(&self) -> Result<(), Refusal> {
+        let Some(file) = self.unknown_links.first() else { return Ok(()) };
+        let name = &self.dataset.name;
+        let others = match self.unknown_links.len() - 1 {
+            0 => String::new(),
+            count => format!(" and {count} more"),
+        };
+        Err(Refusal::conflict(format!(
+            "an earlier release adopted {file}{others} into {name} and recorded no links, so a link that was \
+             moved would go unnoticed; run `sluice data add {name} --replace --adopt FOLDER` for each of its \
+             folders, and `sluice data confirm-links {name}` for files that are archived or have no links"
+        )))
+    }
+
+    /// Follows an edit that takes these files out. A withdrawal puts some back without listing them.
+    pub(crate) fn forget_unknown_links(
+        &mut self,
+        removed: &[(usize, DataFile)],
+        edit: &DatasetEdit,
+    ) {
+        let put_back = edit.added.files.iter().filter(|_| edit.consent.is_some());
+        let put_back = BTreeSet::from_iter(put_back.map(|file| &file.name));
+        for (_, file) in removed.iter().filter(|(_, file)| !put_back.contains(&file.name)) {
+            self.unknown_links.remove(&file.name);
+        }
+    }
+}
+
+impl MetaState {
+    pub(crate) fn has_unknown_shared_options(&self, job: JobId) -> bool {
+        self.jobs
+            .get(&job)
+            .is_some_and(|record| record.spec.program.shared_options == SharedOptions::Unknown)
+    }
+
+    pub(crate) fn check_settlement(&self, settlement: &Settlement) -> Result<(), Refusal> {
+        match settlement {
+            Settlement::NoLinks(name) => self.entry(name).map(drop),
+            Settlement::SharedOptions { job, attached, .. } => {
+                let owner = &self.entry(&output_name(*job))?.owner;
+                let Some(dataset) = attached else { return Ok(()) };
+                self.attachment_block(&Attachment::new(Attachment::SHARED_OPTIONS, dataset))?;
+                // Its readers may read only what its owner has attached.
+                match self.entry(dataset)?.owner == *owner {
+                    true => Ok(()),
+                    false => Err(Refusal::forbidden(format!(
+                        "only {owner} can share job {job}, which is theirs"
+                    ))),
+                }
+            }
+        }
+    }
+
+    /// Makes a settlement that has passed its check. It never replaces what is known.
+    pub(crate) fn settle(&mut self, settlement: &Settlement) {
+        match settlement {
+            Settlement::NoLinks(name) => {
+                self.datasets.entry(name.clone()).and_modify(|entry| entry.unknown_links.clear());
+            }
+            Settlement::SharedOptions { job, options, attached } => {
+                self.settle_shared_options(*job, options, attached.as_deref())
+            }
+        }
+    }
+
+    fn settle_shared_options(
+        &mut self,
+        job: JobId,
+        options: &SharedOptions,
+        attached: Option<&str>,
+    ) {
+        if !self.has_unknown_shared_options(job) {
+            return;
+        }
+        let attachment = attached.map(|dataset| {
+            let attachment = Attachment::new(Attachment::SHARED_OPTIONS, dataset);
+            Attachment { block: self.attachment_block(&attachment).ok().cloned(), ..attachment }
+        });
+        if let Some(Entry { origin: Origin::Job { program, .. }, .. }) =
+            self.datasets.get_mut(&output_name(job))
+        {
+            program.shared_options = options.clone();
+            program.attachments.extend(attachment.clone());
+        }
+        if let Some(record) = self.jobs.get_mut(&job) {
+            let program = &mut Arc::make_mut(&mut record.spec).program;
+            program.shared_options = options.clone();
+            // The record of a job that has ended keeps no options.
+            program.shared_options.take();
+            program.attachments.extend(attachment);
+        }
+    }
+}

@@ -1,0 +1,157 @@
+//! The cluster of `golden/released/7-cluster.sh`. None of its adopted files is where it was adopted.
+
+use super::{COUNT, Old, says_the_same};
+use crate::sandbox::{Sandbox, until};
+use serde_json::Value;
+
+const JOBS: [&str; 9] = [
+    "study-2",
+    "study-3",
+    "study-4",
+    "family-1",
+    "family-2",
+    "pool-1",
+    "swapped-1",
+    "trusted-1",
+    "monday",
+];
+const SMALL: &str = "run variants --reference old/small.fa";
+
+#[track_caller]
+fn has_all_that_it_had(old: &Old) {
+    let sandbox = &old.sandbox;
+    for name in JOBS {
+        sandbox.ok(&format!("fetch {} -o out --overwrite", old.json(name)["job"]));
+        assert!(sandbox.vcf("out") == sandbox.vcf(&format!("old/{name}")), "{name} differs");
+    }
+    for name in ["study-1", "expired"] {
+        sandbox.fails(&format!("fetch {} -o none", old.json(name)["job"]), "job");
+    }
+    let listed = sandbox.ok("data ls");
+    for then in old.json("datasets")["datasets"].as_array().unwrap() {
+        let mut all = listed["datasets"].as_array().unwrap().iter();
+        let now = all.find(|now| now["name"] == then["name"]).expect("each is listed");
+        for field in ["id", "owner", "files", "bytes"] {
+            assert_eq!(now[field], then[field], "{field} of {}", then["name"]);
+        }
+    }
+    assert!(says_the_same(&sandbox.ok("shares"), &old.json("shares")));
+    let shared = old.json("swapped-1")["job"].take();
+    sandbox.ok(&format!(
+        "--credential cluster/credentials/client-bob.pem fetch {shared} -o out --overwrite"
+    ));
+    assert!(sandbox.vcf("out") == sandbox.vcf("old/swapped-1"));
+    sandbox.fails("--credential old/client-eve.pem data ls", "revoked");
+    sandbox.ok("run wordcount data:fragile -o counts --overwrite");
+    sandbox.shell("cut -f1 counts/part-* | sort -n | cmp - old/numbers");
+}
+
+#[track_caller]
+fn assert_takes_in(night: &Value, files: u64) {
+    assert_eq!(night["report"]["store"]["used"]["new_files"], files, "{}", night["report"]);
+}
+
+/// Runs a night that must read one file, and returns the samples that it calls changed.
+#[track_caller]
+fn night(sandbox: &Sandbox, run: &str, dataset: &str) -> String {
+    let night = sandbox.ok(&format!("{run} --deliver changes -o night --overwrite data:{dataset}"));
+    assert_takes_in(&night, 1);
+    sandbox.ok(&format!("fetch {} -o whole --overwrite", night["job"]));
+    sandbox.shell("tail -n +2 night/changes.tsv | xargs").trim().into()
+}
+
+/// Each column's name, and the positions at which it has reads.
+fn reads_by_sample(sandbox: &Sandbox) -> String {
+    let table = "bcftools query -f '[%SAMPLE %POS %DP\\n]' whole/variants.vcf.gz";
+    sandbox
+        .shell(&format!("{table} | awk '$3 > 0 {{ print $1, $2 }}' | sort | xargs"))
+        .trim()
+        .into()
+}
+
+fn goes_on_without_its_read_files(prepare: fn(&Old)) {
+    let Some(old) = Old::of_version(7) else { return };
+    let sandbox = &old.sandbox;
+    prepare(&old);
+    sandbox.restart();
+    has_all_that_it_had(&old);
+    // The log now has entries of both versions.
+    old.stop();
+    sandbox.restart();
+    until("the workers are back", || sandbox.workers_up() == 3);
+    has_all_that_it_had(&old);
+
+    // The first is a repeat, and the second brings back a sample that was withdrawn.
+    sandbox.ok("data add study old/S004.bam old/S005.bam --token two-more");
+    sandbox.ok("data add study old/S001.bam old/S006.bam");
+    assert_eq!(night(sandbox, COUNT, "study"), "S006 added");
+    sandbox.ok(&format!(
+        "{COUNT} --cluster= -o expected old/S002.bam old/S003.bam old/S005.bam old/S006.bam"
+    ));
+    assert!(sandbox.vcf("whole") == sandbox.vcf("expected"));
+
+    sandbox.ok("data add family old/ida.sam");
+    assert_eq!(
+        night(sandbox, &format!("{SMALL} --sample-sheet old/family.csv"), "family"),
+        "Ida added"
+    );
+    assert_eq!(reads_by_sample(sandbox), "Bea 200 Cleo 300 Ida 900");
+
+    sandbox.ok("data add pool old/ida.sam");
+    night(sandbox, &format!("{SMALL} --pooled"), "pool");
+    assert_eq!(reads_by_sample(sandbox), "pooled 400 pooled 500 pooled 600 pooled 900");
+}
+
+#[test]
+fn a_cluster_restarts_and_its_next_nights_read_only_new_files() {
+    goes_on_without_its_read_files(|_| {});
+}
+
+#[test]
+fn so_does_one_that_is_restored_from_its_backup() {
+    goes_on_without_its_read_files(Old::keep_only_the_backup);
+}
+
+#[test]
+fn so_does_one_whose_old_snapshot_is_sent_to_an_empty_scheduler() {
+    goes_on_without_its_read_files(|old| _ = old.sandbox.shell("rm -r cluster/scheduler-2"));
+}
+
+/// The schedulers convert the catalog each for itself, so any of them must lead with the same.
+#[test]
+fn each_scheduler_converts_it_alike() {
+    let Some(old) = Old::of_version(7) else { return };
+    let sandbox = &old.sandbox;
+    sandbox.restart();
+    sandbox.ok("data withdraw swapped Gus");
+    let files = sandbox.ok("data ls swapped")["files"].take();
+    assert!(
+        files.to_string().contains("two.sam") && !files.to_string().contains("one.sam"),
+        "{files}"
+    );
+    sandbox.signal(&sandbox.leader(), sluice::local_cluster::Signal::KILL);
+    assert_eq!(sandbox.ok("data ls swapped")["files"][0]["name"], files[0]["name"]);
+    assert_eq!(sandbox.ok("data ls swapped")["files"].as_array().unwrap().len(), 1);
+}
+
+#[test]
+fn the_two_nights_of_the_readme_run_across_the_upgrade_and_after_it() {
+    let Some(old) = Old::of_version(7) else { return };
+    let sandbox = &old.sandbox;
+    sandbox.restart();
+    let run = format!("{COUNT} --genotypes --overwrite");
+    sandbox.shell(&format!("sluice {run} --cluster= -o expected old/S00?.bam"));
+    let tuesday = |dataset: &str| {
+        sandbox.ok(&format!("data add {dataset} old/S007.bam old/S008.bam"));
+        let night = sandbox.ok(&format!("{run} -o tuesday data:{dataset}"));
+        assert!(sandbox.vcf("tuesday") == sandbox.vcf("expected"), "{dataset} differs");
+        night
+    };
+    // The old release has run the first night.
+    assert_takes_in(&tuesday("cohort"), 2);
+
+    sandbox.shell("sluice data put again old/S00[1-6].bam");
+    sandbox.ok(&format!("{run} -o monday data:again"));
+    assert!(sandbox.vcf("monday") == sandbox.vcf("old/monday"));
+    tuesday("again");
+}
