@@ -47,7 +47,7 @@ These ten, in this order, explain most of the design. They use today's names and
 - [One worker state machine for the cluster and the simulator](worker-state.md)
 - [Schedulers whose disks forget](rolled-back-disks.md), and [a catalog of any size](large-states.md)
 - [How long a change of leader takes](failover.md), and [finding the leader](finding-the-leader.md)
-- [An encoding that can evolve](versioned-encoding.md)
+- [An encoding that can evolve](versioned-encoding.md), and [converting old formats once](converting-once.md)
 - [What a client may conclude](what-a-client-may-conclude.md), and [what a hostile one can do](hostile-analysts.md)
 - [Two schedulers with one id](two-with-one-id.md), and [a split that kills its worker](deadly-splits.md)
 - [Tasks in processes of their own](executors.md), so that no job can stop the others

@@ -6,6 +6,6 @@
 
 **Cause.** The migration takes sexes that were never recorded for an empty list. By reading, the older outputs have no record of their input that can be used.
 
-**Fix.** None was tried, for lack of time.
+**Fix.** Such sexes are now [unknown](../converting-once.md#what-was-not-recorded), and `--since` that night is refused. The refusals about versions 3 and 4 are not changed by this.
 
-**Test.** None.
+**Test.** `changes_are_not_counted_from_a_night_whose_sexes_are_unknown`.

@@ -15,4 +15,4 @@ The job fails if one has other content there, and none has the same.
 
 **Cost.** A second path in the catalog for each copy below a linked folder, and one look at it for each job. A new target with the old length is hashed once for each start of its worker.
 
-**Left.** An old link is not known if the audit log has dropped its adoption, since nothing else has its path. Of more than 16 folders, only those with the name of the copy's own are searched. A review showed that the first 16 could have just a file that was replaced since. To adopt the folder again records its links.
+**Since then.** That search missed a link if the audit log had dropped its adoption, or if there were over 16 folders. It is gone, with its test. Such links are now [unknown, and jobs are refused](../converting-once.md#what-was-not-recorded) until the owner has settled them.

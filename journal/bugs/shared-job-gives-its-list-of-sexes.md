@@ -8,6 +8,6 @@
 
 **Fix.** They have no sexes. The output has those of its own samples. A store's summaries keep the whole list, but no request hands out a store's blobs.
 
-This is still open for the jobs of earlier releases, which have no options for readers. A reader needs the options to learn the output's format, and only the job's own code can take a sheet out of them. The leader has neither that code nor the options that are attached.
+The jobs of earlier releases have no options for readers, and only the job's own code can make them. Their readers are now [refused until the owner repeats `share`](../converting-once.md#what-was-not-recorded), whose client has that code.
 
-**Tests.** `a_share_of_a_job_does_not_give_its_list_of_sexes`. `a_share_of_an_earlier_releases_job_does_not_give_its_sheet` is expected to fail.
+**Tests.** `a_share_of_a_job_does_not_give_its_list_of_sexes`, `a_share_of_an_earlier_releases_job_does_not_give_its_sheet` and `the_readers_of_an_old_job_are_refused_until_it_is_shared_again`.

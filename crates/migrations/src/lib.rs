@@ -11,6 +11,8 @@ mod conversion;
 mod files;
 mod jobs;
 mod links;
+#[cfg(test)]
+mod old_rules;
 mod persons;
 mod stores;
 #[allow(dead_code, reason = "it has the edits that any conversion may need")]

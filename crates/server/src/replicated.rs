@@ -115,3 +115,44 @@ impl<'de> Deserialize<'de> for ReplicatedMeta {
         Box::deserialize(from).map(ReplicatedMeta::Live)
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use sluice_protocol::encoding::{Versions, encode_versioned};
+
+    /// A batch of version 7 that founds the cluster 5, and one that sets the number of slots.
+    const OLD_LOG: [&[u8]; 2] = [&[1, 0, 5], &[1, 7, 0, 9]];
+
+    fn through_a_snapshot(state: &ReplicatedMeta) -> ReplicatedMeta {
+        let version = state.old_version().unwrap_or(Versions::SUPPORTED.newest);
+        let bytes = encode_versioned(version, &(state, Vec::<u8>::new())).unwrap();
+        Versions::SUPPORTED.decode_stored(&bytes, ReplicatedMeta::migrate).unwrap().1.0
+    }
+
+    #[test]
+    fn the_catalog_is_the_same_wherever_a_snapshot_was_taken() {
+        let with_snapshot_before = |step: usize| {
+            let mut state = ReplicatedMeta::default();
+            for now in 0..4 {
+                if now == step {
+                    state = through_a_snapshot(&state);
+                }
+                match OLD_LOG.get(now) {
+                    Some(batch) => state.replay(7, batch).unwrap(),
+                    None => {
+                        state.upgrade().unwrap();
+                        state.apply(&Change::RegisterWorker(now.to_string()));
+                    }
+                }
+            }
+            assert!(state.replay(7, OLD_LOG[1]).is_err(), "no old entry may follow a new one");
+            state.into_live().unwrap()
+        };
+        let without = with_snapshot_before(usize::MAX);
+        assert_eq!((without.cluster(), without.slots), (Some(5), Some(9)));
+        for step in 0..4 {
+            assert_eq!(with_snapshot_before(step), without, "step {step}");
+        }
+    }
+}

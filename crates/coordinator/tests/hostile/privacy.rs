@@ -151,6 +151,7 @@ fn changes() -> Vec<Request> {
         },
         Request::Undeclared { name: "genome".into(), file: "f".into() },
         Request::RemoveStore { name: "genome".into(), store: "1".into() },
+        Request::Settle(sluice_protocol::Settlement::NoLinks("genome".into())),
         as_edit(put("genome", &[1], 1)),
         as_edit(Request::Adopt {
             name: "genome".into(),

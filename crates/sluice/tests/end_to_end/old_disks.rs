@@ -62,6 +62,10 @@ impl Old {
             record["program"] = sandbox.path("node").to_str().into();
             sandbox.write("cluster/sluice-cluster.json", record.to_string());
         }
+        // Since version 7 a scheduler notices that its folder was copied to another address.
+        if version > 6 {
+            sandbox.shell("sed -i '1i force-join = true' cluster/scheduler-?.toml");
+        }
         Some(old)
     }
 
@@ -70,6 +74,7 @@ impl Old {
     }
 
     fn keep_only_the_backup(&self) {
+        self.sandbox.shell("sed -i /force-join/d cluster/scheduler-?.toml");
         let setting = format!("restore = {:?}", self.sandbox.path("old/backup"));
         self.sandbox.shell(&format!(
             "rm -r cluster/scheduler-?; echo '{setting}' | tee -a cluster/scheduler-?.toml"

@@ -116,12 +116,12 @@ fn changes_are_not_counted_from_a_night_whose_sexes_are_unknown() {
 fn they_are_counted_from_an_old_night_that_had_none() {
     let Some(old) = restored_with(5, "sexes", "sexes") else { return };
     old.sandbox.ok(&night_since_the_last_of_version_5(&old));
-    assert_eq!(old.sandbox.shell("tail -n +2 night/changes.tsv"), "");
+    assert_eq!(old.sandbox.shell("tail -n +2 night/changes.tsv"), "sample\tchange\n");
 }
 
 /// The second has options of over 8 kB, also without its sheet.
-#[tokio::test]
-async fn the_readers_of_an_old_job_are_refused_until_it_is_shared_again() {
+#[test]
+fn the_readers_of_an_old_job_are_refused_until_it_is_shared_again() {
     use sluice_client::{Client, Contact};
     use sluice_protocol::{JobId, Principal, Request, Resource, Sharing};
 
@@ -136,6 +136,7 @@ async fn the_readers_of_an_old_job_are_refused_until_it_is_shared_again() {
     ));
     sandbox.restart();
     let mut contact = Contact::parse(sandbox.path("cluster").to_str().unwrap()).unwrap();
+    let runtime = tokio::runtime::Runtime::new().unwrap();
     let mut owner = Client::new(&contact).unwrap();
     contact.credential = Some(sandbox.path("cluster/credentials/client-bob.pem"));
     let mut reader = Client::new(&contact).unwrap();
@@ -146,24 +147,28 @@ async fn the_readers_of_an_old_job_are_refused_until_it_is_shared_again() {
             resource: Resource::Job(JobId(job)),
             with: vec![Principal::User("bob".into())],
         };
-        owner.change(Request::Share(sharing)).await.unwrap();
+        runtime.block_on(owner.change(Request::Share(sharing))).unwrap();
         let advice = format!("repeat `sluice share job-{job} bob`");
         sandbox.fails(&format!("{bob} fetch {job} -o his"), &advice);
         let output = format!("job-{job}");
-        assert!(reader.dataset(&output).await.unwrap_err().to_string().contains(&advice));
-        let whole = owner.dataset(&output).await.unwrap().1.unwrap();
+        assert!(
+            runtime.block_on(reader.dataset(&output)).unwrap_err().to_string().contains(&advice)
+        );
+        let whole = runtime.block_on(owner.dataset(&output)).unwrap().1.unwrap();
         assert_eq!(whole.attachments.len(), usize::from(job == 6));
 
         sandbox.ok(&format!("share job-{job} bob"));
         for attachment in &whole.attachments {
-            assert!(reader.dataset(&attachment.dataset).await.is_err(), "the old sheet is shared");
+            assert!(
+                runtime.block_on(reader.dataset(&attachment.dataset)).is_err(),
+                "the old sheet is shared"
+            );
         }
-        let shared = reader.dataset(&output).await.unwrap().1.unwrap();
+        let shared = runtime.block_on(reader.dataset(&output)).unwrap().1.unwrap();
         let mut options = shared.options;
         for attachment in &shared.attachments {
-            let (dataset, _) = reader.dataset(&attachment.dataset).await.unwrap();
-            reader.download(&dataset, &[sandbox.path("options")]).await.unwrap();
-            options = fs::read_to_string(sandbox.path("options")).unwrap();
+            sandbox.ok(&format!("{bob} data get {} -o options", attachment.dataset));
+            options = sandbox.shell("cat options/*");
         }
         let options =
             format!("{:?}", serde_json::from_str::<sluice_variants::Variants>(&options).unwrap());

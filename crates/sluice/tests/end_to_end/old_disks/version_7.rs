@@ -57,7 +57,7 @@ fn night(sandbox: &Sandbox, run: &str, dataset: &str) -> String {
     let night = sandbox.ok(&format!("{run} --deliver changes -o night --overwrite data:{dataset}"));
     assert_takes_in(&night, 1);
     sandbox.ok(&format!("fetch {} -o whole --overwrite", night["job"]));
-    sandbox.shell("tail -n +2 night/changes.tsv | xargs").trim().into()
+    sandbox.shell("tail -n +3 night/changes.tsv | xargs").trim().into()
 }
 
 /// Each column's name, and the positions at which it has reads.
@@ -77,6 +77,7 @@ fn goes_on_without_its_read_files(prepare: fn(&Old)) {
     has_all_that_it_had(&old);
     // The log now has entries of both versions.
     old.stop();
+    sandbox.shell("sed -i /force-join/d cluster/scheduler-?.toml");
     sandbox.restart();
     until("the workers are back", || sandbox.workers_up() == 3);
     has_all_that_it_had(&old);
