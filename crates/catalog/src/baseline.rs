@@ -155,7 +155,7 @@ impl MetaState {
         }))
     }
 
-    /// A job of an earlier release has no lineage, so its options cannot be compared.
+    /// The options of a job without a lineage cannot be compared.
     fn had_other_options(&self, job: JobId) -> String {
         match self.jobs.get(&job).and_then(|record| record.lineage) {
             Some(_) => format!("job {job} had other options"),

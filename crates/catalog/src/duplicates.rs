@@ -51,7 +51,7 @@ enum Clue<'a> {
 #[derive(Clone, Copy, PartialEq, Eq, Hash)]
 enum Source {
     Inode(u64),
-    /// Version 4 has made it, and did not say.
+    /// It was not recorded.
     Unknown,
     Any,
 }
@@ -197,7 +197,7 @@ fn check_sources(files: &[Named], alike: &[usize]) -> Result<Vec<usize>, Refusal
                     Some(_) => all.get_key_value(&born).or(all.get_key_value(&None))?,
                     None => all.first_key_value()?,
                 };
-                // Version 4 has refused a link among the files of one upload.
+                // Even an upload that recorded no inodes has refused a link among its files.
                 let were_compared = is_upload(file) && inodes.is_empty() && upload.0 == dataset;
                 (!were_compared).then_some((*upload, born.and(*source_born).is_some()))
             });
@@ -285,7 +285,7 @@ impl<'a> Place<'a> {
                 Some((one, other)) => one == other && (a.device == b.device || is_as_old),
                 None => has_same_times || (a.device == b.device && is_as_old),
             },
-            // An earlier release has listed one of them, and recorded no more than this.
+            // No more than this was recorded of one of them.
             None => has_same_times,
         };
         is_on_one_machine && (is_one_inode || self.paths().any(|a| other.paths().any(|b| a == b)))

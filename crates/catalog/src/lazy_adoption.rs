@@ -80,8 +80,6 @@ pub enum AdoptionStep {
     Hashed(Vec<(String, HashedCopy)>),
     /// A job is about to commit. It has read these of its files, by their numbers, from these workers.
     Read(JobId, Vec<(u32, String)>),
-    /// The adoption does without these workers too. Only version 5 wrote this.
-    Without((ContentHash, Absent)),
     /// Takes in listings that may lack files, so that their workers are asked again.
     ListedInPart(ContentHash, Listings),
 }
@@ -312,9 +310,6 @@ impl MetaState {
             AdoptionStep::Close(dataset) => self.with_adoption(dataset, |entry| {
                 entry.adoption.take_if(|it| it.state == AdoptionState::Sealed);
             }),
-            AdoptionStep::Without((dataset, absent)) => {
-                self.with_adoption(dataset, |entry| entry.do_without(absent))
-            }
             AdoptionStep::Hashed(copies) => self.take_hashes(copies),
             AdoptionStep::Read(job, copies) => self.note_reads(*job, copies),
         }

@@ -7,10 +7,10 @@
 //! | a new command | its token | the same, if it asks for the same and its content is the same |
 //!
 //! All that one request does is one entry of the log, together with its receipt. Only such entries
-//! add to what is kept here, so a log from before they existed replays as it always did.
+//! add to what is kept here.
 //!
 //! When a token's record is pushed out, eight bytes of its hash stay, so that its repeat is refused. Only
-//! the leader looks at those, before it proposes, and so they do not change how a log replays either.
+//! the leader looks at those, before it proposes.
 
 use super::{Change, DatasetEdit, Entry, MetaState, dataset_identity, hash_of};
 use serde::{Deserialize, Serialize};
@@ -243,7 +243,7 @@ impl Receipts {
 /// How a data set came to be.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Making {
-    /// The command that made it, unless version 4 did, which kept no record of it.
+    /// The command that made it, if that is known.
     pub(super) nonce: Option<Nonce>,
     /// The identity of the files that it had then. A lazy adoption has none then, so its first edit
     /// puts their [`stamps`] here.
@@ -257,7 +257,7 @@ pub fn stamps<'a>(copies: impl Iterator<Item = (&'a String, u64, &'a PlainFile)>
 }
 
 impl Entry {
-    /// Notes what a lazy adoption has found, or what version 4 has stored, before an edit changes that.
+    /// Notes what a lazy adoption has found, or what a data set without a `Making` has, before an edit changes that.
     /// Returns whether this is the first edit since a lazy adoption.
     pub(super) fn note_first_files(&mut self) -> bool {
         let none = super::identity(std::iter::empty());

@@ -1,11 +1,11 @@
-//! Hashes of requests that old catalogs hold. A repeat is recognized by them, and later entries of a log
-//! refer to them, so each is taken of the fields that it always was, whatever the live types become.
+//! Hashes of requests that the catalog stores. A repeat is recognized by them, also after an upgrade, so each is taken
+//! of named fields in a fixed form, whatever the types of the requests become.
 
 use crate::hash_of;
 use serde::Serialize;
 use sluice_protocol::{AdoptOptions, ContentHash, Input, JobSpec, Location, RollCall};
 
-/// An input, as version 3 encoded it.
+/// The fixed form of an input.
 #[derive(Serialize)]
 enum HashedInput<'a> {
     File(&'a str, u64, Option<ContentHash>, HashedLocation<'a>),
@@ -42,19 +42,18 @@ pub fn of_job(JobSpec { program, inputs, copies, .. }: &JobSpec) -> ContentHash 
     hash_of(&(program, Vec::from_iter(inputs), copies.confirmed_at()))
 }
 
-/// What a hash takes of an adoption's options. Those that version 5 lacked count only if they are given.
+/// What a hash takes of an adoption's options. The later ones count only if they are given, so adding one changes no hash.
 pub fn adopt_options(options: &AdoptOptions) -> impl Serialize {
     #[derive(Serialize)]
     struct Hashed<Old, New>(Old, #[serde(skip_serializing_if = "Option::is_none")] Option<New>);
 
     let AdoptOptions { only, roll_call, kind, is_flat, trust_copies, is_lazy, copies } = options;
-    let allow_absent = *roll_call == RollCall::WhoeverIsUp;
-    let is_old = (allow_absent || *roll_call == RollCall::Everyone) && kind.is_none() && !is_flat;
-    let until_version_7 = Hashed(
-        (only, allow_absent, trust_copies, is_lazy),
-        (!is_old).then_some((roll_call, kind, is_flat)),
+    let is_plain = *roll_call == RollCall::Everyone && kind.is_none() && !is_flat;
+    let without_copies = Hashed(
+        (only, false, trust_copies, is_lazy),
+        (!is_plain).then_some((roll_call, kind, is_flat)),
     );
-    Hashed(until_version_7, *copies)
+    Hashed(without_copies, *copies)
 }
 
 #[cfg(test)]

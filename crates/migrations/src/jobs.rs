@@ -15,6 +15,11 @@ pub fn reshape(name: Name, new: &mut Value) -> Result<()> {
                 options.map_or(SharedOptions::Same, |options| SharedOptions::Other(options.into()));
             new.set("shared_options", &options)
         }
+        // An open adoption with the `--allow-absent` of version 5 waits for everyone.
+        "RollCall" if matches!(new, Value::Variant(_, "WhoeverIsUp", _)) => {
+            *new = Value::of(&sluice_protocol::RollCall::Everyone)?;
+            Ok(())
+        }
         "Provenance" => {
             let remarks = new.remove("remarks")?;
             new.put("remarks", Value::Option(Some(remarks.into())))?;

@@ -42,7 +42,7 @@ pub enum Stamp {
         changed_ns: i64,
         /// When it was last written.
         modified_ns: i64,
-        /// The number of its inode, unless a release before version 6 has listed it.
+        /// The number of its inode, if that was recorded.
         inode: Option<u64>,
     },
     /// That of an object on S3.

@@ -33,8 +33,6 @@ pub enum RollCall {
     Without(BTreeSet<String>),
     /// Any one worker that has the folder, since that is on shared storage.
     AnyOne,
-    /// What `--allow-absent` asked for until version 5. An adoption that is still open waits for everyone.
-    WhoeverIsUp,
 }
 
 impl RollCall {
@@ -50,7 +48,7 @@ impl RollCall {
 pub struct Absent {
     /// Their names.
     pub workers: BTreeSet<String>,
-    /// How many more were expected, and had never joined. Only version 5 did without such workers.
+    /// How many more were expected, and had never joined. Only a converted data set has any.
     pub unnamed: u32,
 }
 

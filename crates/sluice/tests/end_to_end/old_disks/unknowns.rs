@@ -149,7 +149,7 @@ fn the_readers_of_an_old_job_are_refused_until_it_is_shared_again() {
         };
         runtime.block_on(owner.change(Request::Share(sharing))).unwrap();
         let advice = format!("repeat `sluice share job-{job} bob`");
-        sandbox.fails(&format!("{bob} fetch {job} -o his"), &advice);
+        sandbox.fails(&format!("{bob} fetch {job} -o none"), &advice);
         let output = format!("job-{job}");
         assert!(
             runtime.block_on(reader.dataset(&output)).unwrap_err().to_string().contains(&advice)

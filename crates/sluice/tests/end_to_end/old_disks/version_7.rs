@@ -92,6 +92,7 @@ fn goes_on_without_its_read_files(prepare: fn(&Old)) {
     assert!(sandbox.vcf("whole") == sandbox.vcf("expected"));
 
     sandbox.ok("data add family old/ida.sam");
+    sandbox.shell("echo Ida,ida.sam,0 >>old/family.csv");
     assert_eq!(
         night(sandbox, &format!("{SMALL} --sample-sheet old/family.csv"), "family"),
         "Ida added"
