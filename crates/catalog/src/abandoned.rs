@@ -62,17 +62,12 @@ fn a_withdrawal_deletes_an_abandoned_upload_unless_a_lost_history_may_have_it() 
         }
         assert!(!meta.was_removed(BlobId(6)));
 
-        let (entry, (dropped, taken)) = (&meta.datasets["cohort"], Default::default());
-        let labels = [("Ada".into(), Default::default())].into();
-        let consent = Consent::Withdraw {
-            state: entry.state(),
-            labels,
-            dropped,
-            taken,
-            has_no_old_sheet: false,
-            sheet_lines: Default::default(),
-        };
-        let consent = Some(entry.plan_consent(&consent, |files| entry.file_keys(files)).unwrap().0);
+        let labels = ["Ada".into()].into();
+        let request =
+            sluice_protocol::Withdraw { labels, is_confirmed: true, ..Default::default() };
+        let consent = Some(
+            meta.plan_consent(&meta.datasets["cohort"], &Consent::Withdraw(request)).unwrap().0,
+        );
         let (token, (owner, edit, request, absences)) = ("withdrawal".into(), Default::default());
         let edit = DatasetEdit { added, owner, edit, token, request, absences, consent };
         let changes = vec![Change::Edit(edit.into())];

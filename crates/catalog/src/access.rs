@@ -413,10 +413,16 @@ fn uses(facts: &Facts, request: &Request) -> Result<Vec<Use>, Refusal> {
             vec![of_edit(name, format!("adoption of {folder}"), remove)]
         }
         Request::RemoveFiles { name, files, .. } => vec![of_edit(name, String::new(), files)],
+        Request::Preview { name, .. } => {
+            vec![of(Action::Edit, Resource::in_catalog(name), "preview")]
+        }
         Request::Consent { name, consent, .. } => {
             let what = match consent {
-                Consent::Withdraw { .. } => "withdrawal",
+                Consent::Withdraw(_) => "withdrawal",
                 Consent::Readmit(_) => "readmission",
+                Consent::Relabel(Relabel { sheet: Some(_), .. }) => "relabel by a sample sheet",
+                Consent::Relabel(_) => "relabel by the headers",
+                Consent::Describe { .. } => "headers",
             };
             let mut details = Vec::from_iter(
                 consent.labels().into_iter().map(|label| format!("{what} of {label}")),
@@ -425,14 +431,12 @@ fn uses(facts: &Facts, request: &Request) -> Result<Vec<Use>, Refusal> {
             details.extend(details.is_empty().then(|| what.into()));
             details.into_iter().map(|detail| of_edit(name, detail, &[])).collect()
         }
-        Request::Undeclared { name, file } => {
+        Request::Undeclared { name, file, .. } => {
             vec![of(Action::Edit, Resource::in_catalog(name), &format!("check of {file}"))]
         }
-        Request::FilePage { name, job, .. } => {
-            let listed = [Resource::in_catalog(name)].into_iter().chain(job.map(Resource::Job));
-            listed.map(|resource| of(Action::List, resource, "")).collect()
+        Request::FilePage { name, .. } | Request::Descendants { name, .. } => {
+            vec![of(Action::List, Resource::in_catalog(name), "")]
         }
-        Request::Descendants { name, .. } => vec![of(Action::List, Resource::in_catalog(name), "")],
         Request::Put { name, .. } => {
             vec![of(Action::Write, Resource::Dataset(name.clone()), "upload")]
         }
@@ -581,10 +585,8 @@ pub fn authorize(
         spec.program.user.clone_from(&spec.user);
         spec.program.submitter = (spec.user != caller.user).then(|| caller.user.clone().into());
         spec.program.folders = caller.folders(meta);
-        let sheet_lines = spec.program.labels.sheet_lines.clone();
         let naming = spec.program.labels.naming.clone();
-        spec.program.labels =
-            LabelRules { sheet_lines, naming, ..spec.program.labels.as_submitted() }.into();
+        spec.program.labels = LabelRules { naming, ..spec.program.labels.as_submitted() }.into();
         for file in &mut spec.program.on_demand {
             file.dataset = OnDemand::dataset_of(&caller.user, file.hash);
         }

@@ -113,12 +113,6 @@ impl From<AuditLog> for Stored {
 }
 
 impl AuditLog {
-    /// The entries that jobs have made for their data sets, when they were submitted.
-    pub(crate) fn inputs_of_jobs(&self) -> impl Iterator<Item = &AuditEntry> {
-        let reads = self.pairs.values().flat_map(|pair| pair.0[0].queues.values().flatten());
-        reads.map(|(_, entry)| entry).filter(|entry| entry.detail.starts_with("by a "))
-    }
-
     pub fn len(&self) -> u64 {
         self.appended - self.dropped
     }

@@ -76,11 +76,6 @@ impl FileKeys {
         FileKeys(files.into_iter().map(keyed).collect())
     }
 
-    /// For each file, all that an output may have called it.
-    pub(crate) fn aliases(&self) -> impl Iterator<Item = &[ContentHash]> {
-        self.0.iter().map(|file| &file.known_as[..])
-    }
-
     pub fn bytes(&self) -> u64 {
         self.0.iter().map(|file| file.bytes).fold(0, u64::saturating_add)
     }
@@ -168,11 +163,6 @@ impl Provenance {
             .iter()
             .map(|file| (places.get(&file.key).copied(), file.key, &file.labelling))
             .collect()
-    }
-
-    /// The key and the labels of each of its files.
-    pub(crate) fn labels(&self) -> impl Iterator<Item = (&ContentHash, &BTreeSet<String>)> {
-        self.files.iter().map(|file| (&file.key, &file.labelling.labels))
     }
 
     fn bytes(&self) -> u64 {

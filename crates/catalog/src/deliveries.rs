@@ -10,7 +10,8 @@
 //! Where it cannot, the night is refused, or the late delivery is.
 
 use crate::cohort::{MemberKey, Store, StoreId, cohort_of};
-use crate::{DatasetEdit, JobRecord, MetaState, hash_of};
+use crate::persons::Columns;
+use crate::{JobRecord, MetaState, hash_of};
 use rustc_hash::FxHashSet;
 use serde::{Deserialize, Serialize};
 use sluice_protocol::{
@@ -520,7 +521,8 @@ impl MetaState {
         }
     }
 
-    fn remember_version(&mut self, job: JobId) {
+    /// Keeps enough of a job's version to tell the changes since.
+    pub fn remember_version(&mut self, job: JobId) {
         let Some((store, version)) = self.version_of(job) else { return };
         let remarks = cohort_of(&store.spec).map(|cohort| cohort.remarks.clone());
         let version = Arc::new(DeliveredVersion {
@@ -536,50 +538,38 @@ impl MetaState {
         }
     }
 
-    /// An earlier release has remembered no version. This makes up for it just before the first withdrawal since.
-    pub(crate) fn remember_old_deliveries(&mut self, edit: &DatasetEdit) {
-        let entry = self.datasets.get(&edit.added.name).filter(|_| edit.consent.is_some());
-        let Some(entry) = entry else { return };
-        let withdrawals = entry.withdrawals.current.values();
-        let (latest, id) = (withdrawals.map(|withdrawal| withdrawal.last_job).max(), entry.id());
-        let mut last = BTreeMap::new();
-        let old = self.jobs.iter().filter(|(job, record)| {
-            let (user, lineage) = (&record.spec.user, record.lineage);
-            let find_last = || self.last_delivered(user, lineage, JobId(u64::MAX));
-            record.is_delivered
-                && record.names() == NamedBy::Unrecorded
-                && record.counted.as_ref().is_some_and(|counted| counted.id == id)
-                && latest < Some(**job)
-                && *last.entry((user.clone(), lineage)).or_insert_with(find_last) <= Some(**job)
-        });
-        for job in Vec::from_iter(old.map(|(job, _)| *job)) {
-            self.remember_version(job);
+    /// Keeps the labels of the files that a withdrawal takes from a data set, until the next changes are delivered.
+    /// Those that were `read` from an output hold for every version with the same member.
+    pub(crate) fn remember_former_labels(
+        &mut self,
+        name: &str,
+        files: &BTreeSet<String>,
+        read: &BTreeMap<JobId, BTreeMap<MemberId, Vec<String>>>,
+    ) {
+        let Some(entry) = self.datasets.get(name) else { return };
+        let files = entry.files_named(files).into_values();
+        let files =
+            BTreeMap::from_iter(files.filter_map(|file| Some((MemberKey::of(file)?, file))));
+        let mut known = BTreeMap::new();
+        for (job, members) in read {
+            let Some((store, _)) = self.version_of(*job) else { continue };
+            known.extend(members.iter().map(|(member, labels)| ((store.id, *member), labels)));
         }
-    }
-
-    /// Keeps the labels of the files that a withdrawal takes, until the next changes are delivered. They hold for
-    /// every job with the sheet of the one that gave them, and for every version with the same member.
-    pub(crate) fn remember_former_labels(&mut self, edit: &DatasetEdit) {
-        let Some(consent) = &edit.consent else { return };
-        let (witness, names, taken) = &consent.taken;
-        let witness = witness.and_then(|job| self.version_of(job));
-        let witness = witness.map(|(store, version)| (store.id, version.clone()));
         for record in self.jobs.values_mut() {
-            let has_names = record.names() == *names && *names != NamedBy::Unrecorded;
+            let columns = match record.names() {
+                NamedBy::Files => Some(Columns::Declared),
+                _ => record.reads.has_recorded_names.then_some(Columns::Recorded),
+            };
             let Some(version) = &mut record.handover.version else { continue };
-            let witness = witness.as_ref().filter(|(store, _)| *store == version.store);
             let store = self.stores.get(&version.store);
-            let store =
-                store.filter(|store| store.is_attached() && store.dataset == edit.added.name);
+            let store = store.filter(|store| store.is_attached() && store.dataset == name);
             let batches = store.into_iter().flat_map(|store| store.batches());
             for (member, key) in batches.flat_map(|batch| batch.files()) {
-                if let Some(labels) = taken.get(key).filter(|_| version.members.contains(member))
-                    && (has_names || witness.is_some_and(|(_, own)| own.members.contains(member)))
-                {
-                    Arc::make_mut(version)
-                        .former
-                        .entry(member)
-                        .or_insert_with(|| (*key, labels.clone()));
+                let file = files.get(key).filter(|_| version.members.contains(member));
+                let Some(file) = file else { continue };
+                let labels = known.get(&(version.store, member)).map(|labels| labels.to_vec());
+                if let Some(labels) = labels.or_else(|| entry.persons().columns(file, columns?)) {
+                    Arc::make_mut(version).former.entry(member).or_insert((*key, labels));
                 }
             }
         }

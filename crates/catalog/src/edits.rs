@@ -8,9 +8,9 @@
 //! new ones only if those date from before a cold start and seem to be gone. Nobody has removed them,
 //! and a backup may know where they are, so they are then only set aside.
 
+use super::consent::ConsentChange;
 use super::file_index::take_out;
 use super::limits::{MAX_DATASET_ITEMS, MAX_REMEMBERED_DROPS, MAX_REMEMBERED_EDITS};
-use super::withdrawals::ConsentChange;
 use super::{Absences, Entry, MetaState, Origin, blocks, dataset_identity, hash_of};
 use serde::{Deserialize, Serialize};
 use sluice_protocol::*;
@@ -35,7 +35,7 @@ pub struct DatasetEdit {
     pub request: ContentHash,
     /// Who was absent, if it adopts all of a folder.
     pub absences: Absences,
-    /// The labels that it withdraws or readmits. Its added files are then those that are marked anew.
+    /// What it does to the table of persons. It then adds no files of its own.
     pub consent: Option<ConsentChange>,
 }
 
@@ -121,13 +121,15 @@ impl Entry {
         named.map(|file| (&file.name, file)).collect()
     }
 
-    /// The same entry with only the files of these names, and the retired ones.
+    /// The same entry with only the files of these names and the retired ones, and without its persons.
     pub fn excerpt(&self, names: &[String]) -> Entry {
         let Dataset { name, files, copies } = &*self.dataset;
         let files =
             self.places_named(names).into_iter().map(|place| files[place].clone()).collect();
         Entry {
             index: Default::default(),
+            // While an excerpt shared the table, any change would copy all of that.
+            persons: Arc::default(),
             dataset: Arc::new(Dataset { name: name.clone(), files, copies: *copies }),
             ..self.clone()
         }
@@ -337,8 +339,10 @@ impl MetaState {
         sparing.added.files.retain(|file| !spared.contains(&file.name));
         sparing.edit.remove.retain(|file| !spared.contains(file));
         let entry = self.entry(name)?;
-        let withdrawals = entry.withdrawals_after(edit, self.last_job);
-        withdrawals.admit(&mut sparing.added.files, entry, edit.consent.as_ref());
+        sparing.added.files.retain_mut(|file| {
+            let marks = entry.persons.admit(file);
+            marks.map(|marks| file.labels.withdrawn = marks).is_some()
+        });
         Ok(sparing)
     }
 
@@ -352,6 +356,7 @@ impl MetaState {
             return Ok(());
         }
         edit.consent.iter().try_for_each(|consent| consent.check(entry))?;
+        entry.persons.check_room_for(added.len())?;
         let displaced = entry.files_named(edit.displaced(entry)?).into_values();
         let size = |file: &DataFile| match &file.location {
             Location::Blocks(blocks) => blocks.len() as u64,
@@ -378,7 +383,6 @@ impl MetaState {
             return;
         };
         let was_lazy = entry.note_first_files();
-        entry.withdrawals = entry.withdrawals_after(edit, self.last_job);
         let places = entry.places_named(displaced);
         entry.narrow_adoption(places.iter().copied());
         let files = &mut Arc::make_mut(&mut entry.dataset).files;

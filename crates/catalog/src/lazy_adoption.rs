@@ -327,7 +327,7 @@ impl MetaState {
             self.review_readers(&name);
             self.survey_stores(&name);
             if was_growing && is_whole {
-                self.finish_recalled_withdrawals(&name);
+                self.follow_withdrawals(&name);
             }
         }
     }

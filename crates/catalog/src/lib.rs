@@ -16,8 +16,8 @@ pub mod bases;
 mod blob_ranges;
 pub mod checkpoint;
 pub mod cohort;
+mod consent;
 mod deliveries;
-mod descendants;
 pub mod duplicates;
 mod edits;
 mod file_index;
@@ -32,21 +32,19 @@ mod missed_copies;
 pub mod persons;
 mod profiles;
 mod receipts;
-mod recording;
 mod removed_hashes;
 pub mod request_hashes;
 mod rereads;
-mod sheet_lines;
-mod sheets;
 mod stand_ins;
 mod topics;
 mod unknowns;
-pub mod withdrawals;
 mod witnesses;
 
 pub use bases::Provenance;
+pub use consent::{ConsentChange, Reads};
 pub use edits::DatasetEdit;
 pub use file_index::{HolderGroup, Totals};
+pub use files::identity_of_upload;
 pub use files::{NewlyHashed, declare_copies};
 pub use known_workers::{KnownWorkers, Place, RosterChange, StatedSize};
 pub use lazy_adoption::{AdoptionState, Listings, Supposed, was_listed_by};
@@ -56,7 +54,6 @@ pub use missed_copies::{CopySearch, SearchStep};
 pub use profiles::Profiles;
 pub use receipts::{Asker, Requested};
 pub use receipts::{MadeEdit, stamps};
-pub use recording::Reads;
 pub use rereads::FilesReread;
 pub use stand_ins::{StandIn, StandInBlobs, StandIns};
 
@@ -158,12 +155,16 @@ pub struct JobRecord {
     /// Whether its own user is known to have got what it was submitted for: its changes, or else its whole
     /// output. Only such a job is [`Since::LastDelivered`], so a delivery that fails loses no sample.
     pub is_delivered: bool,
-    /// The [ids](Entry::id) of those of its data sets that its user owns, or of all if she is an operator.
-    pub speaks_for: BTreeSet<String>,
     pub handover: deliveries::Handover,
     pub reads: Arc<Reads>,
     /// Its [`JobReport::unchecked_files`], until it ends. A later leader may not ask about its files again.
     pub unchecked_files: Vec<String>,
+}
+
+impl JobRecord {
+    pub(crate) fn is_committed(&self) -> bool {
+        matches!(self.end, Some((JobState::Committed, ..)))
+    }
 }
 
 /// What decides a job's output. The rest of what its token stands for stays in its spec.
@@ -220,7 +221,8 @@ pub struct Entry {
     /// For an output, the [ids](Entry::id) of the data sets that it was made from, also by way of other
     /// outputs. Earlier releases did not record them.
     sources: Option<BTreeSet<String>>,
-    withdrawals: Arc<withdrawals::Withdrawals>,
+    /// The last job that was accepted before its latest withdrawal, readmission or relabel.
+    last_job_before_consent: Option<JobId>,
     persons: Arc<persons::Persons>,
     /// The searches for copies on workers that were down at an adoption, the oldest first.
     pub searches: Vec<Arc<CopySearch>>,
@@ -424,7 +426,7 @@ impl Entry {
             input_paths: Vec::new(),
             index: Default::default(),
             sources: None,
-            withdrawals: Arc::default(),
+            last_job_before_consent: None,
             persons: Arc::default(),
             searches: Vec::new(),
             unknown_links: BTreeSet::new(),
@@ -587,6 +589,7 @@ impl MetaState {
             }
             Change::Requested(requested) => self.apply_requested(requested),
             Change::Reread(files) => self.note_reread(files),
+            Change::Edit(edit) if edit.consent.is_some() => self.edit_with_receipt(edit),
             Change::Edit(edit) => self.edit(edit),
             Change::Adoption(step) => self.take_step(step),
             Change::Store(store, change) => self.change_store(*store, change),
@@ -698,6 +701,7 @@ impl MetaState {
             Change::Submit { spec, .. } if self.repeated_job(spec)?.is_none() => {
                 self.check_countable(None, spec)?;
                 self.input_size(spec)?;
+                self.reads_of(spec)?;
                 let attachments = &spec.program.attachments;
                 attachments.iter().try_for_each(|it| self.attachment_block(it).map(drop))
             }
@@ -820,8 +824,7 @@ impl MetaState {
 
     /// Adds a data set, unless its name is taken. The repeat of a failed adoption leaves it as it is,
     /// so that its job is found again.
-    fn add(&mut self, mut entry: Entry) {
-        Arc::make_mut(&mut entry.withdrawals).no_sheet_until = Some(JobId(self.last_job));
+    fn add(&mut self, entry: Entry) {
         let name = &entry.dataset.name;
         if self.is_vacant(name) && self.datasets[name].origin != entry.origin {
             self.remove(&entry.dataset.name);
@@ -956,7 +959,6 @@ impl MetaState {
             is_delivered: false,
             handover: self.new_handover(spec),
             unchecked_files: Vec::new(),
-            speaks_for: self.spoken_for_by(spec),
             reads: Arc::new(reads),
         };
         self.jobs.insert(JobId(self.last_job), record);
@@ -968,7 +970,7 @@ impl MetaState {
     /// Forgets the oldest job of the user who has most, if too many jobs are no longer needed.
     fn forget_a_job(&mut self) {
         let mut by_user = BTreeMap::new();
-        let needed = self.naming_jobs().chain(self.last_deliveries());
+        let needed = self.last_deliveries();
         let needed = BTreeSet::from_iter(needed);
         for (job, record) in self.jobs.iter().filter(|(job, _)| !needed.contains(job)) {
             if record.end.is_some() && !self.datasets.contains_key(&output_name(*job)) {
@@ -1031,7 +1033,6 @@ impl MetaState {
             });
             let entry = Entry::new(dataset, &spec.user, Origin::Job { program, committed_unix_ms });
             self.audit.append(output_entry(job, &entry.owner, Action::Write, committed_unix_ms));
-            self.remember_sheet(job);
             let owner = entry.owner.clone();
             let entry = Entry { sources: self.sources_of(&inputs), ..entry };
             self.datasets.insert(
@@ -1065,7 +1066,6 @@ impl MetaState {
     fn expire(&mut self, name: &str) {
         if let Some(entry) = self.take_out(name, Fate::Expired) {
             self.expired_blobs.note(&entry.dataset.files);
-            self.trace_expired_output(&entry);
         }
     }
 

@@ -182,7 +182,9 @@ pub fn check_request(request: &Request) -> Result<(), Refusal> {
         }
         Request::Undeclared { file, .. } => check_path(file),
         Request::Examine(paths) => paths.iter().try_for_each(|path| check_path(path)),
-        Request::Consent { consent, .. } => check_labels(consent.labels().len()),
+        Request::Consent { consent, .. } | Request::Preview { consent, .. } => {
+            check_labels(consent.labels().len())
+        }
         Request::Descendants { labels, .. } => check_labels(labels.len()),
         Request::Export(export) => check_export(export),
         _ => Ok(()),

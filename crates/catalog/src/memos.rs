@@ -260,8 +260,9 @@ impl MetaState {
                 Fact::Consent { .. } if self.memos.doubt.is_some() => {
                     self.memos.waiting.push(memo.clone())
                 }
+                Fact::Sheet { dataset } => self.recall_sheet(&dataset, false),
+                Fact::Relabel(dataset) => self.recall_sheet(&dataset, true),
                 Fact::Consent { .. }
-                | Fact::Sheet { .. }
                 | Fact::StandInsServe { .. }
                 | Fact::Retired(_)
                 | Fact::PathsRead => {}

@@ -321,18 +321,7 @@ impl MetaState {
         let nonce = requested.asker.as_ref().map_or(0, |it| it.1);
         for change in &requested.changes {
             match change {
-                Change::Edit(edit) => {
-                    let name = &edit.added.name;
-                    let before = self.entry(name).map(|entry| entry.withdrawals.clone());
-                    self.edit_with_receipt(edit);
-                    let mut labels = Vec::new();
-                    if let Some(consent) = &edit.consent {
-                        labels = consent.withdrawn_labels();
-                        self.end_reprieves(name, &labels);
-                        self.erase_expired_outputs(name, &labels);
-                    }
-                    self.remember_consents(name, &before.unwrap_or_default(), &labels);
-                }
+                Change::Edit(edit) => self.edit_with_receipt(edit),
                 Change::Remove(name) => self.remove_with_attachments(name),
                 Change::Submit { spec, .. } if self.job_of(spec).is_none() => {
                     self.apply(change);
@@ -360,16 +349,20 @@ impl MetaState {
     }
 
     pub(crate) fn edit_with_receipt(&mut self, edit: &DatasetEdit) {
-        if let Ok(sparing) = self.sparing_uploads(edit)
-            && let Ok(false) = self.has_had(&edit.added.name, &edit.token, edit.request)
-        {
-            self.trace_former_files(&sparing);
-            self.remember_old_deliveries(edit);
+        let name = &edit.added.name;
+        if self.has_had(name, &edit.token, edit.request) != Ok(false) {
+            return;
+        }
+        let marking = edit.consent.as_ref().map(|consent| self.take_consent(edit, consent));
+        if let Ok(sparing) = self.sparing_uploads(marking.as_ref().unwrap_or(edit)) {
             self.edit(&sparing);
-            self.remember_former_labels(edit);
             self.discard_withdrawn_uploads(edit);
             self.erase_abandoned_uploads(edit);
             self.receipts.note_edit(edit);
+        }
+        let withdrawn = edit.consent.as_ref().map(|consent| consent.withdrawn_labels());
+        if let Some(labels) = withdrawn.filter(|labels| !labels.is_empty()) {
+            self.end_reprieves(name, &labels);
         }
     }
 

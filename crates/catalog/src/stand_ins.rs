@@ -257,10 +257,8 @@ impl MetaState {
                 }
                 Fact::StandInsServe { dataset, blobs } => claims.add(&dataset, &blobs),
                 Fact::Consent { dataset, files: Some(files), .. } => {
-                    let hers = files
-                        .into_iter()
-                        .filter(|file| file.is_dropped)
-                        .flat_map(|file| file.contents);
+                    let hers =
+                        files.into_iter().filter(|file| file.is_dropped).map(|file| file.content);
                     claims.end(Some(&dataset), &hers.map(StandIn::id_of).collect());
                 }
                 _ => {}
@@ -299,24 +297,15 @@ fn equal_content_at_another_path_gives_no_access_to_a_stand_in() {
 fn a_lost_history_claims_only_the_stand_ins_that_it_has_not_withdrawn() {
     let [hers, his, other] = [b"a", b"b", b"c"].map(|content| ContentHash::of(content));
     let (dataset, blobs) = (String::from("newer"), [hers, his].map(StandIn::id_of).into());
-    let (name, members, aliases, sheet_lines) = Default::default();
-    let file = sluice_protocol::TracedFile {
-        name,
-        contents: vec![hers],
+    let file = sluice_protocol::WithheldFile {
+        content: hers,
+        parts: Default::default(),
+        has_all_else: None,
         is_dropped: true,
-        members,
-        aliases,
-        sheet_lines,
     };
     let facts = [
         Fact::StandInsServe { dataset: dataset.clone(), blobs },
-        Fact::Consent {
-            owner: "ada".into(),
-            dataset,
-            label: 0,
-            files: Some(vec![file]),
-            former: vec![],
-        },
+        Fact::Consent { owner: "ada".into(), dataset, label: 0, files: Some(vec![file]) },
     ];
     let mut meta = MetaState::default();
     meta.recall_claims(&Vec::from_iter(

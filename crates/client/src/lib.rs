@@ -34,7 +34,7 @@ pub use error::{Error, Result};
 pub use input::attachments::uploaded_first;
 pub use input::s3::{cached_copy, copy_objects};
 pub use input::{check_as_listed, inputs, inputs_of_kind};
-pub use labels::{Census, Holder, LabelledAs, Unlisted, Withdrawal};
+pub use labels::{Census, Holder, LabelledAs, Relabelled, Unlisted, Withdrawal};
 pub use local_file::LocalFile;
 pub use output::destination::{Deliver, Destination, StagingFolder};
 pub use output::folder::adoption_notes::{AdoptionNotes, NewNotes};

@@ -89,9 +89,9 @@ pub trait JobFactory: clap::Args + Serialize + DeserializeOwned + 'static {
         None
     }
 
-    /// What that sheet says of a label's part of a file.
-    fn sheet_lines(&self, _label: &str, _file: &str) -> crate::SheetLines {
-        crate::SheetLines::new()
+    /// Reads a sample sheet for `sluice data relabel`, if the job takes one.
+    fn read_sheet(_path: &std::path::Path) -> Result<Option<crate::Sheet>> {
+        Ok(None)
     }
 
     /// Takes out of the prepared options what tells of the input, and is not needed to read the output. Those with whom

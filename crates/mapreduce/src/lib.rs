@@ -69,8 +69,8 @@ pub use sluice_protocol::{
     SelectionPlan, Selectivity, Sequence, SkewSample, Staging, StoredRecords, TaskWarnings, tails,
 };
 pub use sluice_protocol::{
-    DeclaredGroup, FilePart, FileRule, HER_LINES_ARE_GONE, Inspection, LabelRules, Marked, Naming,
-    PersonId, Sheet, SheetLines, Whose, name_hash,
+    DeclaredGroup, FilePart, FileRule, Inspection, LabelRules, Naming, PersonId, Sheet, Whose,
+    name_hash,
 };
 pub use sluice_protocol::{
     ReadContent, ReadName, ReadPlace, ReadSample, ReadSampler, SequenceFormat,

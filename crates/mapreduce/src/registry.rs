@@ -7,7 +7,7 @@ use crate::typed::{Factory, MapReduce};
 use crate::{Failure, FileKind, Host, Job, JobFactory, LookUp, OutputFormat, Program, Result};
 use crate::{InputSplit, Inspection, LabelRules, ReadAt, Workspace};
 use clap::{ArgMatches, Command};
-use sluice_protocol::{NamedBy, REFUSED_REVISION, SharedOptions, SheetLines};
+use sluice_protocol::{NamedBy, REFUSED_REVISION, SharedOptions, Sheet, Shown, Sought};
 use std::collections::BTreeMap;
 use std::path::PathBuf;
 
@@ -29,7 +29,7 @@ struct Entry {
     prepare: fn(&ArgMatches, &[PathBuf], bool) -> Result<Program>,
     inspect: fn(&InputSplit<'_>) -> Result<Inspection>,
     has_undeclared: fn(&InputSplit<'_>) -> Result<bool>,
-    sheet: fn(&Program) -> Result<Option<Sheet>>,
+    read_sheet: fn(&std::path::Path) -> Result<Option<Sheet>>,
     shared_options: fn(&Program) -> Result<SharedOptions>,
     labels_format: Option<&'static str>,
     reported_look_up: &'static [&'static str],
@@ -41,7 +41,6 @@ struct Entry {
 }
 
 type BoxedLookUp = Box<dyn LookUp>;
-type Sheet = Box<dyn Fn(&str, &str) -> SheetLines>;
 
 fn shared_options<R: JobFactory>(mut factory: R) -> Result<SharedOptions> {
     if !factory.withhold_input() {
@@ -86,13 +85,7 @@ impl Registry {
             },
             inspect: R::inspect,
             has_undeclared: R::has_undeclared,
-            sheet: |program| {
-                let factory =
-                    serde_json::from_str::<R>(&program.options).map_err(bad_options::<R>)?;
-                let has_sheet = factory.sheet().is_some();
-                let sheet: Sheet = Box::new(move |label, file| factory.sheet_lines(label, file));
-                Ok(has_sheet.then_some(sheet))
-            },
+            read_sheet: R::read_sheet,
             shared_options: |program| {
                 shared_options(
                     serde_json::from_str::<R>(&program.options).map_err(bad_options::<R>)?,
@@ -179,9 +172,13 @@ impl Registry {
         catching_panics(|| (entry.open)(program, host))
     }
 
-    /// A program's [`JobFactory::sheet_lines`], if it has a sheet.
-    pub fn sheet(&self, program: &Program) -> Result<Option<Sheet>> {
-        (self.find(&program.kind)?.sheet)(program)
+    /// A sample sheet, as the first job that takes one [reads](JobFactory::read_sheet) it.
+    pub fn read_sheet(&self, path: &std::path::Path) -> Result<Sheet> {
+        let mut sheets =
+            self.entries.iter().filter_map(|entry| (entry.read_sheet)(path).transpose());
+        sheets.next().unwrap_or_else(|| {
+            Err(Failure::Fatal("no job of this build takes a sample sheet".into()))
+        })
     }
 
     /// What the readers of a program's output should get in place of its options.
@@ -234,27 +231,43 @@ impl Registry {
     /// What the first job that can [tell](JobFactory::inspect) says of a file of this name and length.
     /// Whatever else is wrong with it is left for a job to report.
     pub fn inspect(&self, name: &str, file: &std::fs::File, bytes: u64) -> Inspection {
-        const MAX_HEADER_BYTES: usize = 32 << 20;
-        const MAX_LABELS_BYTES: u64 = 64 << 10;
-        let (file, workspace) = (Opened(file), Workspace::new(PathBuf::new(), MAX_HEADER_BYTES));
-        let whole = InputSplit::whole(name, &file, bytes, &workspace);
-        let readers = self.entries.iter().filter(|entry| entry.file_kind.matches(name));
-        let mut found =
-            readers.filter_map(|entry| catching_panics(|| (entry.inspect)(&whole)).ok());
-        let found = found.find(|found| *found != Inspection::Unknown);
-        found
-            .filter(|found| sluice_protocol::encoded_size(found) <= MAX_LABELS_BYTES)
-            .unwrap_or_default()
+        const MAX_LISTED_BYTES: u64 = 64 << 10;
+        self.inspect_within(name, &Opened(file), bytes, MAX_LISTED_BYTES)
     }
 
-    /// Whether any job finds [undeclared records](JobFactory::has_undeclared) in a file of this name and length.
-    pub fn has_undeclared(&self, name: &str, file: &dyn ReadAt, bytes: u64) -> Result<bool> {
+    fn inspect_within(&self, name: &str, file: &dyn ReadAt, bytes: u64, limit: u64) -> Inspection {
+        const MAX_HEADER_BYTES: usize = 32 << 20;
+        let workspace = Workspace::new(PathBuf::new(), MAX_HEADER_BYTES);
+        let whole = InputSplit::whole(name, file, bytes, &workspace);
+        let inspect = |entry: &Entry| match catching_panics(|| (entry.inspect)(&whole)).ok()? {
+            Inspection::Unknown => None,
+            // A job reads it whatever it is called, but only its name shows that it is meant for this job.
+            Inspection::Truncated if !entry.file_kind.matches(name) => None,
+            found => Some(found),
+        };
+        let found = self.entries.iter().find_map(inspect);
+        found.filter(|found| sluice_protocol::encoded_size(found) <= limit).unwrap_or_default()
+    }
+
+    /// Reads a file of this name and length for its header, or for [undeclared records](JobFactory::has_undeclared).
+    pub fn search(
+        &self,
+        name: &str,
+        file: &dyn ReadAt,
+        bytes: u64,
+        sought: Sought,
+    ) -> Result<Shown> {
         const MAX_RECORD_BYTES: usize = 256 << 20;
+        const MAX_SOUGHT_BYTES: u64 = 1 << 20;
+        if sought == Sought::Header {
+            return Ok(Shown::Header(self.inspect_within(name, file, bytes, MAX_SOUGHT_BYTES)));
+        }
         let workspace = Workspace::new(PathBuf::new(), MAX_RECORD_BYTES);
         let whole = InputSplit::whole(name, file, bytes, &workspace);
-        self.entries.iter().try_fold(false, |has_any, entry| {
+        let has_any = self.entries.iter().try_fold(false, |has_any, entry| {
             Ok(has_any || catching_panics(|| (entry.has_undeclared)(&whole))?)
-        })
+        });
+        has_any.map(Shown::Ungrouped)
     }
 
     fn find(&self, kind: &str) -> Result<&Entry> {

@@ -133,7 +133,7 @@ pub enum Question {
     Soundness(AdoptedCopy),
     /// Whether this copy of the file with this name has records that its header gives to no label. All of it
     /// is read.
-    Undeclared(String, Readable),
+    Undeclared(String, Readable, crate::Sought),
     /// Whether other content lies where this copy was. It is read only if it has its old length and has been
     /// touched, and then only once.
     Rewritten(AdoptedCopy),
@@ -158,7 +158,7 @@ pub enum Finding {
     /// The copy is in this state.
     Soundness(CopyState),
     /// The copy has such records, or has none.
-    Undeclared(bool),
+    Undeclared(crate::Shown),
     /// Other content lies there, or the same. If no file does, the question has failed.
     Rewritten(bool),
     /// A shorter file lies there in its place, which is empty or lacks its end, and so could not be adopted.

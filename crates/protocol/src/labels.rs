@@ -1,12 +1,13 @@
 //! The labels of a data set, such as its samples: which files and outputs have each, and which are withdrawn.
 //!
-//! A *withdrawal* is an edit. It drops the files that have no other label, and marks those that do. A marked
-//! file counts as another file to the cohort stores, the kept runs and the bases, so all that was made of it
-//! is erased like a dropped file's. Every later job is given [`LabelRules`], by which its maps leave her out.
-//!
-//! The catalog keeps only the [`name_hash`] of a withdrawn label.
+//! A *withdrawal* is an edit. It drops the files whose [lanes](crate::Lanes) are all withdrawn, and marks those that
+//! have others too. A marked file counts as another file to the cohort stores, the kept runs and the bases, so all that
+//! was made of it is erased like a dropped file's. Every later job is given [`LabelRules`], by which its maps leave
+//! those lanes out.
 
-use crate::{ContentHash, DeclaredGroup, FileRule, Header, JobId, MemberId, Naming, name_hash};
+use crate::{
+    ContentHash, DeclaredGroup, FileRule, Header, JobId, MemberId, Naming, Sheet, name_hash,
+};
 use serde::{Deserialize, Serialize};
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -22,12 +23,30 @@ pub enum Inspection {
     Truncated,
 }
 
+/// What a file of a data set is read for, outside any job.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub enum Sought {
+    /// Whether it has records that its header gives to no label.
+    Ungrouped,
+    /// Its header, whatever it is called.
+    Header,
+}
+
+/// What that has shown.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum Shown {
+    /// See [`Sought::Ungrouped`].
+    Ungrouped(bool),
+    /// See [`Sought::Header`].
+    Header(Inspection),
+}
+
 /// What the catalog knows of a file's labels.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct FileLabels {
     /// What its header says.
     pub header: Header,
-    /// The hashes of those that were withdrawn from it, in ascending order.
+    /// Its *marks*, in ascending order. Each stands for some withdrawn reads in it.
     pub withdrawn: Box<[u64]>,
 }
 
@@ -38,15 +57,6 @@ impl From<&Inspection> for FileLabels {
             Inspection::Unknown | Inspection::Truncated => Header::Unknown,
         };
         FileLabels { header, withdrawn: Box::default() }
-    }
-}
-
-impl crate::DataFile {
-    /// The samples that it has if no sheet names others, in ascending order. There are none if that is not known.
-    pub fn declared(&self) -> Vec<String> {
-        let parts = self.labels.header.parts(&self.name).into_iter();
-        let certain = parts.filter(|part| !part.is_presumed).filter_map(|part| part.sample);
-        BTreeSet::from_iter(certain).into_iter().map(String::from).collect()
     }
 }
 
@@ -74,15 +84,12 @@ pub fn refuse_truncated<'a>(files: impl Iterator<Item = &'a str>) -> Result<(), 
 /// Which labels a job counts.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct LabelRules {
-    /// Whether its options choose only some. The leader fills the next three fields in, whatever the client sent.
+    /// Whether its options choose only some. The leader fills in all but this, `names` and `naming`.
     pub is_subset: bool,
     /// Whether it runs on a cohort store. Its maps then serve all jobs, and must ignore that choice.
     pub is_on_store: bool,
     /// The hashes of the labels that are withdrawn from its data sets.
     pub withdrawn: BTreeSet<u64>,
-    /// The [`FileLabels::withdrawn`] of each marked file, by the hash of its name. A job that cannot find
-    /// them there, because its options name that file's records otherwise, must fail.
-    pub marked_files: BTreeMap<u64, BTreeMap<u64, Marked>>,
     /// Where its labels come from.
     pub names: NamedBy,
     /// Whose reads are in the files whose headers do not tell that, by the hashes of their names. Any other file
@@ -92,21 +99,7 @@ pub struct LabelRules {
     /// What its options say of whose the reads are, unless it reads whole files. Only the leader is told.
     #[serde(default)]
     pub naming: Option<std::sync::Arc<Naming>>,
-    /// For those of the `marked_files` whose labels came from a sample sheet, and by the same keys. A client may send those
-    /// that [version 6 did not keep](OLD_WITHDRAWAL), or empty ones if it has found that there was no sheet.
-    #[serde(default)]
-    pub sheet_lines: BTreeMap<u64, BTreeMap<u64, SheetLines>>,
 }
-
-/// Which groups of one file's records a sample sheet gave to a label when that was withdrawn, and which to others.
-/// They go by the hashes of their names, and the empty name stands for all the rest.
-pub type SheetLines = BTreeMap<u64, bool>;
-
-/// [`SheetLines`] have this key if they are from a later sheet, which has only the others' lines.
-pub const HER_LINES_ARE_GONE: u64 = 0;
-
-/// How the refusal of a job begins that needs [`SheetLines`] which version 6 did not keep.
-pub const OLD_WITHDRAWAL: &str = "an earlier release has withdrawn a sample from";
 
 /// Where a job's labels come from.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -120,60 +113,116 @@ pub enum NamedBy {
     Sheet(u64),
 }
 
-/// Why a file is marked with a withdrawn label.
-#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
-pub enum Marked {
-    /// It only has the same bytes as a file of hers. A job's options may give all of its records to others.
-    AsCopy,
-    /// She was withdrawn from the file of this name.
-    AsHers,
-}
-
 impl LabelRules {
     /// Whether this label is withdrawn.
     pub fn withholds(&self, label: &str) -> bool {
         !self.withdrawn.is_empty() && self.withdrawn.contains(&name_hash(label))
     }
 
-    /// Only what a client may say.
+    /// What is kept of them once their job has ended.
     pub fn as_submitted(&self) -> LabelRules {
         LabelRules { is_subset: self.is_subset, names: self.names, ..LabelRules::default() }
     }
 }
 
-/// A change to the labels that are withdrawn from a data set.
+/// A change to whose a data set's reads are, or to who is withdrawn.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum Consent {
     /// Leave some labels out from now on.
-    Withdraw {
-        /// The [`FilePage::state`] in which the files were looked up. Any other is refused.
-        state: ContentHash,
-        /// The labels, each with the names of her files.
-        labels: BTreeMap<String, Vec<String>>,
-        /// Those of the files that have no other label.
-        dropped: BTreeSet<String>,
-        /// All present labels of each of the files, where they are known, after the job that gave them and its sheet.
-        taken: (Option<JobId>, NamedBy, BTreeMap<String, Vec<String>>),
-        /// Whether that job has shown that no sheet of an [earlier release](Descendants::unrecorded) renames a file.
-        has_no_old_sheet: bool,
-        /// What that job's sheet says of the files that may stay, by label and then by file.
-        sheet_lines: BTreeMap<String, BTreeMap<String, SheetLines>>,
-    },
+    Withdraw(Withdraw),
     /// Count these again. Their dropped files have to be added anew.
     Readmit(BTreeSet<String>),
+    /// Give reads to other labels.
+    Relabel(Relabel),
+    /// Record the headers of files that were added without them.
+    Describe {
+        /// The [`FilePage::state`] in which they were read. Any other is refused.
+        state: ContentHash,
+        /// The read groups of each file, by its name.
+        headers: BTreeMap<String, Vec<DeclaredGroup>>,
+    },
+}
+
+/// See [`Consent::Withdraw`].
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Withdraw {
+    /// Who leaves.
+    pub labels: BTreeSet<String>,
+    /// Whether the user has confirmed what is recorded, where that may be wrong or may be meant in two ways.
+    pub is_confirmed: bool,
+    /// A job whose names the user has called right. That confirms them if they are the recorded ones.
+    pub names_of: Option<JobId>,
+    /// The [`Preview::state`] in which the rest was found out. Any other is refused.
+    pub state: Option<ContentHash>,
+    /// Whether each file that was [unread](Preview::unread) has reads without a group.
+    pub ungrouped: BTreeMap<String, bool>,
+    /// The labels of those of the [`Preview::members`] whose outputs could be read.
+    pub members: BTreeMap<JobId, BTreeMap<MemberId, Vec<String>>>,
+}
+
+/// See [`Consent::Relabel`].
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Relabel {
+    /// The new labels of the files that it names. Without one, every file goes by its header.
+    pub sheet: Option<Sheet>,
+    /// The [`Preview::state`] in which the rest was found out. Any other is refused.
+    pub state: Option<ContentHash>,
 }
 
 impl Consent {
     /// The most labels in one request. Each gets an entry in the audit log.
     pub const MAX_LABELS: usize = 1000;
 
-    /// The labels that it concerns.
+    /// The labels that it withdraws or readmits.
     pub fn labels(&self) -> Vec<&String> {
         match self {
-            Consent::Withdraw { labels, .. } => labels.keys().collect(),
-            Consent::Readmit(labels) => labels.iter().collect(),
+            Consent::Withdraw(Withdraw { labels, .. }) | Consent::Readmit(labels) => {
+                labels.iter().collect()
+            }
+            Consent::Relabel(_) | Consent::Describe { .. } => Vec::new(),
         }
     }
+}
+
+/// What a [`Consent`] would do.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Preview {
+    /// Stands for the data set's files, and for whose they are.
+    pub state: ContentHash,
+    /// The files that must be read first: by a withdrawal for reads without a group, and by a relabel for their headers.
+    pub unread: Vec<String>,
+    /// The labels of a withdrawal, or the files of a relabel, that the data set does not have.
+    pub strangers: BTreeSet<String>,
+    /// The files that it takes out.
+    pub dropped_files: BTreeSet<String>,
+    /// Those that stay though it withdraws some of their reads.
+    pub kept_files: BTreeSet<String>,
+    /// Those of them that stay only for their reads without a group.
+    pub ungrouped_files: Vec<String>,
+    /// The files whose labels are in doubt, and which it leaves alone.
+    pub unknown_files: Vec<String>,
+    /// The files that declare a label that it withdraws, but that are recorded as others'.
+    pub renamed_files: Vec<String>,
+    /// The members that the dropped and the kept files have in each delivered version whose output is kept. The next
+    /// changes need their labels, also if that output is removed.
+    pub members: BTreeMap<JobId, BTreeSet<MemberId>>,
+    /// How many lanes a relabel gives to other labels.
+    pub moved: u64,
+    /// The first of those.
+    pub moves: Vec<Move>,
+}
+
+/// Reads that change hands.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Move {
+    /// Their file.
+    pub file: String,
+    /// Their read group, if they have one and that is known.
+    pub read_group: Option<String>,
+    /// Whose they were, if that name is known.
+    pub from: Option<String>,
+    /// Whose they are.
+    pub to: String,
 }
 
 /// Some consecutive files of a data set.
@@ -188,35 +237,21 @@ pub struct FilePage {
 }
 
 /// One file of a [`FilePage`].
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct ListedFile {
     /// Its name.
     pub name: String,
-    /// Its [`FileLabels::declared`].
-    pub declared: Vec<String>,
-    /// What it is to the output that was asked about, if that is known to have it.
-    pub counted: Option<CountedAs>,
-}
-
-/// What a file is to an output.
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-pub enum CountedAs {
-    /// This member of a version, which itself has the labels.
-    Member(MemberId),
-    /// It has given these labels to an ordinary output.
-    Labels(Vec<String>),
+    /// Its recorded labels.
+    pub samples: BTreeSet<String>,
+    /// Those of the reads that it may or may not have, such as reads without a group.
+    pub presumed: BTreeSet<String>,
+    /// Whether those are all, and are not in doubt.
+    pub is_known: bool,
 }
 
 /// What the catalog knows of where a data set's records may have gone.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Descendants {
-    /// The last [trusted](Descendant::is_trusted) job that has overruled the files' own labels, or may have.
-    pub latest_sheet: Option<LatestSheet>,
-    /// The trusted jobs of an earlier release, which has not recorded whether they had a sheet. Those with the same
-    /// options are together.
-    pub unrecorded: Vec<AlikeJobs>,
-    /// The attached options that its cohort stores have from such jobs, each after the job's kind.
-    pub stored_options: Vec<(String, crate::Attachment)>,
     /// The hashes of its withdrawn labels.
     pub withdrawn: BTreeSet<u64>,
     /// The outputs and the unfinished jobs that the caller may read, oldest first. Whoever may edit the data
@@ -224,28 +259,6 @@ pub struct Descendants {
     pub jobs: Vec<Descendant>,
     /// How many further outputs, of other users, have no record of their input.
     pub untraced: u32,
-}
-
-/// Jobs that had the same options. Their outputs may be gone.
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-pub struct AlikeJobs {
-    /// Their [kind](crate::Program::kind).
-    pub kind: String,
-    /// See [`LabelRules::is_subset`].
-    pub is_subset: bool,
-    /// The oldest comes first.
-    pub jobs: Vec<JobId>,
-}
-
-/// A job with a sample sheet. It may have yet to end, or its output may be gone.
-#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
-pub struct LatestSheet {
-    /// The job.
-    pub job: JobId,
-    /// Its sheet.
-    pub names: NamedBy,
-    /// The last job after it that has counted the whole data set without any sheet.
-    pub later_without: Option<JobId>,
 }
 
 /// One output or unfinished job.
@@ -263,24 +276,17 @@ pub struct Descendant {
     pub is_readable: bool,
     /// Whether some of that is on no worker that is up.
     pub is_lost: bool,
-    /// See [`LabelRules::is_subset`].
-    pub is_subset: bool,
     /// Where its labels come from.
     pub names: NamedBy,
-    /// Whether it is the caller's, the data set's owner's or an operator's, so that its labels count.
-    pub is_trusted: bool,
-    /// Whether it has left out somebody who has been readmitted since.
-    pub omits_readmitted: bool,
-    /// Whether it is its data set's owner's or an operator's, and has counted all of that.
-    pub stands_for_dataset: bool,
-    /// Whether it has read the data set, directly or by way of other outputs. Earlier releases did not
-    /// always record that.
+    /// Whether it has read the data set, directly or by way of other outputs, if that is recorded.
     pub is_of_dataset: Option<bool>,
-    /// Whether its other input may have been a copy of a file of those labels: it was given by path, or is a data set
+    /// Whether it may have read anything else.
+    pub has_other_input: bool,
+    /// Whether that may have been a copy of a file of those labels: it was given by path, or is a data set
     /// that has had such a file or is gone.
     pub may_have_copies: bool,
-    /// Those of the withdrawn labels that were asked about of whom it has read a file before her present withdrawal.
-    pub has_files_of: BTreeSet<String>,
-    /// Those of all that were asked about that stood withdrawn when it was accepted, even if they were readmitted since.
-    pub comes_after: BTreeSet<String>,
+    /// Those of the labels that were asked about whose lanes it has read.
+    pub holds: BTreeSet<String>,
+    /// Those of whom only its own list of labels can tell that.
+    pub may_hold: BTreeSet<String>,
 }

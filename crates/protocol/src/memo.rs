@@ -9,8 +9,12 @@ use std::collections::{BTreeMap, BTreeSet};
 /// How much is remembered of shares, by the schedulers and by each worker.
 const REMEMBERED_BYTES: u64 = 1 << 20;
 
-/// The same for withdrawn labels.
-const REMEMBERED_LABEL_BYTES: u64 = 16 << 20;
+/// The same for deliveries.
+const REMEMBERED_DELIVERY_BYTES: u64 = 16 << 20;
+
+/// Withdrawn labels are never forgotten. Beyond this much of them, only an owner who has little can add any.
+const MAX_CONSENT_BYTES: u64 = 16 << 20;
+const ANY_OWNERS_CONSENT_BYTES: u64 = 64 << 10;
 
 /// The same for the uses of stand-ins, of which that is about 100,000.
 const REMEMBERED_USE_BYTES: u64 = 1 << 20;
@@ -55,10 +59,8 @@ pub enum Fact {
         dataset: String,
         /// The label's hash.
         label: u64,
-        /// All of her files, unless she is readmitted.
-        files: Option<Vec<TracedFile>>,
-        /// The names and contents of those that were all hers, and had left the data set before.
-        former: Vec<(u64, ContentHash)>,
+        /// All of its files, unless it is readmitted.
+        files: Option<Vec<WithheldFile>>,
     },
     /// A user has begun to have a job's changes delivered.
     Delivery {
@@ -69,16 +71,10 @@ pub enum Fact {
         /// The job.
         job: JobId,
     },
-    /// A job has counted a data set with another sample sheet than the last.
+    /// A data set's owner has begun to count it with a sample sheet.
     Sheet {
-        /// The job's user.
-        user: String,
         /// The data set's id.
         dataset: String,
-        /// The job.
-        job: JobId,
-        /// The sheet's hash.
-        sheet: u64,
     },
     /// A data set relies on stand-ins whose contents another file has too, or once had.
     StandInsServe {
@@ -97,23 +93,21 @@ pub enum Fact {
     Dismissed(String, Role),
     /// This drained worker was gone when the last one left service. It is no witness until it is in service again.
     Retired(String),
+    /// The data set with this id has been relabelled.
+    Relabel(String),
 }
 
-/// A file that had a withdrawn label.
+/// The reads of one file that are withdrawn with a label.
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub struct TracedFile {
-    /// The [`name_hash`](crate::name_hash) of its name.
-    pub name: u64,
-    /// All by which its content can be recognized.
-    pub contents: Vec<ContentHash>,
-    /// Whether all of its labels are withdrawn.
+pub struct WithheldFile {
+    /// The file's hash.
+    pub content: ContentHash,
+    /// Whether each of these parts is that label's. If none is, it is not known which are.
+    pub parts: BTreeMap<crate::FilePart, bool>,
+    /// Whether all other parts are, if a sheet has said that of a file whose groups are not known.
+    pub has_all_else: Option<bool>,
+    /// Whether the file has left the data set, since all of its reads are withdrawn.
     pub is_dropped: bool,
-    /// What cohort stores have called it.
-    pub members: Vec<[u8; 16]>,
-    /// What ordinary outputs have called it.
-    pub aliases: BTreeSet<ContentHash>,
-    /// Her part of it, if it has stayed and a sample sheet has told that.
-    pub sheet_lines: crate::SheetLines,
 }
 
 /// What can be taken away.
@@ -170,29 +164,37 @@ impl Memo {
         }
     }
 
-    /// Keeps the latest word on each label, and the latest delivery and sheet of each data set. If those are too many,
-    /// the user who has the most loses her oldest.
+    /// Whether a list can take another withdrawal of this owner's.
+    pub fn has_room_for_consents(all: &[Memo], user: &str) -> bool {
+        let bytes = |is_counted: &dyn Fn(&str) -> bool| -> u64 {
+            let is_consent = |memo: &&Memo| matches!(&memo.fact, Fact::Consent { owner, .. } if is_counted(owner));
+            all.iter().filter(is_consent).map(encoded_size).sum()
+        };
+        bytes(&|_| true) < MAX_CONSENT_BYTES
+            || bytes(&|owner| owner == user) < ANY_OWNERS_CONSENT_BYTES
+    }
+
+    /// Keeps the latest word on each label, and the latest delivery of each data set. If the deliveries are too many,
+    /// the user who has the most loses the oldest.
     fn trim_consents(all: &mut Vec<Memo>) {
         let (mut labels, mut gone, mut total) = (BTreeSet::new(), BTreeSet::new(), 0);
         let mut by_owner = BTreeMap::<_, (u64, Vec<_>)>::new();
         for memo in all.iter().rev() {
             let (owner, dataset, label) = match &memo.fact {
                 Fact::Consent { owner, dataset, label, .. } => (owner, dataset, Some(label)),
-                Fact::Delivery { user, dataset, .. } | Fact::Sheet { user, dataset, .. } => {
-                    (user, dataset, None)
-                }
+                Fact::Delivery { user, dataset, .. } => (user, dataset, None),
                 _ => continue,
             };
-            if labels.insert((memo.id.0, owner, dataset, label)) {
+            if !labels.insert((memo.id.0, owner, dataset, label)) {
+                gone.insert(memo.id);
+            } else if label.is_none() {
                 let ((bytes, hers), size) =
                     (by_owner.entry(owner).or_default(), encoded_size(memo));
                 (*bytes, total) = (*bytes + size, total + size);
                 hers.push((memo.id, size));
-            } else {
-                gone.insert(memo.id);
             }
         }
-        while total > REMEMBERED_LABEL_BYTES
+        while total > REMEMBERED_DELIVERY_BYTES
             && let Some((bytes, hers)) = by_owner.values_mut().max_by_key(|(bytes, _)| *bytes)
             && let Some((oldest, size)) = hers.pop()
         {
@@ -239,19 +241,17 @@ mod tests {
     use super::*;
 
     #[test]
-    fn a_flood_of_withdrawn_labels_pushes_out_nobody_elses() {
+    fn a_flood_of_withdrawn_labels_pushes_none_out_and_stops_only_its_author() {
         let of = |owner: &str, label| {
             let (owner, dataset, files) = (owner.into(), "x".repeat(1000), Some(Vec::new()));
-            Memo {
-                id: (0, label),
-                fact: Fact::Consent { owner, dataset, label, files, former: vec![] },
-            }
+            Memo { id: (0, label), fact: Fact::Consent { owner, dataset, label, files } }
         };
         let mut all = vec![of("ada", 0)];
         all.extend((1..=20_000).map(|label| of("eve", label)));
         Memo::trim(&mut all);
-        assert!(all.iter().map(encoded_size).sum::<u64>() <= REMEMBERED_LABEL_BYTES);
-        assert_eq!((all.first(), all.last()), (Some(&of("ada", 0)), Some(&of("eve", 20_000))));
+        assert_eq!(all.len(), 20_001);
+        assert!(Memo::has_room_for_consents(&all, "ada"));
+        assert!(!Memo::has_room_for_consents(&all, "eve"));
     }
 
     #[test]

@@ -49,11 +49,12 @@ pub enum Request {
     /// Take these files out of a data set, all or none. Answered by [`Reply::Done`]. A repeat has the
     /// same `token`.
     RemoveFiles { name: String, token: String, files: Vec<String> },
-    /// Withdraw labels from a data set, or readmit them. It is an edit like that.
+    /// Withdraw labels from a data set, readmit them, or give its reads to others. It is an edit like that.
     Consent { name: String, token: String, consent: crate::Consent },
-    /// List a data set's files `from` this place on, with what each is to this `job`'s output. Answered by
-    /// [`Reply::FilePage`].
-    FilePage { name: String, job: Option<JobId>, from: u32 },
+    /// Say what that would do. Answered by [`Reply::Preview`].
+    Preview { name: String, consent: crate::Consent },
+    /// List a data set's files `from` this place on, with their labels. Answered by [`Reply::FilePage`].
+    FilePage { name: String, from: u32 },
     /// Trace a data set, and some of its withdrawn `labels`. Answered by [`Reply::Descendants`].
     Descendants { name: String, labels: BTreeSet<String> },
     /// Send these blobs by transfers on this session. Answered by [`Reply::Done`] when all are
@@ -123,9 +124,9 @@ pub enum Request {
     Topic(String),
     /// A data set's files from this place on. Answered by [`Reply::Page`].
     Page { name: String, from: u32 },
-    /// Have a holder read one adopted `file` of a data set, to learn whether it has records that its header
-    /// gives to no label. Answered by [`Reply::Undeclared`].
-    Undeclared { name: String, file: String },
+    /// Have a holder read one adopted `file` of a data set, for what the catalog does not know of it.
+    /// Answered by [`Reply::Undeclared`].
+    Undeclared { name: String, file: String, sought: crate::Sought },
     /// Answered by [`Reply::Done`] once most workers have stored every [`Memo`](crate::Memo) so far. Only then is
     /// a revocation, an unsharing or a withdrawal sure to outlast a restore.
     StoreMemos,
@@ -198,6 +199,7 @@ impl Request {
             | NamedFiles(_)
             | Topic(_)
             | Page { .. }
+            | Preview { .. }
             | FilePage { .. }
             | Descendants { .. }
             | Undeclared { .. }
@@ -338,6 +340,8 @@ pub enum Reply {
     Dataset(Dataset, Option<Program>),
     /// Some files of a data set.
     FilePage(crate::FilePage),
+    /// What a change of consent would do.
+    Preview(Box<crate::Preview>),
     /// The jobs that may have a data set's records.
     Descendants(crate::Descendants),
     /// The switch's measured capacity.
@@ -361,7 +365,7 @@ pub enum Reply {
     /// Some of a data set's files.
     Page(Box<DatasetPage>),
     /// Whether the file has such records.
-    Undeclared(bool),
+    Undeclared(crate::Shown),
 }
 
 /// A piece of the list of a data set's files, which can be larger than one message.

@@ -12,6 +12,7 @@ use sluice_mapreduce::Registry;
 use sluice_protocol::units::show_bytes;
 use sluice_protocol::{
     AdoptOptions, Copies, DataFile, DatasetSummary, DeclaredCopies, Edit, Request, RollCall,
+    Withdraw,
 };
 use std::collections::BTreeSet;
 use std::convert::Infallible;
@@ -145,11 +146,35 @@ pub enum Command {
         // have everybody else's results too. See journal/samples-not-files.md.
         #[arg(long)]
         outputs: bool,
-        /// Go by this job's output alone for whose each file is, where the jobs disagree
-        // Settles a refusal, and gains nothing. It is off since a wrong sheet would then delete
-        // somebody else's file. See journal/whose-a-file-is.md.
+        /// Go ahead though a sample sheet has replaced the name or joined several under it, or may overrule a header
+        // Settles a refusal, and gains nothing. It is off since a name that can be meant in two ways would then
+        // delete somebody else's file. See journal/recorded-persons.md.
+        #[arg(long)]
+        confirm: bool,
+        /// The same, but only if this job's names are the recorded ones
+        // Off by default: see --confirm above, and journal/recorded-persons.md.
         #[arg(long, value_name = "JOB", value_parser = crate::args::job_id)]
         names_of: Option<sluice_protocol::JobId>,
+    },
+    /// Record that reads belong to other samples, and say whose they were
+    ///
+    /// The first sample sheet that names a file overrules its header. After that, only this command gives its reads
+    /// to somebody else.
+    #[command(after_help = "Example:\n  sluice data relabel cohort --sample-sheet samples.csv")]
+    Relabel {
+        /// The data set
+        #[arg(value_parser = bare_name)]
+        name: String,
+        /// The sheet, as for `sluice run variants`. Files that it does not name stay as they are
+        #[arg(long, value_name = "FILE", required_unless_present = "headers")]
+        sample_sheet: Option<PathBuf>,
+        /// Have every file go by its header instead
+        // Undoes a sheet, and gains nothing. It is off since one of the two must be chosen. See journal/recorded-persons.md.
+        #[arg(long, conflicts_with = "sample_sheet")]
+        headers: bool,
+        /// Makes the command safe to repeat: with the same token, it takes effect once
+        #[arg(long)]
+        token: Option<String>,
     },
     /// Count withdrawn samples again. Their dropped files must be added anew
     #[command(
@@ -390,9 +415,16 @@ pub async fn run(global: &Global, command: Command, registry: &Registry) -> Resu
                 format!("data:{name} is in {folder}"),
             )
         }
-        Command::Withdraw { name, samples, outputs, names_of } => {
-            let samples = samples.into_iter().collect();
-            samples::withdraw(&mut client, &name, samples, outputs, names_of, registry).await?
+        Command::Withdraw { name, samples, outputs, confirm, names_of } => {
+            let labels = samples.into_iter().collect();
+            let request =
+                Withdraw { labels, is_confirmed: confirm, names_of, ..Withdraw::default() };
+            samples::withdraw(&mut client, &name, request, outputs, registry).await?
+        }
+        Command::Relabel { name, sample_sheet, headers: _, token } => {
+            let sheet = sample_sheet.map(|path| registry.read_sheet(&path)).transpose()?;
+            samples::relabel(&mut client, &name, sheet, token.unwrap_or_else(own_token), registry)
+                .await?
         }
         Command::Readmit { name, samples } => samples::readmit(&mut client, name, samples).await?,
         Command::ConfirmLinks { name } => {

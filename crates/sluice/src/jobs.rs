@@ -34,10 +34,7 @@ pub async fn run(
     of_whole.map(|destination| destination.check_shards([&*format])).transpose()?;
     let by_workers = of_whole.is_some_and(|destination| !destination.through_client);
     let to_render = (by_workers && !format.is_verbatim()).then(|| format.name());
-    let job = match interrupts
-        .or(submit_and_note(&mut client, &command, &spec, adoption, registry))
-        .await
-    {
+    let job = match interrupts.or(submit_and_note(&mut client, &command, &spec, adoption)).await {
         Ok(status) if status.state.is_final() => {
             say(format_args!("this token was submitted before, as job {}", status.job));
             status.job
@@ -77,13 +74,12 @@ async fn submit_and_note(
     command: &Command,
     spec: &JobSpec,
     adoption: Option<NewAdoption>,
-    registry: &Registry,
 ) -> sluice_client::Result<JobStatus> {
     let Some(NewAdoption { name, folder, options }) = &adoption else {
-        return client.submit_with_old_lines(command, spec, registry).await;
+        return client.submit_as(command, spec).await;
     };
     let notes = client.note_ahead(name, folder, options, false).await?;
-    let answer = client.submit_with_old_lines(command, spec, registry).await;
+    let answer = client.submit_as(command, spec).await;
     client.settle_notes(notes, &answer).await;
     answer
 }
@@ -208,7 +204,7 @@ pub async fn submit(
     let (mut client, adoption) = (global.client()?, submission.adoption()?);
     let OpenedJob { spec, sources, .. } = submission.spec(&client.user, registry)?;
     let command = command_for(&adoption);
-    let submitted = submit_and_note(&mut client, &command, &spec, adoption.clone(), registry);
+    let submitted = submit_and_note(&mut client, &command, &spec, adoption.clone());
     Ok(match interrupts.or(submitted).await {
         Ok(status) => {
             let leaving = async {

@@ -1,11 +1,11 @@
-//! `sluice data ls --samples`, `withdraw` and `readmit`: a data set by its samples.
+//! `sluice data ls --samples`, `withdraw`, `readmit` and `relabel`: a data set by its samples.
 
 use crate::outcome::{Outcome, on_one_line, say};
 use crate::show;
 use anyhow::{Result, anyhow};
 use sluice_client::{Census, Client, Error, Holder, LabelledAs, Unlisted, Withdrawal, own_token};
 use sluice_mapreduce::Registry;
-use sluice_protocol::{Consent, JobId, Refusal, RefusalCode, Request};
+use sluice_protocol::{Consent, JobId, Move, Refusal, RefusalCode, Request, Sheet, Withdraw};
 use std::collections::BTreeSet;
 
 pub async fn list(
@@ -17,7 +17,7 @@ pub async fn list(
     let census = client.census(name, registry).await?;
     warn_of(
         &census.unknown_files,
-        "the samples of these files are not known until a job has counted them, or the jobs disagree on them",
+        "the samples of these files are not known until a night with the sample sheet or `sluice data relabel` has recorded them",
     );
     for Unlisted { job, why } in &census.unlisted_outputs {
         say(format_args!("warning: job-{job} may hold any of the samples: {}", on_one_line(why)));
@@ -51,13 +51,13 @@ fn spans(outputs: &[JobId], all: &[JobId]) -> String {
 pub async fn withdraw(
     client: &mut Client,
     name: &str,
-    samples: BTreeSet<String>,
+    request: Withdraw,
     removes_outputs: bool,
-    names_of: Option<JobId>,
     registry: &Registry,
 ) -> Result<Outcome> {
-    let (mut done, mut left) =
-        (client.withdraw(name, &samples, names_of, registry).await?, Vec::new());
+    let samples = request.labels.clone();
+    let mut done = client.withdraw_as(name, request, registry).await?;
+    let mut left = Vec::new();
     let mut is_outage = false;
     for holder in done.outputs.iter_mut().filter(|_| removes_outputs) {
         let output = format!("job-{}", holder.job);
@@ -83,7 +83,7 @@ pub async fn withdraw(
     }
     warn_of(
         &done.unknown_files,
-        "these files stay, since their samples are not known or the jobs disagree on them; have a job count them, and repeat this command",
+        "these files stay, since their samples are not known; run a night with the sample sheet or `sluice data relabel`, and repeat this command",
     );
     warn_of(
         &done.ungrouped_files,
@@ -91,7 +91,7 @@ pub async fn withdraw(
     );
     warn_of(
         &done.renamed_files,
-        "these files have that name in their headers, but stay, since the newest output has them under another",
+        "these files have that name in their headers, but stay, since a sample sheet has given them to others",
     );
     let outcome = Outcome::new(&done, describe(name, &samples, &done, removes_outputs))
         .with("withdrawn", samples);
@@ -152,6 +152,48 @@ pub async fn readmit(client: &mut Client, name: String, samples: Vec<String>) ->
     let consent = Consent::Readmit(samples.into_iter().collect());
     client.change(Request::Consent { name, token: own_token(), consent }).await?;
     Ok(Outcome::done(text))
+}
+
+pub async fn relabel(
+    client: &mut Client,
+    name: &str,
+    sheet: Option<Sheet>,
+    token: String,
+    registry: &Registry,
+) -> Result<Outcome> {
+    let done = client.relabel(name, sheet, token, registry).await?;
+    warn_of(&done.unnamed_files, "no sample sheet has named these files yet");
+    warn_of(
+        &Vec::from_iter(done.absent_files.iter().cloned()),
+        "the data set lacks these files of the sheet",
+    );
+    warn_of(
+        &Vec::from_iter(done.withdrawn_files.iter().cloned()),
+        "reads of these files are now a withdrawn sample's; repeat its `sluice data withdraw` to drop files and find outputs",
+    );
+    let describe = |Move { file, read_group, from, to }: &Move| {
+        let group = read_group.as_ref().map_or(String::new(), |id| format!(", read group {id}"));
+        format!("{file}{group}: {to}, was {}", from.as_deref().unwrap_or("not known by name"))
+    };
+    let mut lines = Vec::from_iter(done.moves.iter().map(describe));
+    lines.push(match done.moved {
+        0 => format!("data:{name} is relabelled, and no reads have changed hands"),
+        moved => format!("data:{name} is relabelled: {}", show::count(moved, "change")),
+    });
+    let outcome =
+        Outcome::new(&done, String::from_iter(lines.iter().map(|line| on_one_line(line) + "\n")));
+    Ok(match (client.confirm_withdrawals().await, done.unread_files.first()) {
+        (Err(error), _) => outcome.failing(error),
+        (Ok(()), None) => outcome,
+        (Ok(()), Some(file)) => outcome.failing(anyhow!(
+            "the others are relabelled, but the header of {file} cannot be read, and so {} left as before; \
+             bring each back, or give it a line without a read group",
+            match done.unread_files.len() {
+                1 => "that is".into(),
+                count => format!("{count} files are"),
+            }
+        )),
+    })
 }
 
 /// Says which of the files that were just added are not in the data set.

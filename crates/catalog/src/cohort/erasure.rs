@@ -32,9 +32,16 @@ pub struct Names(Box<[u64]>);
 
 impl Names {
     pub fn of(file: &DataFile, labels: &BTreeSet<String>) -> Names {
-        let own = file.declared();
-        let all = own.iter().chain(labels).chain([&file.name]);
-        let all = all.map(|name| name_hash(name)).filter(|_| !file.declared().is_empty());
+        let own = Vec::from_iter(
+            file.labels
+                .header
+                .parts(&file.name)
+                .into_iter()
+                .filter(|part| !part.is_presumed)
+                .filter_map(|part| part.sample),
+        );
+        let all = own.iter().copied().chain(labels.iter().chain([&file.name]).map(String::as_str));
+        let all = all.map(name_hash).filter(|_| !own.is_empty());
         let counted = BTreeSet::from_iter(all.filter(|name| !file.labels.withdrawn.contains(name)));
         Names(counted.into_iter().collect())
     }
@@ -172,8 +179,8 @@ impl Store {
 
     /// Notes any withdrawal from its data set since the last call.
     pub(super) fn follow_withdrawals(&mut self, entry: &Entry) {
-        let current = entry.withdrawals.current.iter();
-        let current = BTreeSet::from_iter(current.map(|(label, hers)| (*label, hers.files.len())));
+        let current =
+            BTreeSet::from_iter(entry.persons().withdrawn_names().iter().map(|label| (*label, 0)));
         let new = current.difference(&self.erasures.withdrawals).map(|(label, _)| *label);
         let theirs = self.former_members_of(entry, &Vec::from_iter(new));
         self.erasures.doomed = self.erasures.doomed.union(&theirs);
@@ -181,7 +188,7 @@ impl Store {
     }
 
     /// The members whose files are out of the data set, and who may have one of these withdrawn labels.
-    fn former_members_of(&self, entry: &Entry, labels: &[u64]) -> Members {
+    fn former_members_of(&self, _entry: &Entry, labels: &[u64]) -> Members {
         if labels.is_empty() {
             return Members::default();
         }
@@ -189,15 +196,7 @@ impl Store {
         let held = self.batches.iter().flat_map(|batch| batch.files());
         let mut out = Vec::from_iter(held.chain(spared.iter().map(|(member, key)| (*member, key))));
         out.retain(|(_, key)| !is_listed(key) && **key != MemberKey::FORGOTTEN);
-        let withdrawals = labels.iter().filter_map(|label| entry.withdrawals.current.get(label));
-        let files = withdrawals.flat_map(|hers| &hers.files);
-        // A file that was all hers has the other names by which she may go.
-        let own = files.clone().filter(|file| file.is_dropped).flat_map(|file| &file.members);
-        let own = FxHashSet::from_iter(own);
-        let aliases = out.iter().filter(|(_, key)| own.contains(&key.0));
-        let aliases = aliases.filter_map(|(member, _)| names.get(member)).flat_map(|all| &all.0);
-        let theirs = labels.iter().chain(files.map(|file| &file.name)).chain(aliases);
-        let theirs = FxHashSet::from_iter(theirs);
+        let theirs = FxHashSet::from_iter(labels);
         let may_be_theirs = out.iter().filter(|(member, _)| {
             names.get(member).is_none_or(|names| names.0.iter().any(|name| theirs.contains(name)))
         });
@@ -275,7 +274,7 @@ impl MetaState {
                 continue;
             };
             let is_absent = |entry: &&Entry| {
-                entry.owner == owner && entry.withdrawals.current.contains_key(&label)
+                entry.owner == owner && entry.persons().withdrawn_names().contains(&label)
             };
             let Some(entry) = self.datasets.get(&dataset).filter(is_absent) else { continue };
             for store in self.stores.values_mut().filter(|store| store.dataset == dataset) {
@@ -331,8 +330,7 @@ impl MetaState {
             else {
                 continue;
             };
-            let mut withdrawals = entry.withdrawals.current.values();
-            if reader.is_some_and(|job| withdrawals.all(|withdrawal| withdrawal.last_job < job)) {
+            if reader.is_some_and(|job| entry.last_job_before_consent < Some(job)) {
                 store.traces.reprieve();
             }
         }

@@ -36,12 +36,11 @@ impl MetaState {
         let Some((then, entry)) = self.jobs.get(&earlier).zip(self.datasets.get(dataset)) else {
             return false;
         };
-        let (spec, withdrawals) = (&self.jobs[&job].spec, &entry.withdrawals);
+        let spec = &self.jobs[&job].spec;
         let names = spec.program.labels.names;
         names == then.spec.program.labels.names
             && names != NamedBy::Unrecorded
             && cohort_of(spec).is_some_and(|cohort| cohort.wider_key.is_none())
-            && withdrawals.current.values().all(|withdrawal| withdrawal.last_job < earlier)
-            && withdrawals.ended.iter().all(|(_, jobs)| *jobs.end() < earlier)
+            && entry.last_job_before_consent < Some(earlier)
     }
 }

@@ -163,6 +163,7 @@ impl MetaState {
     /// Does for files that have just got their hashes what an adoption that reads its files does at once.
     fn judge_hashed_files(&mut self, dataset: &str, _files: &[NewlyHashed]) {
         self.record_files(dataset);
+        self.follow_withdrawals(dataset);
     }
 
     /// A job has committed on a data set, which settles what its files hold. It is told of the copies that were left out.

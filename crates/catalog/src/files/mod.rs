@@ -2,7 +2,9 @@
 
 mod copies;
 mod hashes;
+mod keys;
 
 pub use copies::declare_copies;
 pub use hashes::NewlyHashed;
+pub use keys::identity_of_upload;
 pub(crate) use {copies::is_paired, hashes::reject_copy};

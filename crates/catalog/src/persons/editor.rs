@@ -99,7 +99,7 @@ impl<'a> Editor<'a> {
             for (record, sign, lanes) in [(&before, -1, &mut lost), (&after, 1, &mut gained)] {
                 record.lanes.iter().for_each(|lane| self.count(lane, record.is_present, sign));
                 concerned.extend(record.lanes.iter().filter_map(|lane| lane.holder));
-                news.extend(record.withdrawn().filter_map(|lane| lane.holder));
+                news.extend(record.withdrawn_names());
                 lanes.extend(record.lanes.iter().filter(|_| record.is_present).map(|lane| lane.id));
             }
             let is_special = self.table.is_special(&after);

@@ -183,19 +183,16 @@ impl<'a> Editor<'a> {
     /// Withdraws from a file that has just got its hash what is withdrawn from another with that content.
     fn withdraw_as_in(&mut self, place: Place, other: Place) {
         let other = self.table.record(other).clone();
-        if !other.has_withdrawn() {
-            return;
+        for name in other.withdrawn_names() {
+            let Some(told) = other.withheld_file(name) else { continue };
+            self.change(place, |record, numbering| record.withdraw_as_told(name, &told, numbering));
         }
-        self.change(place, |record, numbering| {
-            for lane in other.withdrawn() {
-                let holder = lane.holder.expect("a withdrawn lane has one");
-                record.withdraw_part(lane.part, holder, numbering);
-            }
-            record.unplaced.extend(&other.unplaced);
-            if other.is_barred() {
-                record.note_all_withdrawn();
-            }
-        });
+        if let Some(name) = other.withdrawn_names().pop_first().filter(|_| other.is_barred()) {
+            self.change(place, |record, _| {
+                record.withdraw_all_else(name);
+                record.is_spared = other.is_spared;
+            });
+        }
     }
 
     fn suspect_as_in(&mut self, place: Place, earlier: Place) {
@@ -234,7 +231,10 @@ impl FileRecord {
                     self.lanes.iter().filter(|lane| matches!(lane.part, FilePart::Group(_)));
                 finer.splice(..0, groups.cloned());
             }
+            let before = self.withdrawn_names();
             self.lanes = finer;
+            // A withdrawn lane may have stood for reads that the header does not show.
+            self.unplaced.extend(&before - &self.withdrawn_names());
             self.detail = detail;
         }
         if detail < self.detail {
@@ -260,7 +260,8 @@ impl FileRecord {
         let Some(old) = candidates.into_iter().flatten().find_map(|part| self.lane(part)) else {
             return Lane { reads, ..Lane::new(numbering.lane(), part) };
         };
-        let reads = if old.reads == Presence::Empty { Presence::Empty } else { reads };
+        let is_empty = old.reads == Presence::Empty && (is_presumed || self.is_barred());
+        let reads = if is_empty { Presence::Empty } else { reads };
         if old.part == part && part != FilePart::Rest {
             return Lane { reads, ..old.clone() };
         }
@@ -270,34 +271,5 @@ impl FileRecord {
             new.mark = old.mark;
         }
         Lane { holder: old.holder, basis: old.basis, is_withdrawn: old.is_withdrawn, reads, ..new }
-    }
-
-    /// Withdraws a part that another record of its content has named, whichever of the two knows more of the header.
-    pub(super) fn withdraw_part(
-        &mut self,
-        part: FilePart,
-        holder: NameHash,
-        numbering: &mut Numbering,
-    ) {
-        let is_coarse = self.detail < Detail::Groups;
-        if is_coarse && (matches!(part, FilePart::Group(_)) || self.detail == Detail::Nothing) {
-            self.split_off(&[part], || numbering.lane());
-        }
-        for lane in &mut self.lanes {
-            let is_of_sample = matches!(lane.part, FilePart::Group(_))
-                && lane.declared.is_some_and(|declared| part == FilePart::Sample(declared));
-            if lane.part == part || is_of_sample {
-                lane.withdraw_as(holder);
-            }
-        }
-    }
-
-    /// Notes that the file is known to have no reads but those that are withdrawn.
-    pub(super) fn note_all_withdrawn(&mut self) {
-        for lane in self.lanes.iter_mut().filter(|lane| !lane.is_withdrawn) {
-            if !matches!(lane.part, FilePart::Group(_)) {
-                lane.reads = Presence::Empty;
-            }
-        }
     }
 }

@@ -10,16 +10,23 @@
 
 mod editor;
 mod filling;
+mod listing;
+mod recall;
 mod record;
+mod relabel;
 mod sheets;
+mod withdrawal;
 
 pub use editor::Numbering;
+pub use listing::Columns;
+pub use recall::Imported;
 pub use record::NameHash;
 pub use sheets::Reading;
+pub use withdrawal::{Held, Ruling};
 
 use record::{Basis, FileRecord, Lane};
 use serde::{Deserialize, Serialize};
-use sluice_protocol::{ContentHash, DataFile, FileRule, Lanes, PersonId, Whose, name_hash};
+use sluice_protocol::{ContentHash, DataFile, Lanes, PersonId, Whose, name_hash};
 use std::collections::{BTreeMap, BTreeSet};
 
 /// A record's place in the table, which never changes.
@@ -71,6 +78,22 @@ impl Persons {
         &self.withdrawn
     }
 
+    /// Whether a file that it has now has withdrawn reads.
+    pub fn has_withdrawn_reads(&self) -> bool {
+        self.with_withdrawn.iter().any(|place| self.record(*place).is_present)
+    }
+
+    /// Whether the owner counts it with a sheet.
+    pub fn has_sheet(&self) -> bool {
+        self.has_sheet
+    }
+
+    /// Whether any file is recorded otherwise than its header says.
+    pub fn overrules_a_header(&self) -> bool {
+        let mut lanes = self.present.values().flat_map(|place| self.record(*place).certain());
+        lanes.any(|lane| lane.holder != lane.declared)
+    }
+
     /// Differs after any change.
     pub fn revision(&self) -> u64 {
         self.revision
@@ -98,13 +121,20 @@ impl Persons {
         counted.map(|lane| lane.id).collect()
     }
 
-    /// The rule by which a file would be counted if it had these marks.
-    pub fn rule_with_marks(&self, file: &DataFile, marks: &BTreeSet<u64>) -> FileRule {
-        let whose = |lane: &Lane| match marks.contains(&lane.mark) {
-            true => (lane.part, Whose::Withheld),
-            false => (lane.part, self.counted_as(lane)),
+    /// The lanes of the file that had this content, and if several did this name. There are none if nobody is known
+    /// to have had reads in a file that has left.
+    pub fn lanes_of_content(&self, content: ContentHash, name: NameHash) -> Lanes {
+        let records = self.places_of_content(content).map(|place| self.record(place));
+        let record = records.max_by_key(|record| record.name == name);
+        let is_known = |record: &&FileRecord| {
+            record.is_present || record.filled().any(|lane| lane.holder.is_some())
         };
-        FileRule(self.lanes_in(file).map(whose).collect())
+        record
+            .filter(is_known)
+            .iter()
+            .flat_map(|record| &record.lanes)
+            .map(|lane| lane.id)
+            .collect()
     }
 
     /// What a map is told of a lane that no mark withholds.

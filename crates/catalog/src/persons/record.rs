@@ -126,6 +126,15 @@ impl Lane {
         self.give_to(holder);
         self.is_withdrawn = true;
     }
+
+    /// Without a sheet, only the withdrawal has settled what the header says.
+    pub fn readmit(&mut self, has_sheet: bool) {
+        self.is_withdrawn = false;
+        self.mark = Lane::new(self.id, self.part).mark;
+        if self.holder == self.declared && !has_sheet {
+            self.basis = Basis::Header;
+        }
+    }
 }
 
 impl FileRecord {

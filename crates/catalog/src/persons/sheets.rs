@@ -18,6 +18,10 @@ pub struct Reading {
     pub lanes: Lanes,
     /// Whether it may leave out some reads of those lanes, which the table cannot tell from the others.
     pub is_partial: bool,
+    /// Whether its sheet gives some recorded person's column another name.
+    pub renames: bool,
+    /// Whether its sheet names reads that no sheet on record has.
+    pub names_new_reads: bool,
     /// See [`LabelRules::files`](sluice_protocol::LabelRules::files).
     pub rules: BTreeMap<NameHash, FileRule>,
 }
@@ -79,7 +83,10 @@ impl Persons {
         let mut lines = BTreeMap::new();
         if let Some(sheet) = sheet {
             let named = self.named_by(sheet, files);
-            self.renames_in(&named)?;
+            reading.renames = !self.renames_in(&named)?.is_empty();
+            let mut records = named.iter().map(|named| self.record(named.place));
+            reading.names_new_reads =
+                records.any(|record| record.certain().any(|lane| !lane.is_settled()));
             lines.extend(named.into_iter().map(|named| (named.place, named.lines)));
         }
         let places = match sheet.is_some() || chosen.is_some() {
@@ -166,10 +173,17 @@ impl Persons {
                 && self.is_withheld(lane)
                 && !lines.groups.contains_key(&lane.part)
         };
+        let is_unnamed = |lane: &Lane| {
+            matches!(lane.part, FilePart::Group(_))
+                && lane.holder.is_none()
+                && self.line_for(record, lane, lines).is_none()
+        };
         let why = if record.lanes.iter().any(is_open) {
             "has the read groups of a file in which a sheet gave one of them to a withdrawn sample"
         } else if !record.unplaced.iter().all(|name| lines.gives_reads_to(*name)) {
             "has a sample that an earlier release has withdrawn without recording its read groups"
+        } else if record.has_withdrawn() && record.certain().any(is_unnamed) {
+            "has a sample that an earlier release has withdrawn by a sheet, whose other names it did not keep"
         } else {
             return Ok(());
         };
@@ -215,9 +229,7 @@ impl Persons {
         for (file, lane, given) in self.statements(named).filter(|(_, lane, _)| lane.is_settled()) {
             let name = name_hash(given);
             let Some(holder) = lane.holder.filter(|holder| *holder != name) else { continue };
-            let is_taken = self.is_withdrawn(name)
-                || self.persons.get(&name).is_some_and(|person| person.certain_lanes > 0);
-            if is_taken {
+            if self.is_withdrawn(name) || self.has_column(name) {
                 return Err(self.reassignment(file, holder, given));
             } else if !self.is_withdrawn(holder) {
                 renames.entry(holder).or_insert(given);
@@ -319,6 +331,7 @@ impl Persons {
         let renames = renames.unwrap_or_default();
         let renamed = BTreeSet::from_iter(renames.values().copied());
         self.has_sheet |= !is_trial;
+        self.revision += 1;
         let mut editor = Editor::new(self, numbering);
         for Named { file, place, lines } in &named {
             editor.spell_all(file, lines);

@@ -43,12 +43,15 @@ pub struct Unlisted {
 impl Client {
     /// Lists the labels of a data set.
     pub async fn census(&mut self, name: &str, registry: &Registry) -> Result<Census> {
-        let (descendants, naming) = self.naming(name, &BTreeSet::new(), None, registry).await?;
-        let (unknown_files, mut unlisted_outputs) = (naming.doubtful_files(), Vec::new());
+        let files = self.listed_files(name).await?;
+        let descendants = self.descendants(name, &BTreeSet::new()).await?;
+        let unknown = files.iter().filter(|file| !file.is_known);
+        let unknown_files = unknown.map(|file| file.name.clone()).collect();
+        let mut unlisted_outputs = Vec::new();
         let mut all = HashMap::<String, LabelledAs>::new();
-        for file in naming.files {
-            for label in file.labels {
-                all.entry(label).or_default().files.push(file.name.clone());
+        for file in &files {
+            for label in &file.samples {
+                all.entry(label.clone()).or_default().files.push(file.name.clone());
             }
         }
         let outputs = descendants.jobs.iter().filter(|job| job.is_committed);
@@ -64,6 +67,14 @@ impl Client {
                 }
             }
             unlisted_outputs.extend(listing.err().map(|why| Unlisted { job: output.job, why }));
+        }
+        // An output shows that a file has the reads without a group that go by this name.
+        let without_files = all.iter().filter(|(_, known)| known.files.is_empty());
+        let without_files = BTreeSet::from_iter(without_files.map(|(label, _)| label.clone()));
+        for file in &files {
+            for label in file.presumed.intersection(&without_files) {
+                all.entry(label.clone()).or_default().files.push(file.name.clone());
+            }
         }
         let complete = |(sample, mut hers): (String, LabelledAs)| {
             hers.files.sort_unstable();

@@ -309,7 +309,7 @@ impl<'a> Touched<'a> {
         let retired = meta.datasets.get(dataset).into_iter().flat_map(Entry::retired_files);
         let retired = retired.map(|file| &file.name);
         let files = match change.parts() {
-            [Change::Edit(edit)] => {
+            [Change::Edit(edit)] if edit.consent.is_none() => {
                 let added = edit.added.files.iter().map(|file| &file.name);
                 Some(retired.chain(added).chain(&edit.edit.remove).cloned().collect())
             }

@@ -33,7 +33,7 @@ pub(crate) struct Keeping {
 
 impl Keeping {
     pub fn in_catalog(owner: &str, file: &DataFile, is_for_all: bool) -> Keeping {
-        let uploaded = sluice_catalog::withdrawals::identity_of_upload(file);
+        let uploaded = sluice_catalog::identity_of_upload(file);
         Keeping { owner: Some(owner.into()), uploaded, is_for_all }
     }
 

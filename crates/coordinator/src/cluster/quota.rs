@@ -252,6 +252,7 @@ pub(crate) fn cost_of_request(request: &Request) -> Duration {
         | Request::RemoveStore { .. }
         | Request::Settle(_)
         | Request::Consent { .. }
+        | Request::Preview { .. }
         | Request::RemoveFiles { .. } => COST_PER_CHANGE,
         _ => Duration::ZERO,
     };

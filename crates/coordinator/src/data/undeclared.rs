@@ -1,17 +1,18 @@
-//! Has the holders of an adopted file read it, one after another, until one can tell whether it has records
-//! that its header gives to no label. A withdrawal asks this before it drops the file.
+//! Has the holders of an adopted file read it, one after another, until one can tell what is [`Sought`]. A withdrawal
+//! asks this before it drops the file, and a relabel if it needs the header.
 
 use super::{OperationResult, Success};
 use crate::cluster::Cluster;
 use crate::cluster::examinations::Examined;
 use sluice_catalog::{MetaState, StandIn};
-use sluice_protocol::{AdoptedCopy, BasePart, Finding, Question, Readable, Refusal, Reply};
+use sluice_protocol::{AdoptedCopy, BasePart, Finding, Question, Readable, Refusal, Reply, Sought};
 use std::time::Duration;
 
 const ASK_AGAIN_AFTER: Duration = Duration::from_secs(1);
 
 pub(crate) struct UndeclaredSearch {
     file: String,
+    sought: Sought,
     /// The copies that have not been tried, each with its worker's name.
     untried: Vec<(String, Readable)>,
     /// The number of the examination that has yet to end.
@@ -27,6 +28,7 @@ impl UndeclaredSearch {
         meta: &MetaState,
         dataset: &str,
         file: String,
+        sought: Sought,
         by_operator: bool,
     ) -> Result<Self, Refusal> {
         let entry = meta.editable(dataset)?;
@@ -51,15 +53,22 @@ impl UndeclaredSearch {
             );
         }
         let failure = "no worker has a proved copy".into();
-        Ok(UndeclaredSearch { file, untried, awaited: None, failure, was_interrupted: false })
+        Ok(UndeclaredSearch {
+            file,
+            sought,
+            untried,
+            awaited: None,
+            failure,
+            was_interrupted: false,
+        })
     }
 
     pub fn advance(&mut self, cluster: &mut Cluster) -> Option<OperationResult> {
         if let Some(number) = self.awaited {
             match cluster.take_examined(number)? {
                 Examined::Done(findings) => match &findings[..] {
-                    [Finding::Undeclared(has_any)] => {
-                        return Some(Ok(Success::Reply(Reply::Undeclared(*has_any))));
+                    [Finding::Undeclared(shown)] => {
+                        return Some(Ok(Success::Reply(Reply::Undeclared(shown.clone()))));
                     }
                     [Finding::Failed(failure)] => self.failure = failure.to_string(),
                     _ => self.failure = "its worker has answered another question".into(),
@@ -78,7 +87,8 @@ impl UndeclaredSearch {
                 false => Refusal::unavailable("no worker that has it answers", ASK_AGAIN_AFTER),
             }));
         };
-        let question = Question::Undeclared(self.file.clone(), self.untried.swap_remove(place).1);
+        let (_, copy) = self.untried.swap_remove(place);
+        let question = Question::Undeclared(self.file.clone(), copy, self.sought);
         self.awaited = Some(cluster.examine(worker, None, vec![question]));
         None
     }

@@ -1,20 +1,14 @@
-//! Turns a request to withdraw or readmit labels into an edit of their data set.
+//! Turns a request to withdraw, readmit or relabel into an edit of its data set.
 
 use super::Leader;
 use super::requests::to_edit;
 use crate::cluster::RequestId;
 use sluice_catalog::access::Caller;
-use sluice_catalog::bases::FileKeys;
-use sluice_catalog::{Change, Entry, output_name};
-use sluice_protocol::{Consent, DataFile, Descendants, Edit, Refusal};
+use sluice_catalog::{Change, ConsentChange, Entry, output_name};
+use sluice_protocol::{Consent, Descendants, Edit, Preview, Refusal, Relabel};
 use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
-
-/// Gives the keys by which ordinary outputs know files of this data set.
-pub(super) fn file_keys(entry: &Entry) -> impl Fn(&[&DataFile]) -> FileKeys {
-    |files| entry.file_keys(files)
-}
 
 impl Leader {
     /// Traces a data set and some of its labels, and says which outputs it is no use to wait for.
@@ -25,7 +19,7 @@ impl Leader {
         caller: &Caller,
     ) -> Result<Descendants, Refusal> {
         let (meta, survey) = (self.cluster.meta(), &mut Default::default());
-        let mut all = meta.descendants(entry, labels, caller, file_keys(entry));
+        let mut all = meta.descendants(entry, labels, caller);
         for job in all.jobs.iter_mut().filter(|job| job.is_readable) {
             let output = meta.datasets.get(&output_name(job.job));
             job.is_lost = output.is_some_and(|output| self.summary(output, survey).copies == 0);
@@ -37,28 +31,50 @@ impl Leader {
         Ok(all)
     }
 
+    pub(super) fn plan_consent(
+        &mut self,
+        name: &str,
+        consent: &Consent,
+    ) -> Result<(ConsentChange, Preview), Refusal> {
+        let meta = self.cluster.meta();
+        let plan = meta.plan_consent(meta.editable(name)?, consent);
+        if plan.as_ref().is_err_and(|refusal| refusal.code.is_temporary()) {
+            self.cluster.hurry_hashes(name);
+        }
+        plan
+    }
+
     /// The edit, unless the same request has made it already.
     pub(super) fn consent_change(
-        &self,
+        &mut self,
         request_id: RequestId,
         name: String,
         token: String,
         consent: &Consent,
     ) -> Result<Option<Change>, Refusal> {
-        let meta = self.cluster.meta();
-        let remove = match consent {
-            Consent::Withdraw { dropped, .. } => dropped.iter().cloned().collect(),
-            Consent::Readmit(_) => Vec::new(),
+        let (meta, edit) = (self.cluster.meta(), Edit { remove: Vec::new(), replace: true });
+        let mut target = match consent {
+            // A repeat has seen the state that its first try has left.
+            Consent::Relabel(Relabel { sheet, .. }) => {
+                to_edit(meta, name, token, edit, &("relabel", sheet))?
+            }
+            consent => to_edit(meta, name, token, edit, consent)?,
         };
-        let target = to_edit(meta, name, token, Edit { remove, replace: true }, consent)?;
         if target.edited_before(&self.cluster, request_id)?.is_some() {
             return Ok(None);
         }
-        let entry = meta.entry(&target.name)?;
-        let (consent, marked) = entry.plan_consent(consent, file_keys(entry))?;
-        let mut change = target.change(marked);
+        let (planned, preview) = self.plan_consent(&target.name, consent)?;
+        if let (Consent::Withdraw(_), Some(file)) = (consent, preview.unread.first()) {
+            return Err(Refusal::invalid(format!(
+                "{file} must be read first, for reads without a group"
+            )));
+        }
+        if let Some((edit, _)) = &mut target.edit {
+            edit.remove.extend(preview.dropped_files);
+        }
+        let mut change = target.change(Vec::new());
         if let Change::Edit(edit) = &mut change {
-            Arc::make_mut(edit).consent = Some(consent);
+            Arc::make_mut(edit).consent = Some(planned);
         }
         Ok(Some(change))
     }

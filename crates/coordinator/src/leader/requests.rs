@@ -1,7 +1,6 @@
 //! Handling clients' requests.
 
 use super::Leader;
-use super::consent::file_keys;
 use crate::cluster::quota::{cost_of_items, cost_of_request};
 use crate::cluster::{RequestId, StoreSurvey};
 use crate::data::{Adoption, Download, Operation, RunningExport, Target, Upload};
@@ -85,6 +84,7 @@ impl Leader {
                 meta.growing_input(&spec).map_or(Ok(()), Entry::check_whole)?;
                 meta.check_countable(None, &spec)?;
                 let plan_size = check_job(meta, &spec)?;
+                let spec = self.cluster.meta().with_news_of_sheet(spec)?;
                 self.cluster.charge(request_id.0, cost_of_items(plan_size));
                 Reply::Forecast(forecast(&mut self.cluster, spec)?)
             }
@@ -220,9 +220,11 @@ impl Leader {
                 };
                 return self.change(request_id, change);
             }
-            Request::FilePage { name, job, from } => {
-                let entry = meta.editable(&name)?;
-                let page = meta.file_page(entry, job, from, file_keys(entry));
+            Request::Preview { name, consent } => {
+                Reply::Preview(self.plan_consent(&name, &consent)?.1.into())
+            }
+            Request::FilePage { name, from } => {
+                let page = meta.editable(&name)?.file_page(from);
                 self.cluster.charge(request_id.0, cost_of_items(page.files.len() as u64));
                 Reply::FilePage(page)
             }
@@ -230,9 +232,14 @@ impl Leader {
                 let entry = meta.editable(&name)?;
                 Reply::Descendants(self.descendants(entry, &labels, caller)?)
             }
-            Request::Undeclared { name, file } => {
-                let search =
-                    crate::data::UndeclaredSearch::new(meta, &name, file, caller.is_operator)?;
+            Request::Undeclared { name, file, sought } => {
+                let search = crate::data::UndeclaredSearch::new(
+                    meta,
+                    &name,
+                    file,
+                    sought,
+                    caller.is_operator,
+                )?;
                 return self.start_operation(request_id, &user, Operation::Undeclared(search));
             }
             Request::Fetch(blobs) => {
@@ -395,6 +402,7 @@ impl Leader {
             | Request::Adopt { name, edit: Some(_), .. }
             | Request::NamedFiles((name, _))
             | Request::Consent { name, .. }
+            | Request::Preview { name, .. }
             | Request::RemoveFiles { name, .. } => {
                 let entry = self.cluster.meta().datasets.get(name);
                 entry.map_or(0, |entry| {
@@ -469,8 +477,7 @@ impl Leader {
         let is_own = self.cluster.is_own_token(request_id, &spec.token);
         self.cluster.meta().receipts.check_new_job(&spec.user, &spec.token, is_own)?;
         let plan_size = check_job(self.cluster.meta(), &spec)?;
-        self.cluster.meta().check_old_withdrawals(&spec)?;
-        if let Err(refusal) = self.cluster.meta().check_recalled_withdrawals(&spec) {
+        if let Err(refusal) = self.cluster.meta().check_files_are_judged(&spec) {
             sluice_catalog::dataset_names(&spec.inputs)
                 .for_each(|name| self.cluster.hurry_hashes(name));
             return Err(refusal);

@@ -121,7 +121,8 @@ fn reads_of_the_job() -> Vec<Request> {
 fn reads_of_the_genome() -> Vec<Request> {
     vec![
         Request::Dataset("genome".into()),
-        Request::FilePage { name: "genome".into(), job: None, from: 0 },
+        Request::FilePage { name: "genome".into(), from: 0 },
+        Request::Preview { name: "genome".into(), consent: Consent::Readmit(Default::default()) },
         Request::Descendants { name: "genome".into(), labels: Default::default() },
         Request::Fetch(vec![GENOME]),
         Request::Plan(reading("genome")),
@@ -149,7 +150,11 @@ fn changes() -> Vec<Request> {
             token: "t".into(),
             consent: Consent::Readmit(Default::default()),
         },
-        Request::Undeclared { name: "genome".into(), file: "f".into() },
+        Request::Undeclared {
+            name: "genome".into(),
+            file: "f".into(),
+            sought: sluice_protocol::Sought::Header,
+        },
         Request::RemoveStore { name: "genome".into(), store: "1".into() },
         Request::Settle(sluice_protocol::Settlement::NoLinks("genome".into())),
         as_edit(put("genome", &[1], 1)),

@@ -100,7 +100,7 @@ impl MetaState {
     }
 
     /// A user's last changes of some lineage before this job, or else her last whole output.
-    fn last_delivered(
+    pub fn last_delivered(
         &self,
         user: &str,
         lineage: Option<ContentHash>,

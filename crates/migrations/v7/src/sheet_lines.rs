@@ -153,7 +153,7 @@ impl MetaState {
     }
 
     /// Whether a job, an output or a store of this data set has a sheet, unless a withdrawal has ruled that out since.
-    fn old_sheet(&self, entry: &Entry) -> OldSheet {
+    pub fn old_sheet(&self, entry: &Entry) -> OldSheet {
         let id = entry.id();
         let has_sheet = |program: &Program| program.options.contains(OLD_SHEET_OPTION);
         let latest = self.latest_sheet(&id, |job| job.spoken_for().any(|other| *other == id));

@@ -3,7 +3,7 @@
 use super::table::{Column, Row, Shape, Table, at, letters, marks_a_missing_value, read_table};
 use crate::input::ReadGroup;
 use serde::{Deserialize, Serialize};
-use sluice_mapreduce::{Failure, Result, SheetLines, name_hash, tails};
+use sluice_mapreduce::{Failure, Result, tails};
 use std::collections::{BTreeMap, HashMap, HashSet};
 use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
@@ -82,16 +82,6 @@ impl SampleSheet {
     /// Its lines, for the catalog.
     pub fn lines(&self) -> sluice_mapreduce::Sheet {
         sluice_mapreduce::Sheet(self.0.clone())
-    }
-
-    /// Whether each of a file's lines is this sample's. Her lines for any file count too.
-    pub fn part_of(&self, sample: &str, file: &str) -> SheetLines {
-        let anywhere = self.0.get("").into_iter().flatten().filter(|(_, given)| *given == sample);
-        let mut lines = SheetLines::new();
-        for (group, given) in anywhere.chain(self.lines_of(file).into_iter().flatten()) {
-            lines.insert(name_hash(&String::from_utf8_lossy(group)), given == sample);
-        }
-        lines
     }
 
     /// A file's lines are those with the longest tail of its path. Shorter ones may be another's.

@@ -426,8 +426,8 @@ impl JobFactory for Variants {
         })
     }
 
-    fn sheet_lines(&self, sample: &str, file: &str) -> sluice_mapreduce::SheetLines {
-        self.prepared.0.sheet.as_ref().map(|sheet| sheet.part_of(sample, file)).unwrap_or_default()
+    fn read_sheet(path: &std::path::Path) -> Result<Option<sluice_mapreduce::Sheet>> {
+        Ok(Some(SampleSheet::read(path)?.lines()))
     }
 
     fn withhold_input(&mut self) -> bool {

@@ -95,9 +95,9 @@ fn answer_now(worker: &Arc<Worker>, examination: &Examination, uplink: &Uplink) 
             Question::Relinked(copy, link) => {
                 Ok(Finding::Relinked(is_relinked(worker, &copy, &link, &report_if_due)))
             }
-            Question::Undeclared(name, copy) => {
+            Question::Undeclared(name, copy, sought) => {
                 let beat = || uplink.send(ToLeader::Examined(examination.number, Vec::new()));
-                undeclared::search(worker, &name, &copy, &beat).map(Finding::Undeclared)
+                undeclared::search(worker, &name, &copy, sought, &beat).map(Finding::Undeclared)
             }
         };
         findings.borrow_mut().push(finding.unwrap_or_else(Finding::Failed));

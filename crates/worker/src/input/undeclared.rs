@@ -16,8 +16,9 @@ pub fn search(
     worker: &Worker,
     name: &str,
     copy: &Readable,
+    sought: sluice_protocol::Sought,
     beat: &(dyn Fn() + Sync),
-) -> Result<bool> {
+) -> Result<sluice_protocol::Shown> {
     let input = match *copy {
         Readable::StandIn(blob) => Input::of_blobs(&worker.store, &[blob]),
         Readable::Own(AdoptedCopy { ref listed, bytes, hash: Some(hash), .. }) => {
@@ -29,7 +30,7 @@ pub fn search(
         }
     };
     let file = Beating { input, beat, last_beat: Instant::now().into() };
-    let found = worker.registry.has_undeclared(name, &file, file.input.bytes());
+    let found = worker.registry.search(name, &file, file.input.bytes(), sought);
     file.input.check_unchanged().and(found)
 }
 

@@ -29,7 +29,6 @@ pub(crate) fn forecast(cluster: &mut Cluster, spec: JobSpec) -> Result<Forecast,
         end: None,
         is_delivered: false,
         handover: Default::default(),
-        speaks_for: Default::default(),
         reads: Default::default(),
     };
     let (job, stored_bytes) = match cohort::suppose(cluster, &record.spec)? {

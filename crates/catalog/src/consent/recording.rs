@@ -4,7 +4,9 @@ use crate::cohort::may_write;
 use crate::persons::{NameHash, Numbering, Persons};
 use crate::{Entry, JobRecord, MetaState, Origin, Resource, dataset_names};
 use serde::{Deserialize, Serialize};
-use sluice_protocol::{Attachment, FileRule, JobId, JobSpec, Lanes, Refusal, Sheet, name_hash};
+use sluice_protocol::{
+    Attachment, Fact, FileRule, Input, JobId, JobSpec, Lanes, Naming, Refusal, Sheet, name_hash,
+};
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
@@ -15,6 +17,8 @@ pub struct Reads {
     pub lanes: Lanes,
     /// Whether it may lack the reads of some of them. Only its own list of samples can then tell.
     pub is_partial: bool,
+    /// Whether it has a sheet, by which its columns have the names that are recorded.
+    pub has_recorded_names: bool,
     /// Its sheet, until it ends, if it is an owner's.
     pub(crate) sheet: Option<Sheet>,
 }
@@ -48,7 +52,8 @@ impl MetaState {
         spec: &JobSpec,
     ) -> Result<(Reads, BTreeMap<NameHash, FileRule>), Refusal> {
         let naming = spec.program.labels.naming.as_deref();
-        let mut reads = Reads::default();
+        let has_sheet = naming.is_some_and(|naming| naming.sheet.is_some());
+        let mut reads = Reads { has_recorded_names: has_sheet, ..Reads::default() };
         let mut rules = BTreeMap::new();
         for entry in dataset_names(&spec.inputs).filter_map(|name| self.datasets.get(name)) {
             if let Resource::Job(earlier) = Resource::in_catalog(&entry.dataset.name)
@@ -63,6 +68,9 @@ impl MetaState {
             reads.is_partial |= reading.is_partial;
             // Which of the files that are yet to be listed it chooses, nobody will record.
             reads.is_partial |= entry.is_growing() && spec.program.labels.is_subset;
+            let is_recorded = spec.stands_for_input && may_write(spec, &entry.owner);
+            reads.has_recorded_names &=
+                !reading.renames && (is_recorded || !reading.names_new_reads);
             rules.extend(reading.rules);
             if may_write(spec, &entry.owner) {
                 reads.sheet = naming.and_then(|naming| naming.sheet.clone());
@@ -70,6 +78,21 @@ impl MetaState {
         }
         self.check_rules_are_unambiguous(spec, &rules)?;
         Ok((reads, rules))
+    }
+
+    /// Checks a job's sheet, and takes out of what is logged the lines that only repeat the table.
+    pub fn with_news_of_sheet(&self, mut spec: JobSpec) -> Result<JobSpec, Refusal> {
+        if let [Input::Dataset(name)] = &spec.inputs[..]
+            && let Some(Naming { sheet: Some(sheet), chosen: None }) =
+                spec.program.labels.naming.as_deref()
+            && let Some(entry) = self.datasets.get(name)
+        {
+            self.reads_of(&spec)?;
+            let sheet = Some(entry.persons.news_in(sheet, &entry.dataset.files));
+            Arc::make_mut(&mut spec.program.labels).naming =
+                Some(Naming { sheet, chosen: None }.into());
+        }
+        Ok(spec)
     }
 
     /// A map finds the rule for its file by that file's name.
@@ -94,8 +117,8 @@ impl MetaState {
         }
     }
 
-    /// Changes a data set's table.
-    pub(crate) fn change_persons(
+    /// Changes a data set's table. The change returns the withdrawn names of which the workers must hear.
+    pub fn change_persons(
         &mut self,
         name: &str,
         change: impl FnOnce(&mut Persons, &Entry, &mut Numbering) -> BTreeSet<NameHash>,
@@ -105,8 +128,9 @@ impl MetaState {
         };
         self.numbering.offset = self.id_offset;
         let mut persons = std::mem::take(&mut entry.persons);
-        change(Arc::make_mut(&mut persons), entry, &mut self.numbering);
+        let news = change(Arc::make_mut(&mut persons), entry, &mut self.numbering);
         entry.persons = persons;
+        self.remember_consents(name, &news);
     }
 
     /// Follows any change to a data set's files but an edit. The jobs that read it meanwhile read the new files too.
@@ -135,11 +159,16 @@ impl MetaState {
         let Some(sheet) = sheet else { return };
         let spec = record.spec.clone();
         for name in dataset_names(&spec.inputs) {
-            if self.datasets.get(name).is_some_and(|entry| may_write(&spec, &entry.owner)) {
-                self.change_persons(name, |persons, entry, numbering| {
-                    let files = entry.files_for(Some(job));
-                    persons.record_sheet(&sheet, &files, !spec.stands_for_input, numbering)
-                });
+            let is_own = |entry: &&Entry| entry.has_lanes() && may_write(&spec, &entry.owner);
+            let Some(entry) = self.datasets.get(name).filter(is_own) else { continue };
+            let is_first = spec.stands_for_input && !entry.persons.has_sheet();
+            let fact = is_first.then(|| Fact::Sheet { dataset: entry.id() });
+            self.change_persons(name, |persons, entry, numbering| {
+                let files = entry.files_for(Some(job));
+                persons.record_sheet(&sheet, &files, !spec.stands_for_input, numbering)
+            });
+            if fact.is_some() {
+                self.remember(fact);
             }
         }
     }

@@ -1,0 +1,295 @@
+//! Withdrawals, readmissions and relabels, as edits of a data set.
+//!
+//! Each is worked out by the data set's table of [`Persons`](crate::persons::Persons), in one state of that table, and
+//! is refused in any other. The edit changes the table, and then brings the files in step with it: a file whose lanes
+//! are all withdrawn is dropped, and any other is added again with its new marks.
+
+mod descendants;
+mod recall;
+mod recording;
+
+pub use recording::Reads;
+
+use crate::cohort::MemberKey;
+use crate::persons::Ruling;
+use crate::{DatasetEdit, Entry, MetaState};
+use serde::{Deserialize, Serialize};
+use sluice_protocol::{
+    Consent, ContentHash, DataFile, DeclaredGroup, Header, JobId, LabelRules, MemberId, Memo,
+    NamedBy, Preview, Program, Refusal, Relabel, Sheet, Withdraw, name_hash,
+};
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+
+/// What an edit does to the table of persons.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct ConsentChange {
+    /// The [`Entry::state`] that it was worked out in.
+    state: ContentHash,
+    step: Step,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+enum Step {
+    Withdraw {
+        ruling: Ruling,
+        /// The files that it drops or marks.
+        files: BTreeSet<String>,
+        /// See [`Withdraw::members`].
+        members: BTreeMap<JobId, BTreeMap<MemberId, Vec<String>>>,
+    },
+    Readmit(BTreeSet<String>),
+    Relabel(Option<Sheet>),
+    Describe(BTreeMap<String, Vec<DeclaredGroup>>),
+    /// The table has changed by no user's request.
+    Follow,
+}
+
+impl ConsentChange {
+    /// The hashes of the names that it withdraws, perhaps again.
+    pub(crate) fn withdrawn_labels(&self) -> Vec<u64> {
+        match &self.step {
+            Step::Withdraw { ruling, .. } => ruling.names().iter().copied().collect(),
+            _ => Vec::new(),
+        }
+    }
+
+    pub(crate) fn check(&self, entry: &Entry) -> Result<(), Refusal> {
+        entry.check_state(Some(self.state))
+    }
+}
+
+impl Entry {
+    /// Stands for its files, their order, and whose they are.
+    pub fn state(&self) -> ContentHash {
+        let files = (self.identity, self.dataset.files.len(), self.history.made.back());
+        crate::hash_of(&(files, self.persons.revision()))
+    }
+
+    fn check_state(&self, state: Option<ContentHash>) -> Result<(), Refusal> {
+        match state.is_none_or(|state| state == self.state()) {
+            true => Ok(()),
+            false => Err(Refusal::conflict(format!(
+                "{} was edited meanwhile; repeat the command",
+                self.dataset.name
+            ))),
+        }
+    }
+}
+
+impl MetaState {
+    /// What a request would do to a data set. The change is for an edit that removes the preview's dropped files, and
+    /// may be made only if the preview has no unread files.
+    pub fn plan_consent(
+        &self,
+        entry: &Entry,
+        consent: &Consent,
+    ) -> Result<(ConsentChange, Preview), Refusal> {
+        let name = &entry.dataset.name;
+        let (step, preview) = match consent {
+            Consent::Withdraw(request) => self.plan_withdrawal(entry, request)?,
+            Consent::Readmit(labels) => {
+                let withdrawn = entry.persons.withdrawn_names();
+                if let Some(label) =
+                    labels.iter().find(|label| !withdrawn.contains(&name_hash(label)))
+                {
+                    return Err(Refusal::not_found(format!(
+                        "{label} is not withdrawn from {name}"
+                    )));
+                }
+                (Step::Readmit(labels.clone()), Preview::default())
+            }
+            Consent::Relabel(Relabel { sheet, state }) => {
+                entry.check_state(*state)?;
+                let preview = entry.persons.plan_relabel(&entry.dataset.files, sheet.as_ref())?;
+                (Step::Relabel(sheet.clone()), preview)
+            }
+            Consent::Describe { state, headers } => {
+                entry.check_state(Some(*state))?;
+                (Step::Describe(headers.clone()), Preview::default())
+            }
+        };
+        let state = entry.state();
+        Ok((ConsentChange { state, step }, Preview { state, ..preview }))
+    }
+
+    fn plan_withdrawal(
+        &self,
+        entry: &Entry,
+        request: &Withdraw,
+    ) -> Result<(Step, Preview), Refusal> {
+        entry.check_state(request.state)?;
+        if !Memo::has_room_for_consents(&self.memos.latest, &entry.owner) {
+            return Err(Refusal::too_large(
+                "the workers cannot remember any more withdrawals; take the files out with `sluice data \
+                 drop`, and remove the outputs with `sluice data rm`",
+            ));
+        }
+        let mut request = request.clone();
+        if let Some(job) = request.names_of {
+            self.check_names_are_recorded(entry, job)?;
+            request.is_confirmed = true;
+        }
+        let names = BTreeSet::from_iter(request.labels.iter().map(|label| name_hash(label)));
+        if !request.is_confirmed {
+            self.check_no_sheet_is_pending(entry, &names)?;
+        }
+        let (ruling, mut preview) =
+            entry.persons.plan_withdrawal(&entry.dataset.files, &request)?;
+        let files = &preview.dropped_files | &preview.kept_files;
+        let taken = Vec::from_iter(entry.files_named(&files).into_values());
+        // Only by its hash is a file known when it comes again.
+        if !request.is_confirmed && taken.iter().any(|file| file.hash.is_none()) {
+            entry.check_hashed()?;
+        }
+        preview.members = self.delivered_members(&entry.dataset.name, &taken);
+        Ok((Step::Withdraw { ruling, files, members: request.members }, preview))
+    }
+
+    /// Refuses to take a job's names for the recorded ones, unless they are.
+    fn check_names_are_recorded(&self, entry: &Entry, job: JobId) -> Result<(), Refusal> {
+        let name = &entry.dataset.name;
+        let record = self.jobs.get(&job).filter(|record| record.is_committed());
+        let record =
+            record.filter(|record| record.reads.lanes.intersects(entry.persons.present_lanes()));
+        let is_by_headers =
+            record.is_some_and(|record| record.spec.program.labels.names == NamedBy::Files);
+        if record.is_some_and(|record| record.reads.has_recorded_names)
+            || is_by_headers && !entry.persons.overrules_a_header()
+        {
+            return Ok(());
+        }
+        Err(Refusal::conflict(format!(
+            "nobody was withdrawn, since the names of job {job} are not known to be those that are \
+             recorded for data:{name}; if they are right, first run `sluice data relabel {name}` with \
+             that job's --sample-sheet, or with --headers if it had none"
+        )))
+    }
+
+    /// Refuses a withdrawal while an unfinished job may be about to record other lanes as those persons'.
+    fn check_no_sheet_is_pending(
+        &self,
+        entry: &Entry,
+        names: &BTreeSet<u64>,
+    ) -> Result<(), Refusal> {
+        let name = &entry.dataset.name;
+        let would_change = |(job, record): &(&JobId, &crate::JobRecord)| {
+            record.reads.sheet.as_ref().is_some_and(|sheet| {
+                crate::dataset_names(&record.spec.inputs).any(|input| input == name)
+                    && crate::cohort::may_write(&record.spec, &entry.owner)
+                    && entry.persons.would_change(sheet, &entry.files_for(Some(**job)), names)
+            })
+        };
+        match self.jobs.iter().find(would_change) {
+            None => Ok(()),
+            Some((job, _)) => Err(Refusal::conflict(format!(
+                "nobody was withdrawn, since job {job} may have renamed them by its sample sheet; wait \
+                 for it or cancel it"
+            ))),
+        }
+    }
+
+    /// Changes the table as an edit says. Returns the edit, with the files that get new marks.
+    pub(crate) fn take_consent(
+        &mut self,
+        edit: &DatasetEdit,
+        change: &ConsentChange,
+    ) -> DatasetEdit {
+        let name = &edit.added.name;
+        match &change.step {
+            Step::Withdraw { ruling, files, members } => {
+                self.remember_former_labels(name, files, members);
+                self.change_persons(name, |persons, _, numbering| {
+                    persons.withdraw(ruling, numbering)
+                });
+            }
+            Step::Readmit(labels) => self
+                .change_persons(name, |persons, _, numbering| persons.readmit(labels, numbering)),
+            Step::Relabel(sheet) => self.relabel(name, sheet.as_ref()),
+            Step::Describe(headers) => self.describe_files(name, headers),
+            Step::Follow => {}
+        }
+        let mut edit = edit.clone();
+        if let Some(entry) = self.datasets.get_mut(name) {
+            entry.last_job_before_consent = Some(JobId(self.last_job));
+            let (_, mismarked) = entry.persons.out_of_step(&entry.dataset.files);
+            let dropped = BTreeSet::from_iter(&edit.edit.remove);
+            let staying = mismarked.into_iter().filter(|file| !dropped.contains(&file.name));
+            edit.added.files = staying.cloned().collect();
+        }
+        edit
+    }
+
+    fn relabel(&mut self, name: &str, sheet: Option<&Sheet>) {
+        let mut moved = Default::default();
+        self.change_persons(name, |persons, entry, numbering| {
+            let news;
+            (moved, news) = persons.relabel(&entry.dataset.files, sheet, numbering);
+            news
+        });
+        for record in self.jobs.values_mut().filter(|record| record.reads.lanes.intersects(&moved))
+        {
+            Arc::make_mut(&mut record.reads).has_recorded_names = false;
+        }
+        let id = self.datasets.get(name).map(Entry::id);
+        self.remember(id.map(sluice_protocol::Fact::Relabel));
+    }
+
+    fn describe_files(&mut self, name: &str, headers: &BTreeMap<String, Vec<DeclaredGroup>>) {
+        let Some(entry) = self.datasets.get_mut(name) else { return };
+        for file in entry.files_mut() {
+            if let Some(groups) = headers.get(&file.name)
+                && !matches!(file.labels.header, Header::Groups(_))
+            {
+                file.labels.header = Header::Groups(groups[..].into());
+            }
+        }
+        self.record_files(name);
+    }
+
+    /// The members that these files have in each delivered version whose output is kept.
+    fn delivered_members(
+        &self,
+        name: &str,
+        files: &[&DataFile],
+    ) -> BTreeMap<JobId, BTreeSet<MemberId>> {
+        let keys = BTreeSet::from_iter(files.iter().filter_map(|file| MemberKey::of(file)));
+        let mut all = BTreeMap::new();
+        for &job in self.jobs.keys().filter(|job| self.remembers_version(**job)) {
+            let version = self.version_of(job).filter(|(store, _)| store.dataset == name);
+            let Some((store, version)) = version else { continue };
+            let members = store.batches().iter().flat_map(|batch| batch.files());
+            let members = members
+                .filter(|(member, key)| keys.contains(key) && version.members.contains(*member));
+            all.insert(job, BTreeSet::from_iter(members.map(|(member, _)| member)));
+        }
+        all.retain(|_, members| !members.is_empty());
+        all
+    }
+
+    /// The rules under which a program would read these data sets now, if its sheet is on record.
+    pub fn label_rules<'a>(
+        &self,
+        program: &Program,
+        datasets: impl IntoIterator<Item = &'a String>,
+    ) -> Arc<LabelRules> {
+        let mut rules = program.labels.as_submitted();
+        for entry in datasets.into_iter().filter_map(|name| self.datasets.get(name)) {
+            rules.withdrawn.extend(entry.persons.withdrawn_names());
+            rules.files.extend(entry.persons.rules());
+        }
+        rules.into()
+    }
+
+    /// Has the blocks deleted of the uploads that an edit has left out.
+    pub(crate) fn discard_withdrawn_uploads(&mut self, DatasetEdit { added, .. }: &DatasetEdit) {
+        let has_withdrawals = |entry: &&Entry| !entry.persons.withdrawn_names().is_empty();
+        let Some(entry) = self.datasets.get(&added.name).filter(has_withdrawals) else { return };
+        let present = entry.files_named(added.files.iter().map(|file| &file.name));
+        let left_out = added
+            .files
+            .iter()
+            .filter(|file| present.get(&file.name).is_none_or(|other| other.hash != file.hash));
+        self.note_removed(&Vec::from_iter(left_out.cloned()));
+    }
+}

@@ -1,0 +1,365 @@
+//! Withdraws persons, and readmits them.
+//!
+//! A withdrawal takes the lanes that the table gives to a name. It is refused while the table may be wrong about that
+//! name, since it drops files for good. Its user can then settle the table, or confirm that it is right.
+
+use super::editor::{Editor, Numbering};
+use super::record::{Basis, FileRecord, Lane, NameHash, Presence};
+use super::{Persons, Place};
+use serde::{Deserialize, Serialize};
+use sluice_protocol::{DataFile, Lanes, Preview, Refusal, Withdraw, name_hash};
+use std::collections::{BTreeMap, BTreeSet};
+
+/// Their hashes go to every worker with each job.
+const MAX_WITHDRAWN: usize = 50_000;
+
+/// What a withdrawal does to the table in which it was planned.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Ruling {
+    names: BTreeSet<NameHash>,
+    /// The lanes of each file that it concerns, as they are afterwards.
+    lanes: BTreeMap<Place, Vec<Lane>>,
+}
+
+impl Ruling {
+    /// The names that it withdraws, perhaps again.
+    pub fn names(&self) -> &BTreeSet<NameHash> {
+        &self.names
+    }
+}
+
+/// A withdrawal that is being planned.
+struct Leaving<'a> {
+    table: &'a Persons,
+    request: &'a Withdraw,
+    names: BTreeMap<NameHash, &'a str>,
+    /// Those of them that nobody has, but that a sheet has replaced in some header.
+    replaced: BTreeSet<NameHash>,
+    files: BTreeMap<Place, &'a DataFile>,
+}
+
+impl Persons {
+    /// Works out a withdrawal from these files, which are all that the data set has. It can be made once the
+    /// preview has no [unread](Preview::unread) files.
+    pub fn plan_withdrawal(
+        &self,
+        files: &[DataFile],
+        request: &Withdraw,
+    ) -> Result<(Ruling, Preview), Refusal> {
+        let names = request.labels.iter().map(|label| (name_hash(label), label.as_str()));
+        let names = BTreeMap::from_iter(names);
+        let new = names.keys().filter(|name| !self.is_withdrawn(**name));
+        if self.withdrawn.len() + new.count() > MAX_WITHDRAWN {
+            return Err(Refusal::too_large(format!(
+                "{MAX_WITHDRAWN} samples at most can be withdrawn from a data set; make a new one"
+            )));
+        }
+        let lanes = self.records.iter().flat_map(FileRecord::certain);
+        let mut replaced = BTreeSet::from_iter(
+            lanes.filter_map(|lane| lane.declared).filter(|name| names.contains_key(name)),
+        );
+        replaced.retain(|name| !self.has_column(*name) && !self.is_withdrawn(*name));
+        let placed = files.iter().filter_map(|file| Some((self.place_of(file)?, file)));
+        let leaving = Leaving { table: self, request, names, replaced, files: placed.collect() };
+        if !request.is_confirmed {
+            leaving.check_files_are_known()?;
+            leaving.check_names_are_plain()?;
+        }
+        Ok(leaving.plan())
+    }
+
+    /// Makes a withdrawal. Returns the withdrawn names that this bears on.
+    pub fn withdraw(&mut self, ruling: &Ruling, numbering: &mut Numbering) -> BTreeSet<NameHash> {
+        let mut editor = Editor::new(self, numbering);
+        ruling.names.iter().for_each(|name| editor.set_withdrawn(*name, true));
+        for (place, lanes) in &ruling.lanes {
+            editor.change(*place, |record, _| {
+                record.lanes.clone_from(lanes);
+                record.is_spared = false;
+            });
+        }
+        &editor.finish() | &ruling.names
+    }
+
+    /// Counts withdrawn persons again. Returns the withdrawn names that this bears on, and theirs.
+    pub fn readmit(
+        &mut self,
+        names: &BTreeSet<String>,
+        numbering: &mut Numbering,
+    ) -> BTreeSet<NameHash> {
+        let has_sheet = self.has_sheet;
+        let mut editor = Editor::new(self, numbering);
+        let names = BTreeSet::from_iter(names.iter().map(|name| editor.spell(name)));
+        names.iter().for_each(|name| editor.set_withdrawn(*name, false));
+        for place in editor.table.with_withdrawn.clone() {
+            editor.change(place, |record, _| {
+                record.unplaced.retain(|name| !names.contains(name));
+                let is_back =
+                    |lane: &&mut Lane| lane.holder.is_some_and(|name| names.contains(&name));
+                for lane in record.lanes.iter_mut().filter(is_back).filter(|lane| lane.is_withdrawn)
+                {
+                    lane.readmit(has_sheet);
+                }
+            });
+        }
+        editor.finish()
+    }
+
+    /// The lanes of each of these persons who has any.
+    pub fn lanes_of(&self, names: &BTreeSet<NameHash>) -> BTreeMap<NameHash, Held> {
+        let mut found = BTreeMap::<_, Vec<_>>::new();
+        for record in &self.records {
+            for lane in record.filled() {
+                if let Some(holder) = lane.holder.filter(|holder| names.contains(holder)) {
+                    found.entry(holder).or_default().push((record, lane));
+                }
+            }
+        }
+        let held = |mut lanes: Vec<(&FileRecord, &Lane)>| {
+            // Who is withdrawn does not get a lane by a header alone, before a withdrawal has seen it.
+            lanes.retain(|(_, lane)| {
+                lane.is_withdrawn || !self.is_withheld(lane) || lane.is_settled()
+            });
+            Held {
+                own: lanes.iter().map(|(_, lane)| lane.id).collect(),
+                undivided: lanes.iter().flat_map(|(_, lane)| lane.within.iter().copied()).collect(),
+                contents: lanes.iter().filter_map(|(record, _)| record.content).collect(),
+            }
+        };
+        found.into_iter().map(|(name, lanes)| (name, held(lanes))).collect()
+    }
+
+    /// Whether it has ever had a file with one of these contents, or may have.
+    pub fn may_have_had(&self, contents: &BTreeSet<sluice_protocol::ContentHash>) -> bool {
+        self.by_content.len() < self.records.len()
+            || contents.iter().any(|content| self.places_of_content(*content).next().is_some())
+    }
+
+    /// Those of these files that are all withdrawn, and those that have other marks than their lanes call for.
+    pub fn out_of_step<'a>(&self, files: &'a [DataFile]) -> (Vec<&'a DataFile>, Vec<&'a DataFile>) {
+        let mut barred = Vec::new();
+        let mut mismarked = Vec::new();
+        for file in files {
+            let Some(record) = self.place_of(file).map(|place| self.record(place)) else {
+                continue;
+            };
+            if record.is_barred() && !record.is_spared {
+                barred.push(file);
+            }
+            if record.marks() != file.labels.withdrawn {
+                mismarked.push(file);
+            }
+        }
+        (barred, mismarked)
+    }
+
+    /// Whether a file may be somebody else's than the table says.
+    pub(super) fn is_in_doubt(&self, record: &FileRecord) -> bool {
+        let is_open = |lane: &Lane| match lane.basis {
+            Basis::Header => self.has_sheet || lane.holder.is_none(),
+            Basis::Disputed(_) | Basis::Suspect => true,
+            Basis::Settled => false,
+        };
+        record.certain().any(is_open) || !record.unplaced.is_empty()
+    }
+
+    pub(super) fn has_column(&self, name: NameHash) -> bool {
+        self.persons.get(&name).is_some_and(|person| person.certain_lanes > 0)
+    }
+}
+
+/// One person's lanes.
+#[derive(Debug, Default)]
+pub struct Held {
+    pub own: Lanes,
+    /// The lanes that those were split from, which may have had others' reads too.
+    pub undivided: Lanes,
+    /// The contents of their files.
+    pub contents: BTreeSet<sluice_protocol::ContentHash>,
+}
+
+impl Leaving<'_> {
+    fn present(&self) -> impl Iterator<Item = (&DataFile, &FileRecord)> {
+        self.files.iter().map(|(place, file)| (*file, self.table.record(*place)))
+    }
+
+    fn is_new(&self, name: NameHash) -> bool {
+        self.names.contains_key(&name) && !self.table.is_withdrawn(name)
+    }
+
+    /// A file of theirs that was overlooked would stay, and one that was taken for theirs would be lost. A header
+    /// that names somebody else will do only for those who go by the names in their own headers.
+    fn check_files_are_known(&self) -> Result<(), Refusal> {
+        let table = self.table;
+        let mut new = self.names.keys().copied().filter(|name| self.is_new(*name)).peekable();
+        if new.peek().is_none() {
+            return Ok(());
+        }
+        let is_renamed = |lane: &Lane| {
+            lane.holder != lane.declared && lane.holder.is_some_and(|name| self.is_new(name))
+        };
+        let goes_by_a_sheet = new.any(|name| !table.persons.contains_key(&name))
+            && self.replaced.is_empty()
+            || table.records.iter().flat_map(FileRecord::certain).any(is_renamed);
+        let may_be_theirs = |lane: &Lane| {
+            let said = if let Basis::Disputed(said) = lane.basis { said } else { None };
+            lane.holder.is_none()
+                || [lane.holder, said].into_iter().flatten().any(|name| self.is_new(name))
+        };
+        let mut open = self.present().filter(|(_, record)| {
+            table.is_in_doubt(record) && (goes_by_a_sheet || record.certain().any(may_be_theirs))
+        });
+        let Some((first, record)) = open.next() else { return Ok(()) };
+        let more = match open.count() {
+            0 => String::new(),
+            count => format!(" and {count} more"),
+        };
+        let advice = match record.certain().any(|lane| lane.holder.is_none()) && !table.has_sheet {
+            true => {
+                "run `sluice data relabel NAME --headers`, which reads the headers, or give that command your --sample-sheet"
+            }
+            false => {
+                "a sample sheet may overrule the header, so first count the whole data set with its sheet, or run `sluice data relabel NAME --sample-sheet FILE`"
+            }
+        };
+        Err(Refusal::conflict(format!(
+            "nobody was withdrawn, since it is not known whose reads are in {}{more}; {advice}; or give \
+             --confirm to go by the names that `sluice data ls NAME --samples` shows",
+            first.name
+        )))
+    }
+
+    /// A name that a sheet has replaced, or that it has given to several, can be meant in two ways.
+    fn check_names_are_plain(&self) -> Result<(), Refusal> {
+        let mut declared = BTreeMap::new();
+        for (place, record) in self.table.places() {
+            let file = self.files.get(&place).map_or("a file that has left", |file| &file.name);
+            for lane in record.certain() {
+                let Some((own, holder)) = lane.declared.zip(lane.holder) else { continue };
+                if self.replaced.contains(&own) {
+                    return Err(Refusal::conflict(format!(
+                        "nobody was withdrawn, since {file} has {} in its header, but a sample sheet \
+                         calls it {}; give that name, or give --confirm to withdraw all reads that \
+                         have this one in their headers",
+                        self.names[&own],
+                        self.table.name_of(holder).unwrap_or("otherwise")
+                    )));
+                } else if self.is_new(holder)
+                    && let (first, first_file) = *declared.entry(holder).or_insert((own, file))
+                    && first != own
+                {
+                    let files = if first_file == file {
+                        file.into()
+                    } else {
+                        format!("{first_file} and {file}")
+                    };
+                    return Err(Refusal::conflict(format!(
+                        "nobody was withdrawn, since a sample sheet has joined as {} reads that have \
+                         different names in {files}; if they are all one person's, give --confirm, and \
+                         otherwise run `sluice data relabel` first",
+                        self.names[&holder]
+                    )));
+                }
+            }
+        }
+        Ok(())
+    }
+
+    /// The name under which a lane is withdrawn, if it is one of theirs.
+    fn taker(&self, record: &FileRecord, lane: &Lane) -> Option<NameHash> {
+        let by_header = |lane: &Lane| {
+            lane.declared.filter(|name| self.replaced.contains(name) && lane.is_certain())
+        };
+        if lane.is_withdrawn || lane.reads == Presence::Empty {
+            return lane.holder.filter(|name| self.names.contains_key(name) && lane.is_withdrawn);
+        }
+        let own = lane.holder.filter(|name| self.names.contains_key(name));
+        // Reads without a group go with those to whose person a sheet gave them.
+        let mut others =
+            record.certain().filter(|other| other.holder == lane.holder).map(by_header);
+        let along = others.next().flatten().filter(|name| others.all(|other| other == Some(*name)));
+        own.or(by_header(lane)).or(along.filter(|_| !lane.is_certain()))
+    }
+
+    fn plan(&self) -> (Ruling, Preview) {
+        let table = self.table;
+        let mut ruling =
+            Ruling { names: self.names.keys().copied().collect(), ..Ruling::default() };
+        let mut preview = Preview::default();
+        let mut found = BTreeSet::new();
+        for (place, record) in table.places() {
+            let file = self.files.get(&place);
+            let name = || file.map(|file| file.name.clone());
+            let is_theirs = record.lanes.iter().any(|lane| self.taker(record, lane).is_some());
+            if file.is_some()
+                && table.is_in_doubt(record)
+                && !(is_theirs && self.request.is_confirmed)
+            {
+                preview.unknown_files.extend(name());
+            } else if is_theirs && let Some(after) = self.after(record, file.copied(), &mut preview)
+            {
+                let theirs = after.withdrawn().filter_map(|lane| lane.holder);
+                let theirs = Vec::from_iter(theirs.filter(|name| self.names.contains_key(name)));
+                match after.is_barred() {
+                    true => preview.dropped_files.extend(name()),
+                    false => preview.kept_files.extend(name().filter(|_| !theirs.is_empty())),
+                }
+                found.extend(theirs);
+                ruling.lanes.insert(place, after.lanes);
+            } else if record
+                .certain()
+                .any(|lane| lane.declared.is_some_and(|own| self.names.contains_key(&own)))
+            {
+                preview.renamed_files.extend(name());
+            }
+        }
+        let strangers =
+            self.names.iter().filter(|(name, _)| self.is_new(**name) && !found.contains(name));
+        preview.strangers = strangers.map(|(_, label)| label.to_string()).collect();
+        (ruling, preview)
+    }
+
+    /// A record after the withdrawal. Whether a file has reads without a group is asked only where it matters: if they
+    /// would be all that is theirs in it, or all that is not.
+    fn after(
+        &self,
+        record: &FileRecord,
+        file: Option<&DataFile>,
+        preview: &mut Preview,
+    ) -> Option<FileRecord> {
+        let mut after = record.clone();
+        let takers = Vec::from_iter(record.lanes.iter().map(|lane| self.taker(record, lane)));
+        let (rest, others) = after.lanes.split_last_mut().expect("a file has a lane for its rest");
+        for (lane, taker) in others.iter_mut().zip(&takers) {
+            // Those who left earlier may have lanes in a file that has come since.
+            let earlier = lane.holder.filter(|_| self.table.is_withheld(lane));
+            if let Some(name) = taker.or(earlier).filter(|_| lane.reads != Presence::Empty) {
+                lane.withdraw_as(name);
+            }
+        }
+        let taker = takers[others.len()];
+        let leaver = taker.or(rest.holder.filter(|_| self.table.is_withheld(rest)));
+        let is_all_out =
+            others.iter().all(|lane| lane.is_withdrawn || lane.reads == Presence::Empty);
+        let is_only_theirs = taker.is_some() && takers[..others.len()].iter().all(Option::is_none);
+        let matters = rest.reads == Presence::Presumed
+            && !rest.is_withdrawn
+            && (is_only_theirs || is_all_out && leaver.is_none());
+        match file.filter(|_| matters).map(|file| (file, self.request.ungrouped.get(&file.name))) {
+            Some((file, None)) => preview.unread.push(file.name.clone()),
+            Some((_, Some(false))) => rest.reads = Presence::Empty,
+            Some((file, Some(true))) => {
+                rest.reads = Presence::Certain;
+                preview.ungrouped_files.extend(leaver.is_none().then(|| file.name.clone()));
+            }
+            // It has left, and can no longer be read.
+            None if matters && is_only_theirs => return None,
+            None if matters => rest.reads = Presence::Empty,
+            None => {}
+        }
+        if let Some(name) = leaver.filter(|_| rest.reads != Presence::Empty) {
+            rest.withdraw_as(name);
+        }
+        Some(after)
+    }
+}

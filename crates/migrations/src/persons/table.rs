@@ -1,0 +1,133 @@
+//! Makes a data set's table of persons from its headers and its withdrawals.
+//!
+//! Version 7 kept the names that a sheet gave only in outputs. So a data set goes by its headers if it is known never
+//! to have had a sheet. Otherwise every file is in dispute, until a night with the sheet or a relabel settles it.
+
+use super::memos::{by_header, by_lines, dropped, unplaced};
+use sluice_catalog::MetaState;
+use sluice_catalog::persons::Imported;
+use sluice_protocol::{ContentHash, FilePart, WithheldFile, name_hash};
+use sluice_v7 as v7;
+use std::collections::{BTreeMap, BTreeSet};
+use v7::protocol::{Attachment, DataFile, NamedBy, TracedFile};
+use v7::sheet_lines::OldSheet;
+
+/// Whether a data set has been counted with a sample sheet.
+#[derive(Clone, Copy, PartialEq)]
+enum Sheet {
+    Never,
+    Possible,
+    Certain,
+}
+
+fn sheet_of(old: &v7::MetaState, entry: &v7::Entry) -> Sheet {
+    let id = entry.id();
+    let latest = old.latest_sheet(&id, |job| job.spoken_for().any(|other| *other == id));
+    let is_recorded = latest.is_some_and(|latest| {
+        matches!(latest.names, NamedBy::Sheet(_))
+            && Some(latest.job) > entry.withdrawals.no_sheet_until
+    });
+    // Only an output has the options of a job that has ended.
+    let has_output = |job: &v7::protocol::JobId| old.datasets.contains_key(&v7::output_name(*job));
+    let mut suspects = old.possible_old_sheets(entry, |_| false).into_iter();
+    match old.old_sheet(entry) {
+        _ if is_recorded => Sheet::Certain,
+        OldSheet::Certain => Sheet::Certain,
+        OldSheet::Possible => Sheet::Possible,
+        OldSheet::None => {
+            match suspects
+                .any(|alike| alike.kind == "variants" && !alike.jobs.iter().any(has_output))
+            {
+                true => Sheet::Possible,
+                false => Sheet::Never,
+            }
+        }
+    }
+}
+
+pub fn convert(old: &v7::MetaState, entry: &v7::Entry, new: &mut MetaState) {
+    let name = &entry.dataset.name;
+    if !matches!(entry.origin, v7::Origin::Client { .. }) || Attachment::is_dataset(name) {
+        return;
+    }
+    let sheet = sheet_of(old, entry);
+    let imported = imported(entry, sheet);
+    new.change_persons(name, |persons, entry, numbering| {
+        // Unfinished jobs still read these.
+        persons.edit([], &Vec::from_iter(entry.retired_files()), numbering);
+        persons.follow(&entry.dataset.files, numbering);
+        persons.import(&imported, &entry.dataset.files, numbering);
+        if sheet != Sheet::Never {
+            persons.dispute_all(numbering);
+        }
+        if sheet == Sheet::Certain {
+            persons.note_sheet();
+        }
+        BTreeSet::new()
+    });
+}
+
+fn imported(entry: &v7::Entry, sheet: Sheet) -> Imported {
+    let mut imported = Imported::default();
+    for (declared, file) in &entry.withdrawals.former {
+        // Nothing will tell any more what a sheet has said of it.
+        let declared = if sheet == Sheet::Never { declared.clone() } else { Vec::new() };
+        imported
+            .former
+            .extend(file.contents.first().map(|content| (ContentHash(content.0), declared)));
+    }
+    for (&label, withdrawal) in &entry.withdrawals.current {
+        let is_by_header = withdrawal.traces_absent || sheet == Sheet::Never;
+        let files = withdrawal.files.iter().filter_map(|file| {
+            Some(withheld(ContentHash(file.contents.first()?.0), label, Some(file), is_by_header))
+        });
+        imported.withdrawn.insert(label, files.collect());
+        let successors = entry.files_without_lines(label).into_iter().filter(|_| !is_by_header);
+        for (file, _) in successors.filter(|(_, replaced)| replaced.is_some()) {
+            imported.marked.push((name_hash(&file.name), label, unplaced(content_of(file))));
+        }
+    }
+    for file in &entry.dataset.files {
+        for &label in &file.labels.withdrawn {
+            let withdrawal = entry.withdrawals.current.get(&label);
+            let is_by_header =
+                sheet == Sheet::Never || withdrawal.is_some_and(|known| known.traces_absent);
+            let name = name_hash(&file.name);
+            let traces = withdrawal.into_iter().flat_map(|withdrawal| &withdrawal.files);
+            let traces = traces.filter(|traced| traced.contents.contains(&file.identity()));
+            let traced =
+                traces.max_by_key(|traced| (!traced.sheet_lines.is_empty(), traced.name == name));
+            let kept = traced.map(|traced| TracedFile { is_dropped: false, ..traced.clone() });
+            imported.marked.push((
+                name,
+                label,
+                withheld(content_of(file), label, kept.as_ref(), is_by_header),
+            ));
+        }
+    }
+    for (file, label, lines) in entry.inherited_sheet_lines() {
+        let groups =
+            lines.iter().filter(|(group, is_theirs)| **is_theirs && **group != name_hash(""));
+        let groups = groups.map(|(group, _)| (FilePart::Group(*group), label));
+        imported.suspected.entry(file).or_insert_with(BTreeMap::new).extend(groups);
+    }
+    imported
+}
+
+fn content_of(file: &DataFile) -> ContentHash {
+    ContentHash(file.identity().0)
+}
+
+fn withheld(
+    content: ContentHash,
+    label: u64,
+    traced: Option<&TracedFile>,
+    is_by_header: bool,
+) -> WithheldFile {
+    match traced {
+        Some(traced) if traced.is_dropped => dropped(content, label),
+        Some(traced) if !traced.sheet_lines.is_empty() => by_lines(content, &traced.sheet_lines),
+        _ if is_by_header => by_header(content, label),
+        _ => unplaced(content),
+    }
+}
