@@ -118,13 +118,73 @@ A simulated lane with the same places and no errors is refused too, since it is 
 
 **One amplicon of many** was excused as the reads that cross a border. That excuse is now denied to files whose sampled reads are piled at a few starts.
 
+## Suspects
+
+**Problem.** Four kinds of copy still counted twice, each with an expected failure: a trimmed part, a trimmed and renamed copy, numbered reads that were trimmed into the next stretch, and an overlap of 1%.
+The plain model added a fifth with seed 2039689027, a read group that was merged from two tiny lanes. Each disguise had needed a rule of its own, since 128 reads that are chosen by their content say little.
+
+| option | why, or why not |
+|---|---|
+| Refuse two files that give a sample one read group. | A spike refused all four, and ten tests' sound files too: lanes with equal IDs, and pieces of one group. |
+| Read both files again if they share a read group. | It is exact, but a night could not do it with an archived file, so the verdict would depend on the plan. Not built. |
+| Sample more reads by their content. | Trimming changes it, and each read costs CRAM a slice's names and qualities. Not built. |
+| Keep four bytes for each of 2,048 reads that cover certain positions. | Chosen (`read_sample/sketch.rs`). A trimmed read covers no position that its original does not, and a stack of reads lies in one slice. |
+
+Two files are *suspects* if they give reads to one sample. That includes all that share a read group, needs nothing new from the header, and holds after `samtools addreplacerg`. Only suspects' sketches are compared whole, by one rule
+(`read_sample/suspects.rs`): they share more marks than chance explains. Chance is measured on the two files, by the marks that each repeats and by those that both have in different places. So binned qualities, amplicons and simulators need no
+exceptions. Pieces by region are told from an overlap at each probe, since the piece that has the position has all of its reads. The sums now also compare each read group with the sum of the sample's other files.
+
+In the tests, an overlap of 1% between files of 100,000 reads is found in at least 97 of 100 tries, and a trimmed and renamed twentieth in all 100. None of 4,140 pairs of lanes and of 150 pairs of pieces is refused.
+
+**Two sound inputs were refused, for one cause.** The checker numbers each lane's reads in the order of their places, and has a deep spot. Two lanes then agree in the name, place and bases of three reads by chance, which showed
+whenever a sheet made them one sample: in 39 of 240 jobs over 36 such lanes, and now in none. Thin amplicons were refused in the same way if a simulator gave each file the same series of qualities. That is the only one of six ways to make up
+qualities that was refused, and the files of the first report are lost. A mark now counts only if the files have it on equal reads at least as often as on different ones.
+
+**Wrong guess.** The first form measured chance only within each file. It refused one sample's lanes in all 48 tries if both had the same series of qualities, which neither repeats.
+
+**Cost.** A sketch has up to 9 kB, beside the sample's 6 kB, in a map output's report and in the ledger. That is the price of this change, until the index below takes both out of a night's way. A night holds the whole sketch only of suspects.
+The seven searches are now one, over the keys of `read_sample/keys.rs`, and a read with a sequencer's name gives two keys where it gave four. Finding a read's core got cheaper, which pays for most of the additional ones.
+
+| input, on one thread | instructions, by cachegrind on a lightly optimized build |
+|---|---|
+| One BAM of 33 MB | +2.6% |
+| The same as CRAM | +1.1% |
+| 200 BAM files of 2,000 reads | −4.8% |
+| 100 of those as CRAM | +2.6% |
+
+The search among 100,000 files took 7.0 s where it took 10.2 s, in one run on a busy machine. Those files had no sketches. A whole night and CRAM of over 16 MiB were not timed.
+
+The rules of the sample stay, since they are all that can compare a file that version 7 has stored. `a_merged_file_is_refused_beside_its_lanes` now expects each of two tiny lanes to be refused, where only the larger was.
+
+## An index for nights
+
+This is not built. The verdict, `overlap`, is a function of two files' records, and a pair is compared only if it shares keys. So a night need look only at its new files.
+
+| What is stored of a file | Bytes | Where | Who reads it |
+|---|---|---|---|
+| Its samples | 8 each | the index | A new file of that sample. |
+| Its general keys: of each sampled read, the content with the qualities, and the name. Also 16 cores. | about 470 keys of 8, and the member | the index, sorted and spread over the homes by key | A new file that has the same key. |
+| Its record: sums, sample and sketch | up to 15,000 | the ledger, by member | A worker that compares it with a new file. |
+
+A mapper sends a new file's record to its home with the pileups, and not to the leader. Its keys are looked up in the index and among the night's other files. A shared sample, or enough shared keys, fetches the other's record. The keys that only
+suspects give, and the sums, need no index, since all records of a new file's samples are fetched. A key that many members have is evidence of nothing, so a look-up takes only the latest few. A file that was relabelled, or let in by `--allow-duplicates`, is new.
+Two kinds of key depend on whether any file lacks a sample's name. A store adds those when its first such file arrives.
+
+All keys follow from the record, so one pass over version 7's ledger makes its index without any read file. Its entries have no sketch, and give no cores. The hashes of the sample are unchanged, and must stay so.
+
+## What no program can tell
+
+**A copy without names and qualities.** Take a lane, drop or trim some reads, number the rest anew and flatten their qualities. A sequencer could have read just those bases at those places from other molecules, and the same tools would then give the same bytes.
+One history has duplicates and the other has none. The same holds for a few numbered reads with flat qualities that two lanes share, and for such a copy under another sample's name, which `lanes_and_twins_pass_at_any_depth` makes as a simulated twin.
+
+**A small overlap.** A night must judge a new file against one that is archived, by what it stored. Let the old file have any subset of n possible reads that differ only in their names, so that the pileups do not tell which. If fewer than n bits were stored, two subsets gave
+the same record. A new file with a read that only one of them has must be refused in one history and counted in the other. So a record that finds every overlap grows with the reads, and a fixed one has a smallest overlap. A job that has both files
+could read them again, but its verdict must be that of a night. The limit depends on the record's size, which is a choice.
+
 ## Left
 
-A smaller overlap is counted twice, and so are the reads that cross the border of touching regions. So is a copy that was aligned to other places, and a part of a FASTA file.
-
-A copy in which every read is trimmed is missed if it lacks the file's first stretch. It is also missed if its reads are renamed too, or if they are merely numbered and trimming moves all the first ones into the next stretch.
-
-No program can tell a copy with flat qualities and numbered reads under another sample's name from a simulated twin. `lanes_and_twins_pass_at_any_depth` makes such a twin, whose reads equal the other's in every field.
+The reads that cross the border of touching regions count twice. So do a copy that was aligned to other places, a part of a FASTA file, and FASTQ that is both trimmed and renamed, which has no positions to choose reads by.
+CRAM of over 256 MiB has at most 64 probes, so that a panel's reads may miss them all, and it is then compared by its sample alone.
 
 The refusal comes when the mapping ends, not when the job begins.
 

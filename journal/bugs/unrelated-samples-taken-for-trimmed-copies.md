@@ -10,4 +10,4 @@
 
 **Test.** `two_samples_of_one_genome_pass_though_their_reads_have_many_lengths`, `a_plate_passes_though_runs_of_its_binned_qualities_agree` and `a_sequencers_names_show_a_copy_that_is_trimmed_into_the_next_stretch`.
 
-**Cost.** A copy whose reads are all both trimmed and renamed counts twice again. One whose numbered reads move into the next stretch still does. Both are known issues, with expected failures in `shared_reads.rs`.
+**Cost.** A copy whose reads are all both trimmed and renamed counts twice again. One whose numbered reads move into the next stretch still does. [The sketch](../same-reads-twice.md#suspects) has since ended both.

@@ -73,7 +73,8 @@ pub use sluice_protocol::{
     name_hash,
 };
 pub use sluice_protocol::{
-    ReadContent, ReadName, ReadPlace, ReadSample, ReadSampler, SequenceFormat,
+    ReadContent, ReadName, ReadPlace, ReadSample, ReadSampler, ReadSketch, ReadSketcher,
+    SequenceFormat,
 };
 pub use sorter::Sorter;
 pub use stages::{

@@ -25,6 +25,7 @@ pub fn reshape(name: Name, new: &mut Value) -> Result<()> {
             new.put("remarks", Value::Option(Some(remarks.into())))?;
             new.remove("supersedes").map(drop)
         }
+        "FileReads" => new.set("sketch", &sluice_protocol::ReadSketch::default()),
         _ => Ok(()),
     }
 }

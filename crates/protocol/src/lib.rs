@@ -83,6 +83,7 @@ pub use memo::*;
 pub use profile::*;
 pub use quorum::*;
 pub use read_sample::{ReadContent, ReadName, ReadPlace, ReadSample, ReadSampler};
+pub use read_sample::{ReadSketch, ReadSketcher, Suspects};
 pub use refusal::*;
 pub use request::*;
 pub use roster::{Absent, RollCall, RosterEdit, Storage};

@@ -11,7 +11,7 @@ use super::{Changes, Members, Subset, Update, Version, malformed, summarizer};
 use crate::tasks::catching_panics;
 use crate::{Cautions, Failure, Job, PartBytes, PartitionContext, Result};
 use rustc_hash::{FxBuildHasher, FxHashMap};
-use sluice_protocol::{Baseline, Findings, Review, ReviewOrder, compare_reads};
+use sluice_protocol::{Baseline, Findings, Review, ReviewOrder, Suspects, compare_reads};
 use std::collections::{BTreeMap, BTreeSet, HashSet};
 use std::io::Write;
 
@@ -92,10 +92,19 @@ fn refuse_confusions(job: &dyn Job, cautions: &Cautions, entries: &[Entry<'_>]) 
     for entry in entries {
         if job.refuses_equal_inputs() || entry.is_named_after_file || by_groups.is_some() {
             let mut reads = entry.reads()?;
+            reads.sketch.abridge();
             if let Some((job, note)) = by_groups.zip(entry.notes()?.first()) {
                 reads.named_by_group = job.named_by_group(entry.name, note);
             }
             files.push((entry.name, reads));
+        }
+    }
+    if job.refuses_equal_inputs() {
+        let suspects = Suspects::among(files.iter().map(|(_, reads)| reads));
+        for ((_, reads), entry) in files.iter_mut().zip(entries) {
+            if suspects.include(reads) {
+                reads.sketch = entry.reads()?.sketch;
+            }
         }
     }
     compare_reads(&files, job.refuses_equal_inputs()).map_err(Failure::Fatal)

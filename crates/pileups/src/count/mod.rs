@@ -22,7 +22,7 @@ pub use read::{
     UNMAPPED, pack,
 };
 
-use crate::input::{Group, Header, Samples};
+use crate::input::{Format, Group, Header, Samples};
 use crate::note::{Note, marks};
 use crate::options::MapOptions;
 use crate::reference::{PageCache, Reference};
@@ -34,7 +34,7 @@ use kernel::Kernel;
 use order::ReadOrder;
 use plain::Precedent;
 use sampling::Sampling;
-use sluice_mapreduce::{Emit, Failure, InputSplit, Result};
+use sluice_mapreduce::{Emit, Failure, FileReads, InputSplit, Result};
 use std::cell::Cell;
 use std::fmt::Display;
 use std::ops::Range;
@@ -110,13 +110,12 @@ pub struct Counter<'a> {
 }
 
 impl<'a> Counter<'a> {
-    /// The file's format seldom takes more than `bits_per_base`.
     pub fn new(
         options: &'a MapOptions<'a>,
         reference: &'a Reference,
         header: &'a Header,
         split: &InputSplit<'a>,
-        bits_per_base: u64,
+        format: Format,
         out: &'a mut dyn Emit,
     ) -> Counter<'a> {
         if split.range.start == 0 {
@@ -146,7 +145,7 @@ impl<'a> Counter<'a> {
             last_sample: Samples::UNGROUPED,
             next_region: Cell::default(),
             fingerprints: Fingerprints::new(&header.samples, header.read_groups.len()),
-            sampling: Sampling::new(options, reference, header, split.file_bytes, bits_per_base),
+            sampling: Sampling::new(options, reference, header, split.file_bytes, format),
         }
     }
 
@@ -272,7 +271,7 @@ impl<'a> Counter<'a> {
         };
         let content = self.sampling.content(read, place, group, reference)?;
         self.sampling.sampler.count(&content);
-        if !self.sampling.sampler.wants(&content) {
+        if !self.sampling.wants(&content, span) {
             return self.fingerprints.add(read, place, group, true, details);
         }
         let details = details()?;
@@ -381,7 +380,8 @@ impl<'a> Counter<'a> {
         if self.saw_ungrouped {
             out.label(&samples.names[Samples::UNGROUPED as usize]);
         }
-        out.reads(self.fingerprints.finish(self.saw_ungrouped, self.sampling.sampler.finish()));
+        let (sample, sketch) = self.sampling.finish();
+        out.reads(FileReads { sketch, ..self.fingerprints.finish(self.saw_ungrouped, sample) });
         out.note(Note::write(
             self.options,
             self.file,

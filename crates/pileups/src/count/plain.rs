@@ -76,7 +76,7 @@ impl Counter<'_> {
                 Ok(())
             };
             let content = self.sampling.content(&read, place, group, reference)?;
-            let is_sampled = counts && self.sampling.sampler.wants(&content);
+            let is_sampled = counts && self.sampling.wants(&content, stretch.len() as u32);
             // A lane's earliest reads, and the sampled ones of CRAM, need details that only their reader can give.
             if is_sampled && (read.name == b"*" || matches!(read.qualities, Qualities::Low { .. }))
                 || self.fingerprints.add(&read, place, group, counts, || Err(())).is_err()

@@ -1,11 +1,13 @@
-//! Draws the [`ReadSample`] of a split from the reads that count.
+//! Draws the [`ReadSample`] and the [`ReadSketch`] of a split from the reads that count.
 
 use super::fingerprints::{Details, hash_of_content};
 use super::read::{Operation, REVERSE, Read, pack};
-use crate::input::{Group, Header, ReadGroup};
+use crate::input::{Format, Group, Header, ReadGroup};
 use crate::options::MapOptions;
 use crate::reference::Reference;
-use sluice_mapreduce::{ReadContent, ReadPlace, ReadSample, ReadSampler, Result};
+use sluice_mapreduce::{
+    ReadContent, ReadPlace, ReadSample, ReadSampler, ReadSketch, ReadSketcher, Result,
+};
 use std::sync::Arc;
 
 /// Appends the codes of so many bases of a read's contig, from a position on.
@@ -15,6 +17,7 @@ impl<F: FnMut(u64, usize, &mut Vec<u8>) -> Result<()>> ReferenceCodes for F {}
 
 pub struct Sampling {
     pub sampler: ReadSampler,
+    sketcher: ReadSketcher,
     /// By the [number](Group::number) of the read group.
     owners: Vec<u64>,
     /// See [`Reference::ranks`].
@@ -26,13 +29,13 @@ pub struct Sampling {
 }
 
 impl Sampling {
-    /// For a file of this size, whose format seldom takes more than so many bits for a base.
+    /// For a file of this size and format.
     pub fn new(
         options: &MapOptions<'_>,
         reference: &Reference,
         header: &Header,
         file_bytes: u64,
-        bits_per_base: u64,
+        format: Format,
     ) -> Sampling {
         let Header { samples, read_groups, .. } = header;
         // Pooled people stay different people, whose reads may be numbered alike.
@@ -44,9 +47,11 @@ impl Sampling {
         owners.extend(read_groups.iter().zip(samples.by_group(read_groups)).map(owner));
         // Nothing tells how much of the file lies in the regions.
         let counted_bytes = if options.regions.is_some() { 0 } else { file_bytes };
-        let sampler = ReadSampler::new(counted_bytes, bits_per_base);
+        let sampler = ReadSampler::new(counted_bytes, format.bits_per_base());
+        let costly_positions = matches!(format, Format::Cram).then(|| reference.bases());
         Sampling {
             sampler,
+            sketcher: ReadSketcher::new(file_bytes, format.bits_per_base(), costly_positions),
             owners,
             ranks: reference.ranks(),
             cigar: Vec::new(),
@@ -115,10 +120,26 @@ impl Sampling {
         Ok(())
     }
 
-    /// Adds a read that the sampler wants.
+    /// Whether a read that spans so many positions is to be [added](Self::add).
+    #[inline(always)]
+    pub fn wants(&self, content: &ReadContent, span: u32) -> bool {
+        self.sampler.wants(content) || self.sketcher.wants(content.place, span)
+    }
+
+    /// Adds a read that it wants.
     #[cold]
     pub fn add(&mut self, read: &Read<'_>, content: &ReadContent, span: u32, details: &Details) {
-        self.sampler.add(content, span, details.name, details.qualities_of(read), None);
+        let qualities = details.qualities_of(read);
+        if self.sampler.wants(content) {
+            self.sampler.add(content, span, details.name, qualities, None);
+        }
+        if self.sketcher.wants(content.place, span) {
+            self.sketcher.add(content, span, details.name, qualities);
+        }
+    }
+
+    pub fn finish(self) -> (ReadSample, ReadSketch) {
+        (self.sampler.finish(), self.sketcher.finish())
     }
 }
 

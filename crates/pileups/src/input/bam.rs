@@ -40,7 +40,7 @@ pub fn map(
         job.reference.get()?,
         &header,
         &counted,
-        super::Format::Bam.bits_per_base(),
+        super::Format::Bam,
         out,
     );
     if split.range.start == 0 && !chunks.is_everything() && job.options.proved.lacks(split) {

@@ -133,7 +133,8 @@ fn count(
     let header =
         Header::new(Some(job.0), &SplitReader::new(split), HEADER.as_bytes(), None, 0).unwrap();
     let (mut said, mut single, end) = (Said::default(), 0, padded.len() - PADDING);
-    let mut counter = Counter::new(job.0, job.1, &header, split, 8, &mut said).with_simd(simd);
+    let mut counter =
+        Counter::new(job.0, job.1, &header, split, super::Format::Bam, &mut said).with_simd(simd);
     let mut records = Records::new(padded, 0..end, end, 2);
     while let Some(read) = records.next() {
         single += 1;

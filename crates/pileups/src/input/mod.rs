@@ -48,7 +48,8 @@ pub struct Mapper<'a> {
     pub reference: &'a LazyReference,
 }
 
-enum Format {
+#[derive(Clone, Copy)]
+pub(crate) enum Format {
     Bam,
     Cram,
     Sam,
@@ -56,7 +57,7 @@ enum Format {
 
 impl Format {
     /// About twice what a base usually takes, with its share of all else in the file.
-    fn bits_per_base(self) -> u64 {
+    pub(crate) fn bits_per_base(self) -> u64 {
         match self {
             Format::Bam => 12,
             Format::Cram => 5,
@@ -97,15 +98,7 @@ fn pass_over(
     split: &InputSplit<'_>,
     out: &mut dyn Emit,
 ) -> Result<RecordBoundaries> {
-    Counter::new(
-        &job.options,
-        job.reference.get()?,
-        header,
-        split,
-        Format::Bam.bits_per_base(),
-        out,
-    )
-    .finish()?;
+    Counter::new(&job.options, job.reference.get()?, header, split, Format::Bam, out).finish()?;
     Ok(split.exact_boundaries())
 }
 

@@ -32,14 +32,8 @@ pub fn map(
     }
     file.reads_ahead = true;
 
-    let mut counter = Counter::new(
-        &job.options,
-        job.reference.get()?,
-        &header,
-        split,
-        super::Format::Sam.bits_per_base(),
-        out,
-    );
+    let mut counter =
+        Counter::new(&job.options, job.reference.get()?, &header, split, super::Format::Sam, out);
     let needs_mates = job.options.pileup.count_mates_once;
     let (mut offset, mut builder) = (header.end, ReadBuilder::default());
     if split.range.start >= header.end {

@@ -4,10 +4,11 @@
 //! taken for the same if their qualities agree too, if only in their course, or their names within one owner, or if nearly all of one
 //! file's contents are the other's. journal/same-reads-twice.md says why each rule is as it is.
 
-use super::{ABSENT, Owned, ReadPlace, ReadSample, SampledRead, name_key, trimmed};
+use super::keys::pairs_to_compare;
+use super::suspects::share_reads;
+use super::{ABSENT, Owned, ReadPlace, ReadSample, SampledRead, trimmed};
 use crate::FileReads;
-use std::collections::{HashMap, HashSet};
-use xxhash_rust::xxh3::xxh3_64_with_seed;
+use std::collections::HashSet;
 
 /// So many contents must agree in their names alone, or in their qualities alone.
 const MIN_AGREEING: usize = 3;
@@ -30,86 +31,18 @@ const NEAR_POSITIONS: u32 = 16;
 const MIN_TELLING_STEPS: u32 = 64;
 
 /// The numbers of two files that have the same reads.
-///
-/// Files are sorted by what they might share, and each is compared only with the next that has the same. So the
-/// work grows with the number of files, and not with that of their pairs, and needs no limit.
 pub fn find_overlap(files: &[&FileReads]) -> Option<[usize; 2]> {
-    let mut files_of = HashMap::<u64, u32>::new();
-    for (owner, _) in files.iter().flat_map(|file| &file.sample.by_owner) {
-        *files_of.entry(*owner).or_default() += 1;
-    }
-    let has_several = |owner: u64| files_of.get(&owner).is_some_and(|files| *files > 1);
-    let has_unnamed = files.iter().any(|file| file.named_after_file.is_some());
-    let given = |mark: u32| (mark != ABSENT).then_some(u64::from(mark));
-    let mut pairs = [
-        neighbours(files, 1, |_| true, |_, read| given(read.qualities)),
-        neighbours(files, 1, has_several, |owner, read| Some(given(read.name)? ^ owner)),
-        neighbours(files, MIN_BY_CONTENT / 2, has_several, |owner, _| Some(owner)),
-        neighbours(files, MIN_BY_CONTENT / 2, |_| true, |_, read| given(read.name)),
-        neighbours(files, MIN_BY_CONTENT / 2, |_| has_unnamed, |_, _| Some(0)),
-        neighbours_by(files, 2, |file| marks_by_stretch(file, |_, read| given(read.core))),
-        neighbours_by(files, MIN_AGREEING, |file| {
-            marks_by_stretch(file, |owner, read| match has_unnamed || read.has_unique_name {
-                true => given(read.name),
-                false => given(read.name).filter(|_| has_several(owner)).map(|name| name ^ owner),
-            })
-        }),
-    ]
-    .concat();
-    pairs.sort_unstable();
-    pairs.dedup();
-    pairs.into_iter().find(|pair| Pair::new(pair.map(|file| Side::new(files[file]))).overlaps())
+    pairs_to_compare(files).into_iter().find(|pair| overlap(pair.map(|file| files[file])))
 }
 
-/// The pairs of files that are next to each other among those with one content and one mark, at least `times`.
-fn neighbours(
-    files: &[&FileReads],
-    times: usize,
-    takes_owner: impl Fn(u64) -> bool,
-    mark: impl Fn(u64, &SampledRead) -> Option<u64>,
-) -> Vec<[usize; 2]> {
-    let entry = |(owner, read): Owned| {
-        Some(xxh3_64_with_seed(&read.rank.to_le_bytes(), mark(owner, &read)?))
+/// The verdict on two files, which depends on nothing else.
+fn overlap(files @ [ours, theirs]: [&FileReads; 2]) -> bool {
+    let is_theirs = |(owner, _): &(u64, _)| {
+        theirs.sample.by_owner.binary_search_by_key(owner, |(other, _)| *other).is_ok()
     };
-    neighbours_by(files, times, |file| {
-        file.reads().filter(|(owner, _)| takes_owner(*owner)).filter_map(entry).collect()
-    })
-}
-
-/// A hash of each sampled read's mark and stretch, which trimming seldom changes. A unique name needs no stretch.
-fn marks_by_stretch(
-    file: &ReadSample,
-    mark: impl Fn(u64, &SampledRead) -> Option<u64>,
-) -> Vec<u64> {
-    let entry = |(owner, read): Owned| {
-        let (contig, stretch, _) = name_key(read.place, 0);
-        let stretch = if read.has_unique_name { 0 } else { stretch };
-        Some(xxh3_64_with_seed(
-            [contig, stretch].map(u32::to_le_bytes).as_flattened(),
-            mark(owner, &read)?,
-        ))
-    };
-    file.reads().chain(file.by_name.iter().copied()).filter_map(entry).collect()
-}
-
-/// The pairs of files that are next to each other among those that give one hash, at least `times`.
-fn neighbours_by(
-    files: &[&FileReads],
-    times: usize,
-    hashes: impl Fn(&ReadSample) -> Vec<u64>,
-) -> Vec<[usize; 2]> {
-    // An entry is a hash, with the file's number in its lowest bits.
-    let (mut entries, mask) = (Vec::new(), files.len().next_power_of_two() as u64 - 1);
-    for (number, file) in (0..).zip(files) {
-        entries.extend(hashes(&file.sample).into_iter().map(|hash| hash & !mask | number));
-    }
-    entries.sort_unstable();
-    entries.dedup();
-    let alike = entries.windows(2).filter(|pair| pair[0] ^ pair[1] <= mask);
-    let mut pairs = Vec::from_iter(alike.map(|pair| [0, 1].map(|at| (pair[at] & mask) as u32)));
-    pairs.sort_unstable();
-    let frequent = pairs.chunk_by(PartialEq::eq).filter(|same| same.len() >= times);
-    frequent.map(|same| same[0].map(|file| file as usize)).collect()
+    let have_one_sample = ours.sample.by_owner.iter().any(is_theirs);
+    Pair::new(files.map(Side::new)).overlaps()
+        || share_reads([&ours.sketch, &theirs.sketch], have_one_sample)
 }
 
 /// One of two files that are compared.
@@ -301,6 +234,19 @@ impl<'a> Pair<'a> {
             || self.sides.iter().any(is_covered) && same.iter().all(|found| found.is_single())
     }
 
+    /// Whether the files have more such marks on different contents than on the same. A simulator may number each
+    /// file's reads alike, or give them the same series of qualities, and then a few of those meet by chance.
+    fn agree_by_chance(&self, same: &[&Match], mark: fn(&SampledRead) -> u32) -> bool {
+        let [ours, theirs] = self
+            .sides
+            .each_ref()
+            .map(|side| HashSet::<_>::from_iter(side.reads.iter().map(|(_, read)| mark(read))));
+        let agreeing = self.matching(|found| found.agrees(mark) == Some(true));
+        let met = HashSet::<_>::from_iter(agreeing.iter().map(|found| mark(&found.reads[0].1)));
+        let is_astray = |mark: &&u32| **mark != ABSENT && !met.contains(mark);
+        ours.intersection(&theirs).filter(is_astray).count() > same.len()
+    }
+
     /// Distinctive qualities tell a read from all others, whoever it is said to be of.
     fn same_by_qualities(&self) -> Option<Vec<&Match>> {
         let same = self.matching(|found| found.qualities() == Some(true));
@@ -311,7 +257,8 @@ impl<'a> Pair<'a> {
         let may_be_chance =
             same.len() < MIN_AGREEING && same.iter().all(|found| found.is_named_apart());
         let is_likely = self.are_enough(&same) && same.len() > others.len() && !may_be_chance;
-        (is_proved || is_likely).then_some(same)
+        let is_chance = || self.agree_by_chance(&same, |read| read.qualities);
+        ((is_proved || is_likely) && !is_chance()).then_some(same)
     }
 
     /// Binned qualities still rise and fall where the original ones do. A simulated twin's do so no more than
@@ -338,7 +285,13 @@ impl<'a> Pair<'a> {
             };
         let [same, others] =
             [true, false].map(|agree| self.matching(|found| verdict(found) == Some(agree)));
-        (self.are_enough(&same) && same.len() > others.len()).then_some(same)
+        // A merge of numbered lanes has each name many times, but then far more of them agree.
+        let is_chance = || {
+            same.len() < MIN_BY_CONTENT
+                && !same.iter().any(|found| found.reads[0].1.has_unique_name)
+                && self.agree_by_chance(&same, |read| read.name)
+        };
+        (self.are_enough(&same) && same.len() > others.len() && !is_chance()).then_some(same)
     }
 
     /// Of the contents that one lane has once, another has at most about a third once too. A copy has nearly

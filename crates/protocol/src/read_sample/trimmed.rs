@@ -17,10 +17,20 @@ const MIN_SPAN: u32 = 25;
 
 /// The hash of the core of a read's qualities or bases, if they vary enough to have one.
 pub fn core_of(letters: &[u8]) -> u32 {
-    let varies =
-        |run: &&[u8]| run.windows(2).filter(|pair| pair[0] != pair[1]).count() >= CORE_LETTERS / 2;
-    let hashes = letters.windows(CORE_LETTERS).filter(varies).map(xxhash_rust::xxh3::xxh3_64);
-    hashes.min().map_or(ABSENT, |hash| hash as u32)
+    let changes_at = |index: usize| usize::from(letters[index] != letters[index + 1]);
+    if letters.len() < CORE_LETTERS {
+        return ABSENT;
+    }
+    let mut changes: usize = (0..CORE_LETTERS - 2).map(changes_at).sum();
+    let mut least = None;
+    for (start, run) in letters.array_windows::<CORE_LETTERS>().enumerate() {
+        changes += changes_at(start + CORE_LETTERS - 2);
+        if changes >= CORE_LETTERS / 2 {
+            least = Some(xxhash_rust::xxh3::xxh3_64(run).min(least.unwrap_or(u64::MAX)));
+        }
+        changes -= changes_at(start);
+    }
+    least.map_or(ABSENT, |hash| hash as u32)
 }
 
 /// How many positions a read lacks at each end of a longer one, if it lies within that.

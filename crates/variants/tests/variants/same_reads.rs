@@ -86,10 +86,38 @@ fn a_merged_file_is_refused_beside_its_lanes() {
     lane(&bench, "E", 5, false);
     lane(&bench, "F", 9, false);
     bench.shell("samtools merge -o both.bam E.bam F.bam");
-    assert_twice(&bench, "--pooled", &["both.bam", "F.bam"]);
-    let named = ["F.bam and ", "both.bam have the same reads", "--allow-duplicates"];
+    for lane in ["E.bam", "F.bam"] {
+        assert_twice(&bench, "--pooled", &["both.bam", lane]);
+    }
+    let named = ["E.bam and ", "both.bam have the same reads", "--allow-duplicates"];
     bench.refuses("--pooled", &["both.bam", "E.bam", "F.bam"], &named);
     assert_eq!(bench.run("", &["both.bam", "E.bam", "F.bam"]).unwrap().samples().len(), 3);
+}
+
+#[test]
+fn tiny_lanes_are_refused_beside_their_merge_though_its_other_reads_hide_them() {
+    let bench = bench!();
+    let write = |file: &str, reads: &[(char, usize, char)]| {
+        let read = |(name, position, group): &(char, usize, char)| {
+            format!(
+                "{name}{position}\t0\tone\t{position}\t60\t4M\t*\t0\t0\tAGGT\tIIII\tRG:Z:{group}\n"
+            )
+        };
+        let groups = "@RG\tID:g\tSM:s\n@RG\tID:h\tSM:s\n";
+        let reads = String::from_iter(reads.iter().map(read));
+        bench.write(file, format!("{SMALL_HEADER}{groups}{reads}"));
+    };
+    let lanes = [1, 5, 9, 13].map(|position| ('r', position, 'g'));
+    write("lane1.sam", &lanes[..2]);
+    write("lane2.sam", &lanes[2..]);
+    for group in ['g', 'h'] {
+        let others = [1, 5, 9, 13].map(|position| ('x', position, group));
+        write("others.sam", &others);
+        write("merged.sam", &[lanes, others].concat());
+        bench.run("", &["lane1.sam", "lane2.sam", "others.sam"]).unwrap();
+        bench.refuses("", &["lane1.sam", "lane2.sam", "merged.sam"], &["merged.sam", "same reads"]);
+        assert_twice(&bench, "", &["lane2.sam", "merged.sam"]);
+    }
 }
 
 #[test]

@@ -219,9 +219,7 @@ fn a_trimmed_copy_is_refused() {
     }
 }
 
-/// This is expected to fail: see the known issues.
 #[test]
-#[should_panic = "it was counted twice"]
 fn a_trimmed_copy_without_the_start_of_its_file_is_refused() {
     let mut bench = bench!();
     simulate(&bench, "all", &["s"], 19_900, [0, 0]);
@@ -237,25 +235,16 @@ fn assert_both_refused(bench: &mut Bench, starts: usize, [one, other]: [&str; 2]
     assert_verdict(bench, &["one.sam", "other.sam"], false, other);
 }
 
-/// An expected failure can be skipped only by a panic.
-fn bench_or_panic() -> Bench {
-    Bench::new().expect("without the tools, nothing shows if it was counted twice")
-}
-
-/// This is expected to fail: see the known issues.
 #[test]
-#[should_panic = "it was counted twice"]
 fn files_that_share_a_hundredth_of_their_reads_are_refused() {
     let halves = ["awk '/^@/ || NR % 200 <= 100'", "awk '/^@/ || NR % 200 >= 100'"];
-    assert_both_refused(&mut bench_or_panic(), 19_900, halves);
+    assert_both_refused(&mut bench!(), 19_900, halves);
 }
 
-/// This is expected to fail: see the known issues.
 #[test]
-#[should_panic = "it was counted twice"]
 fn a_trimmed_copy_with_other_names_is_refused() {
     let copy = format!("{} | {RENAME}", crop(0, 5));
-    assert_both_refused(&mut bench_or_panic(), 19_900, ["cat", &copy]);
+    assert_both_refused(&mut bench!(), 19_900, ["cat", &copy]);
 }
 
 /// Puts an amplicon where a crop moves it over position 512.
@@ -268,11 +257,9 @@ fn a_sequencers_names_show_a_copy_that_is_trimmed_into_the_next_stretch() {
     assert_both_refused(&mut bench, 4, [&original, &format!("{original} | {}", crop(22, 0))]);
 }
 
-/// This is expected to fail: see the known issues.
 #[test]
-#[should_panic = "it was counted twice"]
 fn numbered_reads_that_are_trimmed_into_the_next_stretch_are_refused() {
-    assert_both_refused(&mut bench_or_panic(), 4, [MOVE, &format!("{MOVE} | {}", crop(22, 0))]);
+    assert_both_refused(&mut bench!(), 4, [MOVE, &format!("{MOVE} | {}", crop(22, 0))]);
 }
 
 #[test]
@@ -442,5 +429,55 @@ fn a_shared_amplicon_is_found_though_some_reads_have_errors() {
         }
         assert_verdict(&mut bench, &["left.sam", "right.sam"], false, &format!("panel {seed}"));
         assert_verdict(&mut bench, &["left.sam", "rest.sam"], true, &format!("panel {seed}"));
+    }
+}
+
+#[test]
+fn a_trimmed_copy_with_other_names_is_refused_at_any_depth_in_any_format() {
+    let mut bench = bench!();
+    for starts in [1, 4, 1000, 19_900] {
+        simulate(&bench, "numbered", &["s"], starts, [0, 0]);
+        bench.shell("sed s/^r/SRR1234567./ numbered.sam > named.sam");
+        for last_step in ["cat", CRAM, UNGROUP, "sed s/SM:s/SM:other/"] {
+            bench.shell(&format!("{} numbered.sam | {RENAME} | {last_step} > copy", crop(8, 12)));
+            for original in ["numbered.sam", "named.sam"] {
+                let what = format!("{starts} starts, {original}, {last_step}");
+                assert_verdict(&mut bench, &[original, "copy"], false, &what);
+            }
+        }
+    }
+}
+
+#[test]
+fn pieces_of_one_read_group_pass_whether_they_are_chunks_or_regions() {
+    let mut bench = bench!();
+    for starts in [4, 1000, 19_900] {
+        simulate(&bench, "all", &["s"], starts, [0, 0]);
+        for names in ["cat", "sed s/^r/SRR1234567./", FLATTEN] {
+            for piece in ["NR % 4", "int(NR / 600)", "int($4 / 70) % 4"] {
+                bench.shell(&format!(
+                    "for number in 0 1 2 3; do
+                        {names} all.sam | awk -v number=$number '/^@/ || {piece} == number' > $number.sam
+                    done"
+                ));
+                let what = format!("{starts} starts, {names}, {piece}");
+                assert_verdict(&mut bench, &["0.sam", "1.sam", "2.sam", "3.sam"], true, &what);
+            }
+        }
+    }
+}
+
+#[test]
+fn thin_amplicons_pass_though_each_file_has_the_same_series_of_qualities() {
+    let mut bench = bench!();
+    let spread = r"awk -v OFS='\t' '!/^@/ { $4 = 1 + ($4 - 1) * 200 } 1'";
+    for (seed, amplicons) in (0..).zip([8, 20, 40, 60, 90].repeat(3)) {
+        for other in ["s", "t"] {
+            simulate(&bench, "one", &["s"], amplicons, [seed, seed]);
+            simulate(&bench, "two", &[other], amplicons, [seed + 50, seed]);
+            bench.shell(&format!("{spread} one.sam > a.sam; {spread} two.sam | {RENAME} > b.sam"));
+            let what = format!("seed {seed}, {amplicons} amplicons of s and {other}");
+            assert_verdict(&mut bench, &["a.sam", "b.sam"], true, &what);
+        }
     }
 }

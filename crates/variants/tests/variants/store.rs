@@ -435,7 +435,7 @@ fn a_version_that_was_stored_in_the_first_form_is_still_read() {
         std::fs::write(path("third"), postcard::to_stdvec(&fresh).unwrap()).unwrap();
     }
     // The second form's ledger has a sample of each file's reads, and its batches say what they were merged from.
-    // The third's has the lane map of each file.
+    // The third's has the lane map and the sketch of each file.
     let [stored, second, latest]: [Parts; 3] = ["first", "second", "third"]
         .map(|form| postcard::from_bytes(&std::fs::read(path(form)).unwrap()).unwrap());
     for format in ["vcf", "sites", "new-samples", "changes"] {

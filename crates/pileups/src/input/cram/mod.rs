@@ -82,14 +82,7 @@ fn map_with(
     let workspace =
         &Workspace { memory_bytes: memory_bytes - batch_bytes, ..split.workspace.clone() };
     let rest = InputSplit { range: split.range.clone(), workspace, ..*split };
-    let counter = Counter::new(
-        &job.options,
-        reference,
-        &header,
-        &rest,
-        super::Format::Cram.bits_per_base(),
-        out,
-    );
+    let counter = Counter::new(&job.options, reference, &header, &rest, super::Format::Cram, out);
     let slices = SliceCounter::new(job, reference, &header, counter);
     let mut reader = BatchReader::new(slices, simd, batch_bytes);
     let known = split.first.or((split.range.start <= header.end).then_some(header.end));

@@ -1,3 +1,5 @@
+mod sketches;
+
 use super::*;
 use crate::{FileReads, compare_reads};
 

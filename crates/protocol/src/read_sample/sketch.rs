@@ -1,0 +1,345 @@
+//! Four bytes for each of up to 2,048 reads, by which two files of one sample are compared thoroughly.
+//!
+//! Each position has a *level*: 1 for every second one, 2 for every fourth, and so on. A read's *probe* is the position of
+//! the highest level that it covers, and a sketch has the reads of the highest probes. That choice needs neither names nor
+//! qualities, which CRAM is slow to give, and neither renaming nor trimming changes much about it. It takes whole stacks
+//! of reads, so that it touches few slices.
+//!
+//! Of each read it keeps the probe and a *mark*. That is a hash of the first that the read has of these: a sequencer's
+//! name, a [core](super::trimmed) of qualities, or just its whole record.
+//!
+//! As with a [`ReadSample`](super::ReadSample), a file's sketch is the same however the file is split.
+
+use super::{ABSENT, ReadContent, ReadName, ReadPlace, SMALL_FILE_BYTES, trimmed};
+use serde::{Deserialize, Serialize};
+use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
+
+/// Two files that share a hundredth of their reads then have 20 marks in common.
+const MAX_MARKS: usize = 2048;
+/// So many cores are kept apart. They show a renamed copy, and are all that is compared between samples.
+const MAX_CORES: usize = 128;
+/// A file whose reads lie in a few places may miss all high probes. It gives so many reads of lower ones.
+const MIN_READS: u64 = 48;
+/// A large CRAM file has at most so many probes in the whole reference, since each costs a slice's names and qualities.
+const MAX_COSTLY_PROBES: u64 = 64;
+/// A CRAM file of fewer bytes has few splits, so each can afford to look for [`MIN_READS`].
+const FEW_SPLITS_BYTES: u64 = 256 << 20;
+/// So many cores are keys, by which a file is paired with one of another sample.
+const KEYS: usize = 16;
+/// A probe has its contig's number above so many bits.
+const POSITION_BITS: u32 = 34;
+const LEVELS: usize = POSITION_BITS as usize;
+
+/// Reads are chosen in this order: by falling level, and then by mark.
+pub(super) type Priority = u32;
+
+const MARK_BITS: u32 = 24;
+/// The priority that comes after those of all reads.
+const UNLIMITED: Priority = (LEVELS as u32) << MARK_BITS;
+
+/// The priority that comes after those of this level and the higher ones.
+fn end_of_level(level: u32) -> Priority {
+    (LEVELS as u32 - level) << MARK_BITS
+}
+
+/// What is kept of a read.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) struct MarkedRead {
+    pub probe: u64,
+    pub mark: u32,
+}
+
+impl MarkedRead {
+    /// Whether the mark is of a whole record, which lanes may share if their reads are merely numbered.
+    pub fn is_plain(&self) -> bool {
+        self.mark % 2 == 1
+    }
+
+    pub fn priority(&self) -> Priority {
+        end_of_level(self.probe.trailing_zeros() + 1) | self.mark
+    }
+}
+
+/// The probe of a read that spans so many positions.
+#[inline(always)]
+fn probe_of(place: ReadPlace, span: u32) -> u64 {
+    // Each contig has its probes elsewhere, and none has them at the round numbers where users cut regions.
+    let offset = place.contig.wrapping_add(1).wrapping_mul(0x9e37_79b9);
+    let before = u64::from(place.position) + u64::from(offset);
+    let last = before + u64::from(span.max(1));
+    let level = (before ^ last).ilog2();
+    u64::from(place.contig) << POSITION_BITS | last >> level << level
+}
+
+/// All reads of some kind that come before a limit.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub(super) struct Marks {
+    pub limit: Priority,
+    /// The lowest level among them.
+    shift: u8,
+    /// By probe, the step from the last probe and the mark. Only suspects are ever unpacked.
+    #[serde(with = "as_bytes")]
+    packed: Vec<u8>,
+}
+
+impl Marks {
+    fn pack(mut draft: Draft) -> Marks {
+        draft.reads.sort_unstable();
+        let shift = draft.reads.iter().map(|read| read.probe.trailing_zeros()).min().unwrap_or(0);
+        let mut packed = Vec::new();
+        let mut last_probe = 0;
+        for read in draft.reads {
+            let [mark @ .., _] = read.mark.to_le_bytes();
+            let step = (read.probe - last_probe) >> shift;
+            packed = postcard::to_extend(&(step, mark), packed).expect("a vector can grow");
+            last_probe = read.probe;
+        }
+        Marks { limit: draft.limit, shift: shift as u8, packed }
+    }
+
+    /// Whether no read of the file was left out for want of room.
+    pub fn is_complete(&self) -> bool {
+        self.limit == UNLIMITED
+    }
+
+    /// Its reads, by probe. Bytes that no mapper writes are passed over.
+    pub fn unpack(&self) -> Vec<MarkedRead> {
+        let mut reads = Vec::new();
+        let mut rest = &self.packed[..];
+        let mut probe = 0u64;
+        while let Ok(((step, [low, middle, high]), after)) =
+            postcard::take_from_bytes::<(u64, [u8; 3])>(rest)
+        {
+            probe = probe.saturating_add(step.wrapping_shl(self.shift.into()));
+            if probe.trailing_zeros() < POSITION_BITS {
+                reads.push(MarkedRead { probe, mark: u32::from_le_bytes([low, middle, high, 0]) });
+            }
+            rest = after;
+        }
+        reads
+    }
+}
+
+/// Serde would copy a vector byte by byte, and a night decodes every file's.
+mod as_bytes {
+    use serde::de::{Deserializer, Error, SeqAccess, Visitor};
+
+    pub fn serialize<S: serde::Serializer>(bytes: &[u8], out: S) -> Result<S::Ok, S::Error> {
+        out.serialize_bytes(bytes)
+    }
+
+    pub fn deserialize<'de, D: Deserializer<'de>>(input: D) -> Result<Vec<u8>, D::Error> {
+        struct Bytes;
+        impl<'de> Visitor<'de> for Bytes {
+            type Value = Vec<u8>;
+
+            fn expecting(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+                f.write_str("bytes")
+            }
+
+            fn visit_bytes<E: Error>(self, bytes: &[u8]) -> Result<Vec<u8>, E> {
+                Ok(bytes.to_vec())
+            }
+
+            fn visit_seq<A: SeqAccess<'de>>(self, mut bytes: A) -> Result<Vec<u8>, A::Error> {
+                std::iter::from_fn(|| bytes.next_element().transpose()).collect()
+            }
+        }
+        input.deserialize_bytes(Bytes)
+    }
+}
+
+/// [`Marks`] in the making.
+struct Draft {
+    limit: Priority,
+    reads: Vec<MarkedRead>,
+}
+
+impl Draft {
+    fn new() -> Draft {
+        Draft { limit: UNLIMITED, reads: Vec::new() }
+    }
+
+    fn of_both(one: &Marks, other: &Marks) -> Draft {
+        Draft { limit: one.limit.min(other.limit), reads: [one.unpack(), other.unpack()].concat() }
+    }
+
+    fn add(&mut self, read: MarkedRead, most: usize) {
+        if read.priority() < self.limit {
+            self.reads.push(read);
+        }
+        if self.reads.len() >= 2 * most {
+            self.prune(self.limit, most);
+        }
+    }
+
+    /// Keeps only so many reads, and none from this limit on.
+    fn prune(&mut self, limit: Priority, most: usize) {
+        self.limit = self.limit.min(limit);
+        if self.reads.len() > most {
+            let (_, beyond, _) = self.reads.select_nth_unstable_by_key(most, MarkedRead::priority);
+            self.limit = self.limit.min(beyond.priority());
+        }
+        self.reads.retain(|read| read.priority() < self.limit);
+    }
+}
+
+/// Which levels a file's splits take, whatever their reads.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+struct Floor {
+    /// Lower levels are taken only while there are too few reads.
+    level: u32,
+    min_reads: u64,
+}
+
+/// Stands for the reads that count in some splits of one file.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ReadSketch {
+    floor: Floor,
+    /// The number of reads of each level, from the highest down to the lowest that is taken. A sketch that was never drawn has none.
+    reads_by_level: Vec<u64>,
+    pub(super) marks: Marks,
+    pub(super) cores: Marks,
+}
+
+impl ReadSketch {
+    /// Whether it has no reads, as when an earlier release has mapped the file.
+    pub fn is_absent(&self) -> bool {
+        self.reads_by_level.is_empty()
+    }
+
+    /// Adds the sketch of other splits of the file.
+    pub fn absorb(&mut self, other: &ReadSketch) {
+        if self.is_absent() {
+            self.clone_from(other);
+        } else if !other.is_absent() {
+            let levels = self.reads_by_level.iter().zip(&other.reads_by_level).take(LEVELS);
+            let sums = Vec::from_iter(levels.map(|(ours, theirs)| ours.saturating_add(*theirs)));
+            let both = ReadSketcher {
+                floor: self.floor,
+                lowest_level: (LEVELS - sums.len()) as u32,
+                reads_by_level: sums,
+                marks: Draft::of_both(&self.marks, &other.marks),
+                cores: Draft::of_both(&self.cores, &other.cores),
+            };
+            *self = both.finish();
+        }
+    }
+
+    /// Drops what only [suspects](super::Suspects) need, which is nearly all of it.
+    pub fn abridge(&mut self) {
+        self.marks = Marks::default();
+    }
+
+    /// A few hashes, some of which a trimmed and renamed copy has too.
+    pub(super) fn keys(&self) -> Vec<u64> {
+        let mut reads = self.cores.unpack();
+        if reads.len() > KEYS {
+            reads.select_nth_unstable_by_key(KEYS, MarkedRead::priority);
+        }
+        let key = |read: &MarkedRead| xxh3_64_with_seed(&read.mark.to_le_bytes(), read.probe);
+        reads.iter().take(KEYS).map(key).collect()
+    }
+}
+
+/// Makes the [`ReadSketch`] of a split. The reads that it [wants](Self::wants) are [added](Self::add).
+pub struct ReadSketcher {
+    floor: Floor,
+    lowest_level: u32,
+    reads_by_level: Vec<u64>,
+    marks: Draft,
+    cores: Draft,
+}
+
+impl ReadSketcher {
+    /// For a file of this size, in a format that seldom takes more than so many bits for a base. If the
+    /// format is slow to give names and qualities, `costly_positions` is the length of the reference.
+    pub fn new(file_bytes: u64, bits_per_base: u64, costly_positions: Option<u64>) -> ReadSketcher {
+        // If there is a probe at every nth position, one base in n lies on a probe.
+        let bases = file_bytes.saturating_mul(8) / bits_per_base;
+        let level_of = |step: u64| step.max(1).ilog2().min(POSITION_BITS - 1);
+        let level = level_of(bases / MAX_MARKS as u64);
+        let floor = match costly_positions.filter(|_| file_bytes >= SMALL_FILE_BYTES) {
+            Some(positions) => Floor {
+                level: level.max(level_of(2 * positions / MAX_COSTLY_PROBES)),
+                min_reads: if file_bytes < FEW_SPLITS_BYTES { MIN_READS } else { 0 },
+            },
+            None => Floor { level, min_reads: MIN_READS },
+        };
+        let mut sketcher = ReadSketcher {
+            floor,
+            lowest_level: 0,
+            reads_by_level: vec![0; LEVELS],
+            marks: Draft::new(),
+            cores: Draft::new(),
+        };
+        sketcher.drop_needless_levels();
+        sketcher
+    }
+
+    /// Whether a read that spans so many positions may belong in the sketch.
+    #[inline(always)]
+    pub fn wants(&self, place: ReadPlace, span: u32) -> bool {
+        probe_of(place, span).trailing_zeros() >= self.lowest_level
+    }
+
+    /// Adds a read that it wants.
+    pub fn add(&mut self, read: &ReadContent, span: u32, name: Option<ReadName>, qualities: &[u8]) {
+        let probe = probe_of(read.place, span);
+        self.reads_by_level[LEVELS - 1 - probe.trailing_zeros() as usize] += 1;
+        // Mates have one name, and may cover one probe.
+        let marked = |hash: u64, is_plain: bool| {
+            let hash = xxh3_64_with_seed(&hash.to_le_bytes(), read.is_reverse.into());
+            MarkedRead { probe, mark: (hash >> (64 - MARK_BITS)) as u32 & !1 | u32::from(is_plain) }
+        };
+        let core = Some(trimmed::core_of(qualities)).filter(|core| *core != ABSENT);
+        let core = core.map(|core| marked(core.into(), false));
+        core.into_iter().for_each(|core| self.cores.add(core, MAX_CORES));
+        match (name, core) {
+            (Some(name), _) if name.is_unique => {
+                self.marks.add(marked(name.hash, false), MAX_MARKS);
+            }
+            (_, Some(core)) => self.marks.add(core, MAX_MARKS),
+            (Some(name), None) => {
+                let record = name.hash ^ read.hash.rotate_left(32) ^ xxh3_64(qualities);
+                self.marks.add(marked(record, true), MAX_MARKS);
+            }
+            (None, None) => {}
+        }
+        self.drop_needless_levels();
+    }
+
+    fn drop_needless_levels(&mut self) {
+        let mut higher_reads = 0u64;
+        let is_needed = |(reads, level): &(&u64, u32)| {
+            let wanted = match *level >= self.floor.level {
+                true => MAX_MARKS as u64,
+                false => self.floor.min_reads,
+            };
+            let is_needed = higher_reads < wanted;
+            higher_reads = higher_reads.saturating_add(**reads);
+            is_needed
+        };
+        let levels = self.reads_by_level.iter().zip((0..POSITION_BITS).rev());
+        let needed = levels.take_while(is_needed).count();
+        self.reads_by_level.truncate(needed);
+        self.lowest_level = (LEVELS - needed) as u32;
+    }
+
+    /// The sketch of all that it has been given.
+    pub fn finish(mut self) -> ReadSketch {
+        self.drop_needless_levels();
+        if self.reads_by_level.iter().all(|reads| *reads == 0) {
+            return ReadSketch::default();
+        }
+        let limit = end_of_level(self.lowest_level);
+        self.marks.prune(limit, MAX_MARKS);
+        self.cores.prune(limit, MAX_CORES);
+        ReadSketch {
+            floor: self.floor,
+            reads_by_level: self.reads_by_level,
+            marks: Marks::pack(self.marks),
+            cores: Marks::pack(self.cores),
+        }
+    }
+}
