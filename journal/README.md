@@ -155,7 +155,7 @@ These ten, in this order, explain most of the design. They use today's names and
 - [One queue for all copies, and stand-ins as ordinary blobs](one-repair-queue.md)
 - [Tests that lost strength](tests-that-lost-strength.md)
 - [Watching a `stream` script without changing it](watching-shells.md)
-- [Whose a file is](whose-a-file-is.md)
+- [Whose a file is](whose-a-file-is.md), and [recording it](recorded-persons.md)
 
 ## Former names
 

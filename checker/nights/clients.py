@@ -19,6 +19,8 @@ GUEST = "guest"
 # Every sample's name matches this, so that she can be looked for on a disk.
 SAMPLE_NAME = re.compile(rb"donor-\d+-z")
 MAX_FILES = 20
+# The owner and the reader may have different sheets for a moment, and then undo each other's relabels.
+MAX_RELABELS = 6
 
 Step = Callable[[Random], None]
 
@@ -32,7 +34,8 @@ class Cohort:
         self.sheet: dict[str, str] = {}
         self.ever_had: set[str] = set()
         self.withdrawn: set[str] = set()
-        self.has_had_sheet = False
+        # The lines of each sheet that a night has had.
+        self.sheets: set[str] = set()
         # The names that a sheet has given to the reads of others.
         self.lent: set[str] = set()
         self.nights: list[Night] = []
@@ -162,17 +165,28 @@ class Cohort:
         if night.subset:
             words += ["--samples", ",".join(night.subset)]
         if night.sheet:
-            self.has_had_sheet = True
             sheet = folder / f"{token}.tsv"
             groups = [(file, sample) for file, lanes in self.files.items() for sample in lanes]
             lines = [f"{file}\tg{sample}\t{night.sheet.get(file, sample)}\n" for file, sample in groups]
             sheet.write_text("file\tread_group\tsample\n" + "".join(lines))
+            self.sheets.add("".join(lines))
             words += ["--sample-sheet", sheet, "--allow-unused-lines"]
         return words + [f"--since={night.since or 'none'}"] * (night.since is not None)
 
+    def start(self, verb: str, night: Night, *flags: str | Path) -> Call:
+        """A sheet that moves reads which another sheet has named is refused, until the owner has relabelled them."""
+        for _ in range(MAX_RELABELS):
+            words = self.words(night)
+            call = self.lab.insist(verb, *words, *flags)
+            if call.get("job") or "that are recorded as" not in call.get("error", "") or len(self.sheets) < 2:
+                break
+            with self.lab.acting_as(self.owner):
+                self.lab.insist("data", "relabel", self.name, "--sample-sheet", words[words.index("--sample-sheet") + 1])
+        return call
+
     def run(self, night: Night, flags: list[str]) -> None:
         output = new_output(self.lab)
-        call = self.lab.insist("run", *self.words(night), *flags, "-o", output)
+        call = self.start("run", night, *flags, "-o", output)
         night.job, night.accepted = call.get("job"), call.end
         if night.job:
             note_delivery(self.lab, call, night.job, output, night.tells_changes)
@@ -181,7 +195,7 @@ class Cohort:
     def run_and_be_killed(self, random: Random, night: Night, flags: list[str]) -> None:
         """The delivery is killed. Either a new try takes it over, or the next night must make up for it."""
         lab, output = self.lab, new_output(self.lab)
-        call = lab.insist("submit", *self.words(night), *flags)
+        call = self.start("submit", night, *flags)
         night.job, night.accepted = call.get("job"), call.end
         if night.job:
             if random.random() < 0.1:

@@ -76,14 +76,12 @@ class MorningCohort(Cohort):
         return call
 
     def by_the_headers(self, *words: str) -> Call:
-        """After a night with a sheet, a withdrawal may ask whose the files are. A night without one tells it."""
-        flags: list[str] = []
-        for _ in range(3):
-            with self.lab.acting_as(self.owner):
-                call = self.lab.insist(*words, *flags)
-            if not (self.has_had_sheet and "--names-of" in call.get("error", "")):
-                break
-            flags = [f"--names-of={self.plain_night(tells_changes=False).job}"]
+        """After a night with a sheet, a withdrawal may ask whose the newer files are. Their headers are right."""
+        with self.lab.acting_as(self.owner):
+            call = self.lab.insist(*words)
+            error = call.get("error", "")
+            if self.sheets and ("not known whose reads" in error or "may have renamed them" in error):
+                call = self.lab.insist(*words, "--confirm")
         return call
 
     def withdraw(self, sample: str) -> None:

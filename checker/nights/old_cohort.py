@@ -113,8 +113,6 @@ class OldCohort(MorningCohort):
         self.plain_night(True, {hers: her, his: him})
         with lab.acting_as(self.owner):
             call = lab.insist("data", "withdraw", self.name, her)
-            if "--names-of" in call.get("error", ""):
-                call = lab.insist("data", "withdraw", self.name, her, f"--names-of={self.nights[-1].job}")
         lab.note(Edit(str(call), True, call.status, call.get("error")))
         self.files = {file: lanes for file, lanes in self.files.items() if file != hers}
         lab.note(Holding(self.name, call.start, call.end, self.counted()))

@@ -165,17 +165,35 @@ class Cluster:
         """
         return table_of_samples(self._ask(["data", "ls"], [name], {"samples": True})["samples"])
 
-    # `outputs` is off by default: see --outputs in crates/sluice/src/data.rs, and journal/samples-not-files.md.
+    # `outputs` and `confirm` are off by default: see their flags in crates/sluice/src/data.rs, and journal/samples-not-files.md.
     def withdraw(
-        self, name: str, samples: str | Iterable[str], *, outputs: bool = False, names_of: Job | int | None = None
+        self,
+        name: str,
+        samples: str | Iterable[str],
+        *,
+        outputs: bool = False,
+        confirm: bool = False,
+        names_of: Job | int | None = None,
     ) -> dict[str, Any]:
         """Leaves samples out of all later jobs. With `outputs`, it also deletes those that are certain to hold them.
 
         Returns what `sluice data withdraw --json` prints. Its `outputs` lists each job that holds any of them, or may.
-        If jobs disagree on whose a file is, `names_of` is the job that is right.
+        With `confirm` it goes ahead though a sample sheet has replaced a name or joined several under it, or may overrule
+        a header. `names_of` does the same if that job's names are the recorded ones.
         """
         listed = [samples] if isinstance(samples, str) else samples
-        return self._ask(["data", "withdraw"], [name, *listed], {"outputs": outputs, "names_of": names_of})
+        options = {"outputs": outputs, "confirm": confirm, "names_of": names_of}
+        return self._ask(["data", "withdraw"], [name, *listed], options)
+
+    # `headers` is off by default: see --headers in crates/sluice/src/data.rs, and journal/recorded-persons.md.
+    def relabel(
+        self, name: str, sample_sheet: str | os.PathLike[str] | None = None, *, headers: bool = False, token: str | None = None
+    ) -> dict[str, Any]:
+        """Records the samples that a sheet gives a data set's files, or with `headers` those in their headers.
+
+        Returns what `sluice data relabel --json` prints. Its `moves` say whose the reads were.
+        """
+        return self._ask(["data", "relabel"], [name], {"sample_sheet": sample_sheet, "headers": headers, "token": token})
 
     def readmit(self, name: str, samples: str | Iterable[str]) -> None:
         """Undoes `withdraw`. The files that it has dropped must be added anew."""

@@ -81,6 +81,18 @@ class Client(unittest.TestCase):
         self.cluster.readmit("people", third)
         self.assertEqual(self.cluster.samples("people")["withdrawn"].to_pylist(), [False, False])
 
+    def test_a_relabel_says_whose_the_reads_were(self) -> None:
+        self.cluster.put("tubes", Path("cohort").glob("*.bam"))
+        first, second, third = self.cluster.samples("tubes")["sample"].to_pylist()
+        Path("joined.csv").write_text(f"sample,file\nAda,{first}.bam\nAda,{second}.bam\n{third},{third}.bam\n")
+        moves = self.cluster.relabel("tubes", "joined.csv")["moves"]
+        self.assertEqual({(move["from"], move["to"]) for move in moves}, {(first, "Ada"), (second, "Ada")})
+        with self.assertRaisesRegex(sluice.SluiceError, "has joined as Ada"):
+            self.cluster.withdraw("tubes", "Ada")
+        dropped = self.cluster.withdraw("tubes", "Ada", confirm=True)["dropped_files"]
+        self.assertEqual(dropped, [f"{first}.bam", f"{second}.bam"])
+        self.assertEqual(self.cluster.relabel("tubes", headers=True)["moved"], 0)
+
     def test_coverage_and_statistics_have_a_row_for_each_sample(self):
         covered = self.cluster.put("covered", Path("cohort").glob("*.bam"))
         job = self.cluster.submit("variants", covered, reference="cohort/reference.fa", deliver="changes")

@@ -126,11 +126,11 @@ impl MetaState {
             ));
         }
         let mut request = request.clone();
+        let names = BTreeSet::from_iter(request.labels.iter().map(|label| name_hash(label)));
         if let Some(job) = request.names_of {
-            self.check_names_are_recorded(entry, job)?;
+            self.check_names_are_recorded(entry, job, &names)?;
             request.is_confirmed = true;
         }
-        let names = BTreeSet::from_iter(request.labels.iter().map(|label| name_hash(label)));
         if !request.is_confirmed {
             self.check_no_sheet_is_pending(entry, &names)?;
         }
@@ -146,8 +146,13 @@ impl MetaState {
         Ok((Step::Withdraw { ruling, files, members: request.members }, preview))
     }
 
-    /// Refuses to take a job's names for the recorded ones, unless they are.
-    fn check_names_are_recorded(&self, entry: &Entry, job: JobId) -> Result<(), Refusal> {
+    /// Refuses a job by which these names may stand for other reads than a withdrawal would take.
+    fn check_names_are_recorded(
+        &self,
+        entry: &Entry,
+        job: JobId,
+        names: &BTreeSet<u64>,
+    ) -> Result<(), Refusal> {
         let name = &entry.dataset.name;
         let record = self.jobs.get(&job).filter(|record| record.is_committed());
         let record =
@@ -155,7 +160,7 @@ impl MetaState {
         let is_by_headers =
             record.is_some_and(|record| record.spec.program.labels.names == NamedBy::Files);
         if record.is_some_and(|record| record.reads.has_recorded_names)
-            || is_by_headers && !entry.persons.overrules_a_header()
+            || is_by_headers && names.iter().all(|name| entry.persons.goes_by_headers(*name))
         {
             return Ok(());
         }

@@ -18,8 +18,16 @@ enum Known {
     Not,
 }
 
-/// The read groups of a header, each with its sample.
-type Groups = Vec<(FilePart, Option<NameHash>)>;
+/// The shared files whose headers were wrong about a withdrawn person, or may have been. A file that is made from one of
+/// them has other bytes, and the same fault.
+#[derive(Default)]
+struct Misnamed {
+    /// By the parts in their headers, each with its sample.
+    by_header: BTreeMap<Vec<(FilePart, Option<NameHash>)>, Place>,
+    by_name: BTreeMap<NameHash, Place>,
+    /// The persons of whom it is not known which reads they had there.
+    unplaced: BTreeSet<NameHash>,
+}
 
 impl Persons {
     /// Refuses more files than can be recorded.
@@ -115,14 +123,18 @@ impl Persons {
         }
     }
 
-    /// The shared files in which a withdrawn person's reads have another name in the header, by their groups.
-    fn misnamed_shared_files(&self) -> BTreeMap<Groups, Place> {
+    fn misnamed_shared_files(&self) -> Misnamed {
         let is_misnamed = |lane: &Lane| lane.is_certain() && lane.declared != lane.holder;
-        let misnamed = self.with_withdrawn.iter().filter(|place| {
-            let record = self.record(**place);
-            record.is_shared() && record.withdrawn().any(is_misnamed)
-        });
-        misnamed.map(|place| (self.record(*place).groups(), *place)).collect()
+        let mut misnamed = Misnamed::default();
+        for &place in &self.with_withdrawn {
+            let record = self.record(place);
+            misnamed.unplaced.extend(&record.unplaced);
+            if record.is_shared() && record.withdrawn().any(is_misnamed) {
+                misnamed.by_header.insert(record.groups(), place);
+                misnamed.by_name.insert(record.name, place);
+            }
+        }
+        misnamed
     }
 }
 
@@ -133,7 +145,7 @@ impl<'a> Editor<'a> {
         }
     }
 
-    fn enter(&mut self, file: &'a DataFile, misnamed: &BTreeMap<Groups, Place>) {
+    fn enter(&mut self, file: &'a DataFile, misnamed: &Misnamed) {
         let name = name_hash(&file.name);
         let known = self.table.known(file);
         self.take_out(name);
@@ -156,9 +168,7 @@ impl<'a> Editor<'a> {
             for other in Vec::from_iter(others) {
                 self.withdraw_as_in(place, other);
             }
-            if let Some(&earlier) = misnamed.get(&self.table.record(place).groups()) {
-                self.suspect_as_in(place, earlier);
-            }
+            self.suspect(place, misnamed);
         }
     }
 
@@ -195,23 +205,32 @@ impl<'a> Editor<'a> {
         }
     }
 
-    fn suspect_as_in(&mut self, place: Place, earlier: Place) {
-        let earlier = self.table.record(earlier).clone();
+    /// Puts those lanes of a new file in doubt that may repeat an earlier header's fault. That only refuses jobs, and
+    /// never takes anything from anybody.
+    fn suspect(&mut self, place: Place, misnamed: &Misnamed) {
+        let record = self.table.record(place);
+        let earlier =
+            misnamed.by_header.get(&record.groups()).or(misnamed.by_name.get(&record.name));
+        let earlier = earlier.map(|earlier| self.table.record(*earlier));
+        let mut declared = record.certain().filter_map(|lane| lane.declared);
+        let unplaced = declared.find(|name| misnamed.unplaced.contains(name) && record.is_shared());
+        let suspect = |lane: &Lane| {
+            let old = earlier.and_then(|earlier| earlier.lane(lane.part));
+            let old = old.filter(|old| old.is_withdrawn && lane.declared != old.holder);
+            let is_open = lane.is_certain() && !lane.is_settled();
+            old.and_then(|old| old.holder).or(unplaced).filter(|_| is_open)
+        };
+        let suspects = Vec::from_iter(record.lanes.iter().map(suspect));
         self.change(place, |record, _| {
-            let open =
-                record.lanes.iter_mut().filter(|lane| lane.is_certain() && !lane.is_settled());
-            for lane in open {
-                if let Some(withdrawn) = earlier.lane(lane.part).filter(|old| old.is_withdrawn) {
-                    lane.holder = withdrawn.holder;
-                    lane.basis = Basis::Suspect;
-                }
+            for (lane, name) in record.lanes.iter_mut().zip(suspects) {
+                lane.basis = name.map_or(lane.basis, Basis::Suspect);
             }
         });
     }
 }
 
 impl FileRecord {
-    fn groups(&self) -> Groups {
+    fn groups(&self) -> Vec<(FilePart, Option<NameHash>)> {
         let groups = self.lanes.iter().filter(|lane| lane.part != FilePart::Rest);
         groups.map(|lane| (lane.part, lane.declared)).collect()
     }

@@ -24,7 +24,7 @@ pub use record::NameHash;
 pub use sheets::Reading;
 pub use withdrawal::{Held, Ruling};
 
-use record::{Basis, FileRecord, Lane};
+use record::{FileRecord, Lane};
 use serde::{Deserialize, Serialize};
 use sluice_protocol::{ContentHash, DataFile, Lanes, PersonId, Whose, name_hash};
 use std::collections::{BTreeMap, BTreeSet};
@@ -88,10 +88,11 @@ impl Persons {
         self.has_sheet
     }
 
-    /// Whether any file is recorded otherwise than its header says.
-    pub fn overrules_a_header(&self) -> bool {
-        let mut lanes = self.present.values().flat_map(|place| self.record(*place).certain());
-        lanes.any(|lane| lane.holder != lane.declared)
+    /// Whether a confirmed withdrawal of this name takes just the reads that have it in their headers.
+    pub fn goes_by_headers(&self, name: NameHash) -> bool {
+        let mut lanes = self.records.iter().flat_map(FileRecord::certain);
+        !self.has_column(name)
+            || lanes.all(|lane| (lane.holder == Some(name)) == (lane.declared == Some(name)))
     }
 
     /// Differs after any change.
@@ -187,10 +188,9 @@ impl Persons {
         let has_withdrawn_name = |lane: &Lane| {
             self.is_withheld(lane) || lane.declared.is_some_and(|name| self.is_withdrawn(name))
         };
-        let is_suspect = |lane: &Lane| lane.basis == Basis::Suspect;
         record.is_present
             && (record.has_withdrawn()
-                || record.filled().any(|lane| has_withdrawn_name(lane) || is_suspect(lane))
+                || record.filled().any(|lane| has_withdrawn_name(lane) || lane.is_suspect())
                 || record.is_split())
     }
 

@@ -136,8 +136,7 @@ impl Persons {
                 record.split_off(&Vec::from_iter(parts.keys().copied()), || numbering.lane());
                 for lane in record.lanes.iter_mut().filter(|lane| !lane.is_withdrawn) {
                     if let Some(name) = parts.get(&lane.part) {
-                        lane.holder = Some(*name);
-                        lane.basis = Basis::Suspect;
+                        lane.basis = Basis::Suspect(*name);
                     }
                 }
             });
@@ -178,8 +177,7 @@ impl Editor<'_> {
     }
 
     fn dispute(&mut self, is_meant: impl Fn(&Lane) -> bool) {
-        let is_open =
-            |lane: &Lane| !lane.is_withdrawn && lane.basis != Basis::Suspect && is_meant(lane);
+        let is_open = |lane: &Lane| !lane.is_withdrawn && !lane.is_suspect() && is_meant(lane);
         let records = self.table.places().filter(|(_, record)| record.lanes.iter().any(is_open));
         for place in Vec::from_iter(records.map(|(place, _)| place)) {
             self.change(place, |record, _| {

@@ -67,9 +67,9 @@ pub(super) enum Basis {
     Header,
     /// A sheet that is not on record has said otherwise, or may have. It gave this name, if that is known.
     Disputed(Option<NameHash>),
-    /// A file with the very same read groups had a withdrawn person's reads here, under another's name.
-    /// No job may count it without a line for this group.
-    Suspect,
+    /// It may be this withdrawn person's, since the header of a file that this one follows was wrong about that person,
+    /// or may have been. No job may count it unless its sheet says.
+    Suspect(NameHash),
     /// A sheet or a withdrawal has settled it. Only a relabel overrules that.
     Settled,
 }
@@ -115,6 +115,10 @@ impl Lane {
 
     pub fn is_settled(&self) -> bool {
         self.basis == Basis::Settled
+    }
+
+    pub fn is_suspect(&self) -> bool {
+        matches!(self.basis, Basis::Suspect(_))
     }
 
     pub fn give_to(&mut self, holder: NameHash) {

@@ -6,7 +6,7 @@
 
 use super::Persons;
 use super::editor::{Editor, Numbering};
-use super::record::{Detail, FileRecord, Lane, NameHash, Presence};
+use super::record::{Basis, Detail, FileRecord, Lane, NameHash, Presence};
 use super::sheets::{Lines, Named};
 use sluice_protocol::{DataFile, FilePart, Lanes, Move, Preview, Refusal, Sheet, name_hash};
 use std::collections::BTreeSet;
@@ -30,8 +30,7 @@ impl Persons {
         let mut preview = Preview::default();
         for Named { file, place, lines } in &named {
             let mut record = self.record(*place).clone();
-            let is_open =
-                |lane: &Lane| lane.holder.is_none() || lane.basis == super::Basis::Suspect;
+            let is_open = |lane: &Lane| lane.holder.is_none() || lane.is_suspect();
             let lacks_name =
                 |lane: &Lane| is_open(lane) && self.line_for(&record, lane, lines).is_none();
             let is_blind = record.detail < Detail::Groups
@@ -117,7 +116,7 @@ impl Persons {
                     lane.give_to(to);
                     // A later sheet may still overrule a header.
                     if sheet.is_none() && !is_withdrawn {
-                        lane.basis = super::Basis::Header;
+                        lane.basis = Basis::Header;
                     }
                 }
                 record.place_the_unplaced();
@@ -164,7 +163,7 @@ impl Persons {
                     file.name
                 ))),
                 _ if lane.is_withdrawn => Ok(None),
-                None if lane.basis == super::Basis::Suspect && lines.name_the_file() => Ok(None),
+                None if lane.is_suspect() && lines.name_the_file() => Ok(None),
                 // With a line for the whole file, it stays its withdrawn person's.
                 None if lines.rest.is_some() => Ok(None),
                 line => Ok(line.or(declared)),

@@ -150,14 +150,16 @@ impl Persons {
     }
 
     /// The name that a sheet means for a lane. The line for a whole file is not meant for the reads of a withdrawn
-    /// person who shares it, since a sheet need not keep that person's lines.
+    /// person who shares it and has no line, since a sheet need not keep that person's lines.
     pub(super) fn line_for<'a>(
         &self,
         record: &FileRecord,
         lane: &Lane,
         lines: &Lines<'a>,
     ) -> Option<&'a str> {
-        let is_passed_over = self.is_withheld(lane) && record.is_shared();
+        let is_passed_over = self.is_withheld(lane)
+            && record.is_shared()
+            && !lane.holder.is_some_and(|holder| lines.gives_reads_to(holder));
         lines.groups.get(&lane.part).copied().or(lines.rest.filter(|_| !is_passed_over))
     }
 
@@ -169,8 +171,7 @@ impl Persons {
         files: &[DataFile],
     ) -> Result<(), Refusal> {
         let is_open = |lane: &Lane| {
-            lane.basis == Basis::Suspect
-                && self.is_withheld(lane)
+            matches!(lane.basis, Basis::Suspect(name) if self.is_withdrawn(name) && !lines.gives_reads_to(name))
                 && !lines.groups.contains_key(&lane.part)
         };
         let is_unnamed = |lane: &Lane| {
@@ -179,7 +180,7 @@ impl Persons {
                 && self.line_for(record, lane, lines).is_none()
         };
         let why = if record.lanes.iter().any(is_open) {
-            "has the read groups of a file in which a sheet gave one of them to a withdrawn sample"
+            "has a read group that may have been a withdrawn sample's in an earlier file"
         } else if !record.unplaced.iter().all(|name| lines.gives_reads_to(*name)) {
             "has a sample that an earlier release has withdrawn without recording its read groups"
         } else if record.has_withdrawn() && record.certain().any(is_unnamed) {
@@ -346,7 +347,7 @@ impl Persons {
                     _ if lane.is_settled() => (lane.holder, lane.basis),
                     _ if is_vague || name.is_none() => (lane.holder, Basis::Disputed(None)),
                     _ if is_trial && name == lane.holder => (lane.holder, lane.basis),
-                    _ if is_trial && lane.basis == Basis::Suspect => (lane.holder, lane.basis),
+                    _ if is_trial && lane.is_suspect() => (lane.holder, lane.basis),
                     _ if is_trial => (lane.holder, Basis::Disputed(name)),
                     Some(given) if is_old_column(given) == Some(true) => {
                         (lane.holder, Basis::Settled)

@@ -76,6 +76,7 @@ impl Persons {
             editor.change(*place, |record, _| {
                 record.lanes.clone_from(lanes);
                 record.is_spared = false;
+                record.place_the_unplaced();
             });
         }
         &editor.finish() | &ruling.names
@@ -91,8 +92,13 @@ impl Persons {
         let mut editor = Editor::new(self, numbering);
         let names = BTreeSet::from_iter(names.iter().map(|name| editor.spell(name)));
         names.iter().for_each(|name| editor.set_withdrawn(*name, false));
-        for place in editor.table.with_withdrawn.clone() {
+        for place in &editor.table.with_withdrawn | &editor.table.special {
             editor.change(place, |record, _| {
+                for lane in &mut record.lanes {
+                    if matches!(lane.basis, Basis::Suspect(name) if names.contains(&name)) {
+                        lane.basis = Basis::Disputed(None);
+                    }
+                }
                 record.unplaced.retain(|name| !names.contains(name));
                 let is_back =
                     |lane: &&mut Lane| lane.holder.is_some_and(|name| names.contains(&name));
@@ -157,7 +163,7 @@ impl Persons {
     pub(super) fn is_in_doubt(&self, record: &FileRecord) -> bool {
         let is_open = |lane: &Lane| match lane.basis {
             Basis::Header => self.has_sheet || lane.holder.is_none(),
-            Basis::Disputed(_) | Basis::Suspect => true,
+            Basis::Disputed(_) | Basis::Suspect(_) => true,
             Basis::Settled => false,
         };
         record.certain().any(is_open) || !record.unplaced.is_empty()

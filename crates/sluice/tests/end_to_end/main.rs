@@ -51,6 +51,7 @@ mod quality;
 mod questions;
 mod reference;
 mod refused_calls;
+mod relabels;
 mod relinked;
 mod remembered;
 mod requests;

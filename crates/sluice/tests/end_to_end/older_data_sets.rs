@@ -25,7 +25,7 @@ fn a_withdrawal_from_a_data_set_that_was_made_anew_holds_for_the_restored_one() 
 }
 
 #[test]
-fn her_file_is_marked_in_a_restored_data_set_that_calls_it_otherwise() {
+fn her_file_is_dropped_from_a_restored_data_set_that_calls_it_otherwise() {
     let (sandbox, adopt) = two_files();
     for command in [&adopt, "admin backup before", "data rm cohort"] {
         sandbox.ok(command);
@@ -37,7 +37,8 @@ fn her_file_is_marked_in_a_restored_data_set_that_calls_it_otherwise() {
     sandbox.ok("data withdraw cohort Bea");
     sandbox.shell("mv cohort/new.sam cohort/S2.sam");
     wipe_and_restore(&sandbox, "before");
-    sandbox.fails(&format!("run {VARIANTS} data:cohort"), "withdrawn");
+    assert_that_her_file_is_not_read(&sandbox);
+    assert_eq!(columns(&sandbox, &sandbox.ok(&format!("run {VARIANTS} data:cohort"))), "S1");
 }
 
 /// She is withdrawn from an upload, and a backup is restored in which the same files had no hashes.
@@ -58,7 +59,7 @@ fn restored_with_trusted_copies(options: &str, her: &str) -> Sandbox {
 fn her_file_is_known_in_a_restored_data_set_that_has_trusted_its_copies() {
     let sandbox = restored_with_trusted_copies("--sample-sheet sheet.tsv", "Bea");
     let night = format!("run {VARIANTS} data:cohort");
-    sandbox.fails(&night, "withdrawn");
+    assert_eq!(columns(&sandbox, &sandbox.ok(&night)), "S1");
     assert_eq!(columns(&sandbox, &sandbox.ok(&format!("{night} --sample-sheet sheet.tsv"))), "Ann");
 }
 
@@ -75,9 +76,7 @@ fn a_trusted_copy_is_dropped_after_a_restore_if_its_name_and_its_header_are_hers
     assert_that_her_file_is_not_read(&restored_with_trusted_copies("", "S2"));
 }
 
-/// This is expected to fail: see the known issues.
 #[test]
-#[should_panic = "her file is read"]
 fn a_trusted_copy_is_dropped_after_a_restore_if_only_a_sheet_called_it_hers() {
     let sandbox = restored_with_trusted_copies("--sample-sheet sheet.tsv", "Bea");
     assert_that_her_file_is_not_read(&sandbox);
@@ -142,12 +141,7 @@ fn nor_does_one_if_the_data_set_was_made_anew_before_her_withdrawal() {
 fn a_backup_from_the_middle_of_a_lazy_adoption_does_not_bring_her_reads_back() {
     let (sandbox, _schedulers) = restored_amid_adoption(withdraw_by_a_sheet);
     let night = format!("run {VARIANTS} data:cohort");
-    // A job that is accepted before the listing ends has her file, and a later one has not.
-    let said = sandbox.shell(&format!("sluice {night} -o early 2>&1 || true"));
-    match sandbox.path("early").exists() {
-        true => assert!(String::from_utf8_lossy(&sandbox.vcf("early")).contains("FORMAT\tS1\n")),
-        false => assert!(said.contains("withdrawn"), "{said}"),
-    }
+    assert_eq!(columns(&sandbox, &sandbox.ok(&night)), "S1");
     assert_eq!(columns(&sandbox, &sandbox.ok(&format!("{night} --sample-sheet sheet.tsv"))), "Ann");
     assert_eq!(columns(&sandbox, &sandbox.ok(&night)), "S1");
 }

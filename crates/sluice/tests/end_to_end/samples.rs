@@ -51,7 +51,7 @@ fn a_withdrawal_erases_her_pileups_also_from_a_shared_file_and_a_worker_that_was
     let kept_runs = || sandbox.shell("find cluster -path '*/kept/*' -type f").lines().count();
     assert!(kept_runs() >= 3);
 
-    sandbox.fails("data withdraw cohort S2", "job-2 calls it");
+    sandbox.fails("data withdraw cohort S2", "a sample sheet calls it Wilhelmina");
     sandbox.signal("worker-3", Signal::KILL);
     let answer = sandbox.ok("data withdraw cohort Wilhelmina --outputs");
     assert_eq!(
@@ -67,7 +67,7 @@ fn a_withdrawal_erases_her_pileups_also_from_a_shared_file_and_a_worker_that_was
 
     assert!(sandbox.shell("sluice data add cohort cohort/*.sam 2>&1").contains("stay out"));
     assert_eq!(columns(&sandbox, &sandbox.ok(&run)), "Ada Cleo");
-    sandbox.fails(&format!("run {VARIANTS} data:cohort"), "cannot tell which reads are hers");
+    assert_eq!(columns(&sandbox, &sandbox.ok(&format!("run {VARIANTS} data:cohort"))), "S1 S3");
     sandbox.ok("data readmit cohort Wilhelmina");
     sandbox.ok("data add cohort cohort/two.sam");
     sandbox.ok(&format!("run {VARIANTS} -o back data:cohort"));
@@ -95,25 +95,31 @@ fn a_withdrawal_names_what_it_may_not_remove_and_spares_a_namesake() {
     sandbox.fails(&format!("{eve} data withdraw cohort S2"), "only ada");
     sandbox.fails(&format!("{ada} data withdraw cohort S1 S22"), "nobody was withdrawn");
     let answer = sandbox.ok(&format!("{ada} data withdraw cohort S2"));
-    assert_eq!(holders(&answer), [(1, true), (2, false), (3, false), (4, true)]);
+    assert_eq!(holders(&answer), [(1, true), (2, false), (3, true), (4, true)]);
     sandbox.ok(&format!("{eve} run {VARIANTS} --pooled data:cohort"));
     sandbox.fails(&format!("{ada} data withdraw cohort S2 --outputs"), "job-4 (only eve");
-    assert_eq!(
-        holders(&sandbox.ok("data withdraw cohort S2 --outputs")),
-        [(2, false), (3, false), (4, true)]
-    );
+    assert_eq!(holders(&sandbox.ok("data withdraw cohort S2 --outputs")), [(2, false), (4, true)]);
+    // Another kind of job reads all of a shared file, also after the withdrawal.
+    sandbox.ok(&format!("{ada} run wordcount data:cohort"));
     let said = sandbox.shell("sluice data withdraw cohort S2");
-    assert!(said.contains("job-3 of ada may hold S2") && !said.contains("no output"), "{said}");
+    assert!(said.contains("job-7 of ada holds S2") && !said.contains("no output"), "{said}");
 }
 
 #[test]
 fn nobody_is_withdrawn_while_a_file_may_be_anybodys() {
     let sandbox = three_files();
     let run = format!("run {VARIANTS} --deliver changes data:cohort");
-    // Its header is not read, as by an earlier release.
-    sandbox.shell("mv cohort/two.sam cohort/two.reads");
-    sandbox.ok("data put cohort cohort/*.sam cohort/two.reads");
-    sandbox.fails("data withdraw cohort S2", "whose reads are in two.reads;");
+    // Its header is too long to be read when the file is added.
+    let groups = (1..4000).map(|id| format!("@RG\tID:an-empty-read-group-{id}\tSM:S2\n"));
+    let header = format!("@RG\tID:0\tSM:S2\n{}", String::from_iter(groups));
+    write_reads(&sandbox, "cohort/two.reads", &header, &[(100, "G", "\tRG:Z:0")]);
+    sandbox.shell("rm cohort/two.sam");
+    for name in ["cohort", "plain"] {
+        sandbox.ok(&format!("data put {name} cohort/*.sam cohort/two.reads"));
+        sandbox.fails(&format!("data withdraw {name} S2"), "whose reads are in two.reads;");
+    }
+    sandbox.ok("data relabel plain --headers");
+    assert_eq!(sandbox.ok("data withdraw plain S2")["dropped_files"], json!(["two.reads"]));
 
     // Her new file has a name in its header that the sheet overrules.
     let sheet = "sample,file\nAda,one.sam\nBea,two.reads\nCleo,mixed.sam\nBea,late.sam\n";
@@ -149,7 +155,7 @@ fn an_output_from_her_earlier_absence_is_not_removed() {
     sandbox.ok("data add cohort cohort/two.sam");
     sandbox.ok("data drop cohort one.sam");
     sandbox.ok(&format!("run {VARIANTS} data:cohort"));
-    assert_eq!(holders(&sandbox.ok("data withdraw cohort S2 --outputs")), [(1, false), (2, true)]);
+    assert_eq!(holders(&sandbox.ok("data withdraw cohort S2 --outputs")), [(2, true)]);
     assert_eq!(columns(&sandbox, &job), "S1 S3");
 }
 
@@ -266,10 +272,11 @@ fn a_sheet_can_give_a_copy_of_her_shared_file_to_others() {
     sandbox.ok("data add cohort cohort/late.sam");
     sandbox.write("sheet", format!("{sheet}Ada,late.sam,\n"));
     assert_eq!(columns(&sandbox, &sandbox.ok(&run)), "Ada Cleo Dora");
-    sandbox.write("sheet", format!("{sheet}Ada,late.sam,1\n"));
-    sandbox.fails(&run, "whose each of its read groups is");
+    // No sheet brings withdrawn reads back, whatever it calls them.
     sandbox.write("sheet", format!("{sheet}Ada,late.sam,\n").replace("Bea", "Fay"));
-    sandbox.fails(&run, "with her lines");
+    assert_eq!(columns(&sandbox, &sandbox.ok(&run)), "Ada Cleo Dora");
+    sandbox.write("sheet", format!("{sheet}Ada,late.sam,\n").replace("Bea", "Dora"));
+    sandbox.fails(&run, "that are a withdrawn sample's");
 }
 
 #[test]

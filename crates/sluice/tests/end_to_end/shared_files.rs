@@ -6,7 +6,7 @@ use crate::sandbox::{Sandbox, VARIANTS, until};
 use crate::store_homes::files_with;
 use sluice::local_cluster::Signal;
 
-const CANNOT_TELL: &str = "cannot tell which reads are hers";
+const CANNOT_TELL: &str = "cannot tell which reads are withdrawn";
 const OLD_RUN: &str = "run variants --reference reference.fa";
 
 /// The columns and then the positions of a job's output.
@@ -40,14 +40,20 @@ fn upgraded() -> Sandbox {
 }
 
 #[test]
-fn right_headers_need_no_sheet_after_a_withdrawal_by_version_6() {
+fn right_headers_need_no_sheet_once_the_owner_has_said_so_after_a_withdrawal_by_version_6() {
     let sandbox = upgraded();
-    for name in ["right-large", "right-sheet", "right-pruned"] {
-        let pooled = format!("{OLD_RUN} --pooled --token {name} data:{name}");
-        assert_eq!(count(&sandbox, &pooled), "pooled 200");
-        assert_eq!(count(&sandbox, &pooled), "pooled 200");
+    for (name, word) in [
+        ("right-large", "relabel right-large --headers"),
+        ("right-sheet", "relabel right-sheet --sample-sheet sheet"),
+        ("right-pruned", "withdraw right-pruned Ann --confirm"),
+    ] {
+        sandbox.fails(&readers_job(&sandbox, name), "`sluice data relabel --headers` will do");
+        sandbox.ok(&format!("data {word}"));
+        assert_eq!(count(&sandbox, &readers_job(&sandbox, name)), "pooled 200");
         assert_eq!(count(&sandbox, &format!("{OLD_RUN} data:{name}")), "Bea 200");
     }
+    let pruned = format!("{OLD_RUN} --sample-sheet pruned data:right-pruned");
+    assert_eq!(count(&sandbox, &pruned), "Bea 200");
 }
 
 #[test]
@@ -59,10 +65,13 @@ fn swapped_headers_need_the_sheet_after_a_withdrawal_by_version_6() {
             sandbox.fails(&run, CANNOT_TELL);
             sandbox.fails(&format!("{run} --pooled"), CANNOT_TELL);
             sandbox.fails(&format!("{run} --deliver changes --since none"), CANNOT_TELL);
+            sandbox.fails(&format!("{run} --sample-sheet pruned"), CANNOT_TELL);
             sandbox.ok(&format!("data withdraw {name} Ann"));
         }
         assert_eq!(count(&sandbox, &format!("{run} --sample-sheet sheet")), "Bea 200");
-        sandbox.fails(&run, CANNOT_TELL);
+        assert_eq!(count(&sandbox, &format!("{run} --sample-sheet pruned")), "Bea 200");
+        assert_eq!(count(&sandbox, &readers_job(&sandbox, name)), "pooled 200");
+        sandbox.fails(&run, "withdrawn");
     }
 }
 
@@ -73,37 +82,20 @@ fn readers_job(sandbox: &Sandbox, name: &str) -> String {
 }
 
 #[test]
-fn a_repeat_of_a_withdrawal_by_version_6_serves_readers_even_if_her_line_is_gone() {
-    let sandbox = upgraded();
-    for name in ["right-large", "right-sheet", "right-pruned"] {
-        sandbox.ok(&format!("data withdraw {name} Ann"));
-        assert_eq!(count(&sandbox, &readers_job(&sandbox, name)), "pooled 200");
-    }
-    sandbox.fails(&readers_job(&sandbox, "swapped-large"), CANNOT_TELL);
-}
-
-/// This is expected to fail: see the known issues.
-#[test]
-#[should_panic = "a sound job is refused"]
-fn a_reader_needs_no_repeat_of_a_withdrawal_by_version_6() {
-    let sandbox = upgraded();
-    let run = readers_job(&sandbox, "right-sheet");
-    let said = sandbox.shell(&format!("sluice {run} 2>&1 || true"));
-    assert!(!said.contains(CANNOT_TELL), "a sound job is refused");
-}
-
-#[test]
 fn a_sheet_of_version_6_holds_for_a_file_that_was_replaced_before_her_withdrawal() {
     for replacement in ["realigned", "right"] {
         let sandbox = upgraded();
         let run = format!("{OLD_RUN} data:swapped-present");
         sandbox.ok(&format!("data add swapped-present --replace {replacement}/pair.sam"));
         sandbox.ok(&run);
+        sandbox.fails("data withdraw swapped-present Ann", "not known whose reads");
+        sandbox.ok("data relabel swapped-present --sample-sheet sheet");
         sandbox.ok("data withdraw swapped-present Ann");
         match replacement {
             "right" => assert_eq!(count(&sandbox, &run), "Bea Cleo 200"),
-            _ => _ = sandbox.fails(&run, CANNOT_TELL),
+            _ => _ = sandbox.fails(&run, "withdrawn"),
         }
+        assert_eq!(count(&sandbox, &format!("{run} --pooled")), "pooled 200");
     }
 }
 
@@ -139,13 +131,15 @@ fn a_large_sheet_of_version_6_counts_though_only_a_store_has_it() {
 }
 
 #[test]
-fn large_options_of_version_6_that_only_a_store_has_are_no_sheet() {
-    assert_eq!(count(&upgraded(), &format!("{OLD_RUN} data:right-stored")), "Bea Cleo 200");
+fn large_options_of_version_6_that_only_a_store_has_may_be_a_sheet() {
+    let sandbox = upgraded();
+    let run = format!("{OLD_RUN} data:right-stored");
+    sandbox.fails(&run, CANNOT_TELL);
+    sandbox.ok("data relabel right-stored --headers");
+    assert_eq!(count(&sandbox, &run), "Bea Cleo 200");
 }
 
-/// This is expected to fail: see the known issues.
 #[test]
-#[should_panic = "her reads are counted"]
 fn a_sheet_of_version_6_counts_though_nothing_has_it_any_more() {
     assert_that_she_is_not_counted(&upgraded(), "swapped-forgotten");
 }
@@ -179,7 +173,7 @@ fn a_replacement_that_has_only_her_groups_needs_a_line_for_them() {
     sandbox.ok("data withdraw cohort Annabella");
     write_family(&sandbox, "family.sam", "without her name", &SWAPPED[..1]);
     sandbox.ok("data add cohort --replace family.sam");
-    sandbox.fails(&run, "read group 0 was a withdrawn sample's");
+    sandbox.fails(&run, CANNOT_TELL);
 
     write_reads(&sandbox, "family.sam", "@RG\tID:0\tSM:Beatrice\n", &[(200, "G", "\tRG:Z:0")]);
     sandbox.ok("data add cohort --replace family.sam");

@@ -29,22 +29,20 @@ fn a_sheet_is_remembered_when_its_outputs_are_gone() {
     let (sandbox, run) = swapped();
     sandbox.ok(&format!("{run} --sample-sheet sheet"));
     assert_eq!(dropped(&sandbox, "S4 --outputs"), json!(["four.sam"]));
-    sandbox.fails("data withdraw cohort S1", "job 1 may have renamed them");
-    sandbox.ok(&format!("{run} --sample-sheet sheet"));
     assert_eq!(dropped(&sandbox, "S1 --outputs"), json!(["two.sam"]));
     assert_eq!(dropped(&sandbox, "S1"), json!([]), "the repeat has gone by the headers");
 }
 
 #[test]
-fn jobs_that_disagree_on_her_files_stop_a_withdrawal_until_one_is_chosen() {
-    for trial in ["", "--regions c:1-99", "--sample-sheet stale"] {
+fn a_later_job_with_other_names_changes_nobodys_files() {
+    for trial in ["", "--regions c:1-99", "--sample-sheet renamed", "--sample-sheet pools"] {
         let (sandbox, run) = swapped();
-        sandbox.write("stale", "sample,file\nS1,one.sam\nS2,two.sam\nS4,four.sam\n");
+        sandbox.write("renamed", "sample,file\nP1,one.sam\nP2,two.sam\nP4,four.sam\n");
+        sandbox.write("pools", "sample,file\ncases,one.sam\ncases,two.sam\ncontrols,four.sam\n");
         sandbox.ok(&format!("{run} --sample-sheet sheet"));
         sandbox.ok(&format!("{run} {trial}"));
-        sandbox.fails("data withdraw cohort S1", "the jobs disagree");
-        let listed = sandbox.ok("data ls cohort --samples");
-        assert_eq!(listed["unknown_files"], json!(["one.sam", "two.sam"]));
+        assert_eq!(sandbox.ok("data ls cohort --samples")["unknown_files"], json!([]));
+        sandbox.fails("data withdraw cohort S1 --names-of 2", "the names of job 2 are not known");
         assert_eq!(dropped(&sandbox, "S4"), json!(["four.sam"]));
         assert_eq!(dropped(&sandbox, "S1 --names-of 1"), json!(["two.sam"]));
         assert_eq!(dropped(&sandbox, "S1"), json!([]));
@@ -56,7 +54,7 @@ fn a_new_sheet_overrules_the_headers_once_it_has_counted_the_whole_genome() {
     let (sandbox, run) = swapped();
     sandbox.ok(&run);
     sandbox.ok(&format!("{run} --sample-sheet sheet --regions c:1-9000"));
-    sandbox.fails("data withdraw cohort S1", "the jobs disagree");
+    sandbox.fails("data withdraw cohort S1", "not known whose reads");
     sandbox.ok(&format!("{run} --sample-sheet sheet"));
     assert_eq!(dropped(&sandbox, "S1"), json!(["two.sam"]));
 }
@@ -65,10 +63,6 @@ fn a_new_sheet_overrules_the_headers_once_it_has_counted_the_whole_genome() {
 fn a_sheet_counts_whoever_has_given_it_and_however_mates_were_counted() {
     let (sandbox, run) = swapped();
     sandbox.ok(&format!("{run} --sample-sheet sheet --count-mates-once"));
-    sandbox.fails("data withdraw cohort S1", "not known whose reads");
-    sandbox.ok(&format!("{run} --sample-sheet sheet"));
-    sandbox.fails(&format!("{ADA} data withdraw cohort S1"), "job 2 may have renamed them");
-    sandbox.ok("share job-2 ada");
     assert_eq!(dropped(&sandbox, &format!("S1 {ADA}")), json!(["two.sam"]));
 }
 
@@ -139,7 +133,9 @@ fn a_pooled_output_goes_with_her_though_her_file_was_replaced_or_dropped() {
     sandbox.shell("cp cohort/lane.sam one.sam");
     sandbox.ok("data add cohort --replace one.sam");
     let outputs = sandbox.ok("data withdraw cohort S1 --outputs")["outputs"].take();
-    assert_eq!([0, 1, 2].map(|job| outputs[job]["removed"] == true), [false, true, true]);
+    let removed = outputs.as_array().unwrap().iter().filter(|output| output["removed"] == true);
+    assert_eq!(Vec::from_iter(removed.map(|output| &output["job"])), [2, 3]);
+    sandbox.ok("fetch 1 -o without-her");
 }
 
 #[test]
@@ -190,7 +186,7 @@ fn a_sheet_outlasts_a_restore() {
     // The workers have heard of the sheet by the time that they have stored this.
     sandbox.ok("data put later sheet");
     crate::backup::wipe_and_restore(&sandbox, "before");
-    sandbox.fails("data withdraw cohort S1", "job 1 may have renamed them");
+    sandbox.fails("data withdraw cohort S1", "not known whose reads");
     sandbox.ok(&run);
     assert_eq!(dropped(&sandbox, "S1"), json!(["S2.sam"]));
 }
@@ -225,12 +221,13 @@ fn a_file_is_dropped_if_the_sheet_gives_her_all_of_its_read_groups() {
         sandbox.ok(&format!(
             "run {VARIANTS} --sample-sheet sheet --min-mapq 61 {delivery} data:cohort"
         ));
-        assert_eq!(dropped(&sandbox, "Anna"), json!(["hers.sam"]));
+        sandbox.fails("data withdraw cohort Anna", "has joined as Anna");
+        assert_eq!(dropped(&sandbox, "Anna --confirm"), json!(["hers.sam"]));
     }
 }
 
 #[test]
-fn a_job_without_her_lines_fails_only_if_the_header_gives_her_reads_to_another() {
+fn no_job_needs_her_lines_and_only_one_that_would_use_her_name_fails() {
     for (hers, others, is_swapped) in [
         ("S2,mixed.sam,1", "S3,mixed.sam,0", true),
         ("S2,,1", "S3,,0", true),
@@ -249,11 +246,16 @@ fn a_job_without_her_lines_fails_only_if_the_header_gives_her_reads_to_another()
         sandbox.ok(&night);
         sandbox.ok("data withdraw cohort S2");
         assert_eq!(columns(&sandbox, &sandbox.ok(&night)), "S3");
-        for options in ["--deliver changes --sample-sheet pruned", "", "--pooled"] {
-            let run = format!("{run} {options}");
-            match is_swapped {
-                true => _ = sandbox.fails(&run, "cannot tell which reads are hers"),
-                false => _ = sandbox.ok(&run),
+        let rows = |options: &str| {
+            let job = sandbox.ok(&format!("{run} {options}"))["job"].take();
+            sandbox.shell(&format!("sluice fetch {job} | grep -v '^#' | cut -f 1,2,4,5"))
+        };
+        let without_her = rows("--sample-sheet sheet");
+        assert_eq!(without_her.lines().count(), 1);
+        for options in ["--deliver changes --sample-sheet pruned", "--pooled", ""] {
+            match is_swapped && options.is_empty() {
+                true => _ = sandbox.fails(&run, "withdrawn"),
+                false => assert_eq!(rows(options), without_her, "{hers}, {others}: {options}"),
             }
         }
     }
@@ -297,68 +299,32 @@ fn upgraded() -> (Sandbox, u64) {
 #[test]
 fn a_job_from_before_the_upgrade_may_have_had_a_sheet_until_that_is_settled() {
     let (sandbox, trial) = upgraded();
-    sandbox.fails("data withdraw cohort S002", "the jobs disagree");
-    assert_eq!(dropped(&sandbox, "S003"), json!(["S003.bam"]));
-    sandbox.ok("data rm job-1");
-    sandbox.fails("data withdraw cohort S002", "job 1 may have renamed them");
-    assert_eq!(dropped(&sandbox, &format!("S003 --names-of {trial}")), json!([]));
-    assert_eq!(dropped(&sandbox, "S002"), json!(["S002.bam"]));
-}
-
-/// Job 2 has counted some regions of these data sets with the sheet, and its output is gone.
-async fn with_an_unrecorded_sheet(datasets: &[&str]) -> Sandbox {
-    let (sandbox, _) = swapped();
-    sandbox.ok("data drop cohort four.sam");
-    sandbox.ok("data put controls cohort/four.sam");
-    sandbox.ok("data put twin cohort/one.sam cohort/two.sam cohort/four.sam");
-    sandbox.ok(&format!("run {VARIANTS} --sample-sheet sheet --regions c:1-9000 data:twin"));
-    repeat_as_version_6(&sandbox, datasets).await;
-    sandbox.ok("data rm job-2");
-    sandbox
-}
-
-/// Runs the program of job 1 on these data sets.
-async fn repeat_as_version_6(sandbox: &Sandbox, datasets: &[&str]) {
-    let contact = Contact::parse(sandbox.path("cluster").to_str().unwrap()).unwrap();
-    let mut client = Client::new(&contact).unwrap();
-    let mut program = client.dataset("job-1").await.unwrap().1.unwrap();
-    // Version 6 said nothing of the sheet.
-    (program.labels, program.on_demand) = Default::default();
-    let inputs = datasets.iter().map(|&name| Input::Dataset(name.into())).collect();
-    client.submit(&JobSpec::new("old", program, inputs)).await.unwrap();
-    sandbox.ok("wait 2");
+    for _ in ["with its output", "without it"] {
+        sandbox.fails("data withdraw cohort S002", "not known whose reads");
+        sandbox.fails("data withdraw cohort S003", "not known whose reads");
+        sandbox.shell("sluice data rm job-1 || true");
+    }
+    assert_eq!(dropped(&sandbox, &format!("S003 --names-of {trial}")), json!(["S003.bam"]));
+    sandbox.write("swap", "sample,file\nS002,S001.bam\nS001,S002.bam\n");
+    assert_eq!(sandbox.ok("data relabel cohort --sample-sheet swap")["moved"], 2);
+    assert_eq!(dropped(&sandbox, "S002"), json!(["S001.bam"]));
 }
 
 #[test]
 fn a_sheet_of_version_6_that_undid_a_swap_is_not_overruled_by_a_job_without_one() {
     let run = "run variants --reference c/reference.fa data:cohort";
     let sandbox = with_disks_of("6-swap.tar.gz");
-    sandbox.fails(run, "one.sam: header: a withdrawn sample is in this file");
+    sandbox.fails(run, "one.sam has a sample that an earlier release has withdrawn");
     sandbox.ok("data withdraw cohort Ann");
-    sandbox.fails(run, "a withdrawn sample is in this file");
+    sandbox.fails(run, "cannot tell which reads are withdrawn");
     sandbox.ok("data readmit cohort Ann");
     sandbox.ok(run);
+    sandbox.fails("data withdraw cohort Cleo", "not known whose reads");
+    sandbox.ok(&format!("{run} --sample-sheet sheet"));
     sandbox.ok("data withdraw cohort Cleo");
-    sandbox.fails(run, "a withdrawn sample is in this file");
+    sandbox.fails(run, "withdrawn");
     let night = sandbox.ok(&format!("{run} --sample-sheet sheet"));
     assert_eq!(columns(&sandbox, &night), "Ann Bea Dora");
-}
-
-#[tokio::test]
-async fn an_old_job_that_counted_mates_once_cannot_tell_whose_the_files_are() {
-    let (sandbox, _) = swapped();
-    sandbox.ok("data put twin cohort/one.sam cohort/two.sam cohort/four.sam");
-    sandbox.ok(&format!("run {VARIANTS} --sample-sheet sheet --count-mates-once data:twin"));
-    repeat_as_version_6(&sandbox, &["cohort"]).await;
-    sandbox.fails("data withdraw cohort S1 --names-of 2", "run a new job over all of data:cohort");
-    assert!(sandbox.shell("sluice data ls cohort").contains("one.sam"));
-}
-
-#[tokio::test]
-async fn a_job_over_some_regions_may_have_had_a_sheet_before_the_upgrade_too() {
-    let sandbox = with_an_unrecorded_sheet(&["cohort"]).await;
-    sandbox.fails("data withdraw cohort S1", "job 2 may have renamed them");
-    sandbox.fails(&format!("{ADA} data withdraw cohort S1"), "job 2 may have renamed them");
 }
 
 #[tokio::test]
@@ -473,14 +439,16 @@ fn a_swapped_file_that_is_replaced_does_not_give_her_reads_to_another() {
         sandbox.write("later", format!("sample,file,read_group\n{lines}\n"));
         format!("{run} --sample-sheet later")
     };
-    sandbox.fails(&run, "read group 1 was a withdrawn sample's");
-    sandbox.fails(&with("S3,mixed.sam,"), "read group 1 was a withdrawn sample's");
+    sandbox.fails(&run, "may have been a withdrawn sample's");
+    sandbox.fails(&with("S3,mixed.sam,"), "may have been a withdrawn sample's");
     assert_eq!(columns(&sandbox, &sandbox.ok(&format!("{run} --sample-sheet sheet"))), "S3");
-    assert_eq!(columns(&sandbox, &sandbox.ok(&with("S3,mixed.sam,0\nS4,mixed.sam,1"))), "S3 S4");
+    let corrected = with("S3,mixed.sam,0\nS4,mixed.sam,1");
+    sandbox.ok("data relabel cohort --sample-sheet later");
+    assert_eq!(columns(&sandbox, &sandbox.ok(&corrected)), "S3 S4");
 
-    sandbox
-        .shell("mv cohort/mixed.sam new.sam && sluice data add cohort new.sam --remove mixed.sam");
-    sandbox.fails(&run, "read group 1 was a withdrawn sample's");
+    sandbox.shell("sed '1a @CO\tonce more' cohort/mixed.sam > new.sam");
+    sandbox.ok("data add cohort new.sam --remove mixed.sam");
+    sandbox.fails(&run, "may have been a withdrawn sample's");
     write_file(&sandbox, "mixed", &["S3"]);
     sandbox.ok("data add cohort cohort/mixed.sam --remove new.sam");
     assert_eq!(columns(&sandbox, &sandbox.ok(&run)), "S3");

@@ -184,11 +184,15 @@ impl Study<'_> {
         assert_eq!(row["outputs"], serde_json::json!(holders(true)), "{}: {her}", self.story);
         let flag = pick(&mut self.rng, &["", "--outputs"]);
         let command = format!("data withdraw {dataset} '{her}' {flag}");
-        let answer = self.sandbox.start(&command).ends();
+        let mut answer = self.sandbox.start(&command).ends();
         self.tell(&format!("sluice {command}"));
+        // The sheets join files at random.
+        if answer["error"].as_str().is_some_and(|error| error.contains("has joined as")) {
+            assert!(!self.options.sample_sheet.is_empty(), "{}: {answer}", self.story);
+            answer = self.command(&format!("{command} --confirm"));
+        }
         if let Some(error) = answer["error"].as_str() {
-            // An output that counts mates once has no record of its files.
-            let has_cause = !self.options.sample_sheet.is_empty() || self.options.count_mates_once;
+            let has_cause = !self.options.sample_sheet.is_empty();
             let is_due = has_cause && !census["unknown_files"][0].is_null();
             assert!(is_due && error.contains("whose reads are in"), "{}: {error}", self.story);
             return;
@@ -198,9 +202,7 @@ impl Study<'_> {
             BTreeMap::from_iter(found.map(|output| (output["job"].as_u64().unwrap(), output)));
         let certain =
             BTreeSet::from_iter(found.keys().copied().filter(|job| found[job]["doubt"].is_null()));
-        let is_right = holders(false).iter().all(|job| found.contains_key(job))
-            && certain.is_superset(&holders(true).into_iter().collect())
-            && certain.is_subset(&holders(false).into_iter().collect())
+        let is_right = certain == holders(false).into_iter().collect()
             && found.iter().all(|(job, output)| {
                 output["removed"] == (!flag.is_empty() && certain.contains(job))
             });
