@@ -32,7 +32,7 @@ impl JobRecord {
         let has_own = reads.lanes.intersects(&held.own);
         let has_undivided = reads.lanes.intersects(&held.undivided);
         if !has_own && !has_undivided {
-            Verdict::Lacks
+            if reads.lanes.intersects(&held.presumed) { Verdict::MayHold } else { Verdict::Lacks }
         } else if reads.is_partial || !has_own && self.spec.program.labels.is_subset {
             Verdict::MayHold
         } else {

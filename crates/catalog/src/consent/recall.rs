@@ -13,28 +13,45 @@ use std::collections::{BTreeMap, BTreeSet};
 /// The files of each withdrawn name.
 type Recalled = BTreeMap<NameHash, Vec<WithheldFile>>;
 
+/// The owner, the data set and the name of which a fact tells that it is withdrawn or readmitted.
+fn subject_of(fact: &Fact) -> Option<(&String, &String, NameHash)> {
+    let Fact::Consent { owner, dataset, label, .. } = fact else { return None };
+    Some((owner, dataset, *label))
+}
+
 impl MetaState {
-    /// Has the workers remember the withdrawals of these names from a data set, unless they know them so.
+    /// Has the workers remember the withdrawals of these names from a data set.
     pub(super) fn remember_consents(&mut self, name: &str, labels: &BTreeSet<NameHash>) {
-        let Some(entry) = self.datasets.get(name).filter(|_| !labels.is_empty()) else { return };
-        let mut news = entry.persons.withheld_files(labels);
-        let mut known = BTreeMap::new();
-        for memo in &self.memos.latest {
-            if let Fact::Consent { owner, dataset, label, files } = &memo.fact
-                && (owner, dataset.as_str()) == (&entry.owner, name)
-            {
-                // What another history has said may be all that a backup is ever told.
-                known.insert(*label, (memo.id.0 == self.id_offset).then_some(files));
-            }
+        let facts = self.consent_facts(name, labels);
+        if !facts.is_empty() {
+            self.remember(facts);
         }
-        news.retain(|label, files| known.get(label) != Some(&Some(&*files)));
-        let facts = news.into_iter().map(|(label, files)| Fact::Consent {
+    }
+
+    /// The same for a withdrawal that is repeated, unless that is the last that they have heard of it. They may have heard
+    /// nothing from an old release, or of a readmission from a history that is lost.
+    pub(super) fn remember_consents_again(&mut self, name: &str, labels: &BTreeSet<NameHash>) {
+        let mut facts = self.consent_facts(name, labels);
+        let latest =
+            self.memos.latest.iter().filter_map(|memo| Some((subject_of(&memo.fact)?, &memo.fact)));
+        let latest = BTreeMap::from_iter(latest);
+        facts.retain(|fact| {
+            subject_of(fact).and_then(|subject| latest.get(&subject)) != Some(&fact)
+        });
+        self.remember(facts);
+    }
+
+    fn consent_facts(&self, name: &str, labels: &BTreeSet<NameHash>) -> Vec<Fact> {
+        let Some(entry) = self.datasets.get(name).filter(|_| !labels.is_empty()) else {
+            return Vec::new();
+        };
+        let fact = |(label, files)| Fact::Consent {
             owner: entry.owner.clone(),
             dataset: name.into(),
             label,
             files,
-        });
-        self.remember(Vec::from_iter(facts));
+        };
+        entry.persons.withheld_files(labels).into_iter().map(fact).collect()
     }
 
     /// The withdrawals that the log has lost and that this change makes again, by the names of their data sets. A lost

@@ -87,6 +87,7 @@ impl<'a> Editor<'a> {
     pub fn finish(mut self) -> BTreeSet<NameHash> {
         let mut concerned = BTreeSet::from_iter(self.names.keys().chain(&self.toggled).copied());
         let mut news = self.toggled.clone();
+        let mut touches_withdrawn = false;
         let mut lost = Vec::new();
         let mut gained = Vec::new();
         let mut has_changed = !self.toggled.is_empty();
@@ -96,10 +97,14 @@ impl<'a> Editor<'a> {
                 continue;
             }
             has_changed = true;
+            let withdrawn = &before.withdrawn_names() | &after.withdrawn_names();
+            touches_withdrawn |= !withdrawn.is_empty();
+            let is_news =
+                |name: &NameHash| before.withheld_file(*name) != after.withheld_file(*name);
+            news.extend(withdrawn.into_iter().filter(is_news));
             for (record, sign, lanes) in [(&before, -1, &mut lost), (&after, 1, &mut gained)] {
                 record.lanes.iter().for_each(|lane| self.count(lane, record.is_present, sign));
                 concerned.extend(record.lanes.iter().filter_map(|lane| lane.holder));
-                news.extend(record.withdrawn_names());
                 lanes.extend(record.lanes.iter().filter(|_| record.is_present).map(|lane| lane.id));
             }
             let is_special = self.table.is_special(&after);
@@ -114,7 +119,7 @@ impl<'a> Editor<'a> {
             let special = table.places().filter(|(_, record)| table.is_special(record));
             table.special = special.map(|(place, _)| place).collect();
         }
-        if !news.is_empty() {
+        if touches_withdrawn {
             let records = table.with_withdrawn.iter().map(|place| table.record(*place));
             let lanes = records.flat_map(FileRecord::withdrawn).flat_map(Lane::ids);
             table.withdrawn_lanes = lanes.collect();

@@ -212,8 +212,10 @@ impl<'a> Editor<'a> {
         let earlier =
             misnamed.by_header.get(&record.groups()).or(misnamed.by_name.get(&record.name));
         let earlier = earlier.map(|earlier| self.table.record(*earlier));
-        let mut declared = record.certain().filter_map(|lane| lane.declared);
-        let unplaced = declared.find(|name| misnamed.unplaced.contains(name) && record.is_shared());
+        let unplaced = record
+            .certain()
+            .filter_map(|lane| lane.declared)
+            .find(|name| misnamed.unplaced.contains(name) && record.is_shared());
         let suspect = |lane: &Lane| {
             let old = earlier.and_then(|earlier| earlier.lane(lane.part));
             let old = old.filter(|old| old.is_withdrawn && lane.declared != old.holder);

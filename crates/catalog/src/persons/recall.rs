@@ -53,11 +53,13 @@ impl Persons {
             editor.set_withdrawn(name, true);
             for file in files {
                 let places = editor.places_meant_by(name, file.content);
+                // Of several files with these bytes, nothing tells which were dropped unless all were.
+                let alike = files.iter().filter(|other| other.content == file.content);
+                let is_spared = alike.filter(|other| other.is_dropped).count() < places.len();
                 for &place in &places {
                     editor.change(place, |record, numbering| {
                         record.withdraw_as_told(name, file, numbering);
-                        // Nothing tells which of several copies was dropped.
-                        record.is_spared = !file.is_dropped || places.len() > 1;
+                        record.is_spared = is_spared;
                     });
                     dropped.extend(file.is_dropped.then_some((place, name)));
                 }
@@ -198,10 +200,10 @@ impl FileRecord {
     pub(super) fn withheld_file(&self, name: NameHash) -> Option<WithheldFile> {
         let theirs = self.withdrawn().filter(|lane| lane.holder == Some(name));
         Some(WithheldFile {
-            content: self.content?,
+            content: self.content.filter(|_| self.withdrawn_names().contains(&name))?,
             parts: theirs.map(|lane| (lane.part, true)).collect(),
             has_all_else: None,
-            is_dropped: self.is_barred() && !self.is_spared,
+            is_dropped: self.is_barred() && !(self.is_spared && self.is_present),
         })
     }
 

@@ -79,7 +79,7 @@ impl Persons {
                 record.place_the_unplaced();
             });
         }
-        &editor.finish() | &ruling.names
+        editor.finish()
     }
 
     /// Counts withdrawn persons again. Returns the withdrawn names that this bears on, and theirs.
@@ -126,9 +126,15 @@ impl Persons {
             lanes.retain(|(_, lane)| {
                 lane.is_withdrawn || !self.is_withheld(lane) || lane.is_settled()
             });
+            let certain = || lanes.iter().map(|(_, lane)| lane).filter(|lane| lane.is_certain());
             Held {
-                own: lanes.iter().map(|(_, lane)| lane.id).collect(),
-                undivided: lanes.iter().flat_map(|(_, lane)| lane.within.iter().copied()).collect(),
+                own: certain().map(|lane| lane.id).collect(),
+                undivided: certain().flat_map(|lane| lane.within.iter().copied()).collect(),
+                presumed: lanes
+                    .iter()
+                    .filter(|(_, lane)| !lane.is_certain())
+                    .flat_map(|(_, lane)| lane.ids())
+                    .collect(),
                 contents: lanes.iter().filter_map(|(record, _)| record.content).collect(),
             }
         };
@@ -180,6 +186,8 @@ pub struct Held {
     pub own: Lanes,
     /// The lanes that those were split from, which may have had others' reads too.
     pub undivided: Lanes,
+    /// The lanes that are theirs if they have any reads.
+    pub presumed: Lanes,
     /// The contents of their files.
     pub contents: BTreeSet<sluice_protocol::ContentHash>,
 }

@@ -113,8 +113,10 @@ impl<'a> Source<'a> {
         }
         let ended = withdrawals.ended.iter().map(|(label, _)| *label);
         let labels = BTreeSet::from_iter(withdrawals.current.keys().copied().chain(ended));
-        let of_withdrawn =
-            persons.lanes_of(&labels).into_iter().map(|(label, held)| (label, held.own));
+        let of_withdrawn = persons
+            .lanes_of(&labels)
+            .into_iter()
+            .map(|(label, held)| (label, held.own.union(&held.presumed)));
         Some(Source {
             old,
             id: old.id(),

@@ -12,15 +12,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use v7::protocol::{Attachment, DataFile, NamedBy, TracedFile};
 use v7::sheet_lines::OldSheet;
 
-/// Whether a data set has been counted with a sample sheet.
-#[derive(Clone, Copy, PartialEq)]
-enum Sheet {
-    Never,
-    Possible,
-    Certain,
-}
-
-fn sheet_of(old: &v7::MetaState, entry: &v7::Entry) -> Sheet {
+fn may_have_had_sheet(old: &v7::MetaState, entry: &v7::Entry) -> bool {
     let id = entry.id();
     let latest = old.latest_sheet(&id, |job| job.spoken_for().any(|other| *other == id));
     let is_recorded = latest.is_some_and(|latest| {
@@ -30,19 +22,9 @@ fn sheet_of(old: &v7::MetaState, entry: &v7::Entry) -> Sheet {
     // Only an output has the options of a job that has ended.
     let has_output = |job: &v7::protocol::JobId| old.datasets.contains_key(&v7::output_name(*job));
     let mut suspects = old.possible_old_sheets(entry, |_| false).into_iter();
-    match old.old_sheet(entry) {
-        _ if is_recorded => Sheet::Certain,
-        OldSheet::Certain => Sheet::Certain,
-        OldSheet::Possible => Sheet::Possible,
-        OldSheet::None => {
-            match suspects
-                .any(|alike| alike.kind == "variants" && !alike.jobs.iter().any(has_output))
-            {
-                true => Sheet::Possible,
-                false => Sheet::Never,
-            }
-        }
-    }
+    is_recorded
+        || !matches!(old.old_sheet(entry), OldSheet::None)
+        || suspects.any(|alike| alike.kind == "variants" && !alike.jobs.iter().any(has_output))
 }
 
 pub fn convert(old: &v7::MetaState, entry: &v7::Entry, new: &mut MetaState) {
@@ -50,34 +32,32 @@ pub fn convert(old: &v7::MetaState, entry: &v7::Entry, new: &mut MetaState) {
     if !matches!(entry.origin, v7::Origin::Client { .. }) || Attachment::is_dataset(name) {
         return;
     }
-    let sheet = sheet_of(old, entry);
-    let imported = imported(entry, sheet);
+    let has_sheet = may_have_had_sheet(old, entry);
+    let imported = imported(entry, has_sheet);
     new.change_persons(name, |persons, entry, numbering| {
         // Unfinished jobs still read these.
         persons.edit([], &Vec::from_iter(entry.retired_files()), numbering);
         persons.follow(&entry.dataset.files, numbering);
         persons.import(&imported, &entry.dataset.files, numbering);
-        if sheet != Sheet::Never {
+        if has_sheet {
             persons.dispute_all(numbering);
-        }
-        if sheet == Sheet::Certain {
             persons.note_sheet();
         }
         BTreeSet::new()
     });
 }
 
-fn imported(entry: &v7::Entry, sheet: Sheet) -> Imported {
+fn imported(entry: &v7::Entry, has_sheet: bool) -> Imported {
     let mut imported = Imported::default();
     for (declared, file) in &entry.withdrawals.former {
         // Nothing will tell any more what a sheet has said of it.
-        let declared = if sheet == Sheet::Never { declared.clone() } else { Vec::new() };
+        let declared = if has_sheet { Vec::new() } else { declared.clone() };
         imported
             .former
             .extend(file.contents.first().map(|content| (ContentHash(content.0), declared)));
     }
     for (&label, withdrawal) in &entry.withdrawals.current {
-        let is_by_header = withdrawal.traces_absent || sheet == Sheet::Never;
+        let is_by_header = withdrawal.traces_absent || !has_sheet;
         let files = withdrawal.files.iter().filter_map(|file| {
             Some(withheld(ContentHash(file.contents.first()?.0), label, Some(file), is_by_header))
         });
@@ -90,8 +70,7 @@ fn imported(entry: &v7::Entry, sheet: Sheet) -> Imported {
     for file in &entry.dataset.files {
         for &label in &file.labels.withdrawn {
             let withdrawal = entry.withdrawals.current.get(&label);
-            let is_by_header =
-                sheet == Sheet::Never || withdrawal.is_some_and(|known| known.traces_absent);
+            let is_by_header = !has_sheet || withdrawal.is_some_and(|known| known.traces_absent);
             let name = name_hash(&file.name);
             let traces = withdrawal.into_iter().flat_map(|withdrawal| &withdrawal.files);
             let traces = traces.filter(|traced| traced.contents.contains(&file.identity()));

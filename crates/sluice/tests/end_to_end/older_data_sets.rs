@@ -145,3 +145,25 @@ fn a_backup_from_the_middle_of_a_lazy_adoption_does_not_bring_her_reads_back() {
     assert_eq!(columns(&sandbox, &sandbox.ok(&format!("{night} --sample-sheet sheet.tsv"))), "Ann");
     assert_eq!(columns(&sandbox, &sandbox.ok(&night)), "S1");
 }
+
+#[test]
+fn a_second_withdrawal_from_a_data_set_of_the_same_name_outlasts_a_restore() {
+    let (sandbox, adopt) = two_files();
+    let withdraw = "data withdraw cohort S2";
+    for command in [&adopt, withdraw, "data rm cohort", &adopt, "admin backup before", withdraw] {
+        sandbox.ok(command);
+    }
+    wipe_and_restore(&sandbox, "before");
+    assert_that_her_file_is_not_read(&sandbox);
+}
+
+#[test]
+fn both_names_of_her_file_leave_a_restored_data_set() {
+    let (sandbox, adopt) = two_files();
+    sandbox.shell("mkdir cohort/again && cp cohort/S2.sam cohort/again");
+    for command in [&adopt, "admin backup before", "data withdraw cohort S2"] {
+        sandbox.ok(command);
+    }
+    wipe_and_restore(&sandbox, "before");
+    assert_that_her_file_is_not_read(&sandbox);
+}

@@ -320,7 +320,8 @@ fn a_sheet_of_version_6_that_undid_a_swap_is_not_overruled_by_a_job_without_one(
     sandbox.ok("data readmit cohort Ann");
     sandbox.ok(run);
     sandbox.fails("data withdraw cohort Cleo", "not known whose reads");
-    sandbox.ok(&format!("{run} --sample-sheet sheet"));
+    // The sheet names no files, and the catalog has yet to learn their read groups.
+    sandbox.ok("data relabel cohort --sample-sheet sheet");
     sandbox.ok("data withdraw cohort Cleo");
     sandbox.fails(run, "withdrawn");
     let night = sandbox.ok(&format!("{run} --sample-sheet sheet"));

@@ -125,6 +125,10 @@ fn each_scheduler_converts_it_alike() {
     let Some(old) = Old::of_version(7) else { return };
     let sandbox = &old.sandbox;
     sandbox.restart();
+    // Version 7 kept its sheet only in outputs.
+    sandbox.fails("data withdraw swapped Gus", "not known whose reads");
+    sandbox.write("swapped.csv", "sample,file\nGus,one.sam\nHal,two.sam\n");
+    sandbox.ok("data relabel swapped --sample-sheet swapped.csv");
     sandbox.ok("data withdraw swapped Gus");
     let files = sandbox.ok("data ls swapped")["files"].take();
     assert!(
