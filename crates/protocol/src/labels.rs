@@ -53,7 +53,7 @@ pub struct FileLabels {
 impl From<&Inspection> for FileLabels {
     fn from(inspection: &Inspection) -> FileLabels {
         let header = match inspection {
-            Inspection::Declares(groups) => Header::Groups(groups[..].into()),
+            Inspection::Declares(groups) => Header::of(groups),
             Inspection::Unknown | Inspection::Truncated => Header::Unknown,
         };
         FileLabels { header, withdrawn: Box::default() }

@@ -77,6 +77,18 @@ pub struct DeclaredPart<'a> {
 }
 
 impl Header {
+    /// The most read groups of one file that get lanes. A longer header counts as unknown.
+    pub const MAX_GROUPS: usize = 4096;
+
+    /// The header that lists these groups.
+    pub fn of(groups: &[DeclaredGroup]) -> Header {
+        if groups.len() <= Header::MAX_GROUPS {
+            Header::Groups(groups.into())
+        } else {
+            Header::Unknown
+        }
+    }
+
     /// The parts of the file of this name, of which the last is [`FilePart::Rest`]. Reads without a sample go by
     /// the file's name.
     pub fn parts<'a>(&'a self, file: &'a str) -> Vec<DeclaredPart<'a>> {

@@ -207,6 +207,7 @@ impl MetaState {
                 self.change_persons(name, |persons, _, numbering| {
                     persons.withdraw(ruling, numbering)
                 });
+                self.remember_consents_again(name, ruling.names());
             }
             Step::Readmit(labels) => self
                 .change_persons(name, |persons, _, numbering| persons.readmit(labels, numbering)),
@@ -243,10 +244,11 @@ impl MetaState {
     fn describe_files(&mut self, name: &str, headers: &BTreeMap<String, Vec<DeclaredGroup>>) {
         let Some(entry) = self.datasets.get_mut(name) else { return };
         for file in entry.files_mut() {
-            if let Some(groups) = headers.get(&file.name)
+            if let Some(header @ Header::Groups(_)) =
+                headers.get(&file.name).map(|groups| Header::of(groups))
                 && !matches!(file.labels.header, Header::Groups(_))
             {
-                file.labels.header = Header::Groups(groups[..].into());
+                file.labels.header = header;
             }
         }
         self.record_files(name);

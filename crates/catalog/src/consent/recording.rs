@@ -87,10 +87,12 @@ impl MetaState {
                 spec.program.labels.naming.as_deref()
             && let Some(entry) = self.datasets.get(name)
         {
-            self.reads_of(&spec)?;
-            let sheet = Some(entry.persons.news_in(sheet, &entry.dataset.files));
-            Arc::make_mut(&mut spec.program.labels).naming =
-                Some(Naming { sheet, chosen: None }.into());
+            let files = &entry.dataset.files;
+            let news = Naming { sheet: Some(entry.persons.news_in(sheet, files)), chosen: None };
+            if entry.persons.reading(files, Some(&news))?.renames {
+                self.reads_of(&spec)?;
+            }
+            Arc::make_mut(&mut spec.program.labels).naming = Some(news.into());
         }
         Ok(spec)
     }

@@ -15,6 +15,8 @@ mod recall;
 mod record;
 mod relabel;
 mod sheets;
+#[cfg(test)]
+mod tests;
 mod withdrawal;
 
 pub use editor::Numbering;
@@ -103,6 +105,12 @@ impl Persons {
     /// How many files it has recorded so far.
     pub fn recorded_files(&self) -> usize {
         self.records.len()
+    }
+
+    /// About what it takes to record the files that have left, which no file's own weight has.
+    pub fn weight_of_former_files(&self) -> u64 {
+        const RECORD_BYTES: u64 = 256;
+        RECORD_BYTES * (self.records.len() - self.present.len()) as u64
     }
 
     /// The lanes of those that it has recorded after so many.

@@ -34,14 +34,14 @@ impl Persons {
             let lacks_name =
                 |lane: &Lane| is_open(lane) && self.line_for(&record, lane, lines).is_none();
             let is_blind = record.detail < Detail::Groups
-                && lines.unknown_groups(&record).is_empty()
+                && lines.unknown_groups.is_empty()
                 && record.certain().any(lacks_name);
             if lines.is_incomplete || is_blind || !self.can_divide(&record, lines) {
                 preview.unread.push(file.name.clone());
                 continue;
             }
             check_groups_exist(file, &record, lines)?;
-            record.split_off(&lines.unknown_groups(&record), Default::default);
+            record.split_off(&lines.unknown_groups, Default::default);
             let given = self.new_holders(file, &record, lines)?;
             let is_placed =
                 |name: &NameHash| given.iter().flatten().any(|to| name_hash(to) == *name);
@@ -67,10 +67,7 @@ impl Persons {
                 }
             }
         }
-        let used = sheet
-            .iter()
-            .flat_map(|sheet| named.iter().map(|named| sheet.lines_for(&named.file.name).path));
-        let used = BTreeSet::from_iter(used.flatten());
+        let used = BTreeSet::from_iter(named.iter().filter_map(|named| named.lines.path));
         let paths = sheet.iter().flat_map(|sheet| sheet.0.keys());
         let unused = paths.filter(|path| !path.is_empty() && !used.contains(path.as_str()));
         preview.strangers = unused.take(MAX_LISTED_MOVES).cloned().collect();
@@ -101,10 +98,9 @@ impl Persons {
             if lines.is_incomplete || !editor.table.can_divide(record, lines) {
                 continue;
             }
-            let parts = lines.unknown_groups(record);
+            let parts = &lines.unknown_groups;
             editor.spell_all(file, lines);
-            editor
-                .change(*place, |record, numbering| record.split_off(&parts, || numbering.lane()));
+            editor.change(*place, |record, numbering| record.split_off(parts, || numbering.lane()));
             let given = editor.table.new_holders(file, editor.table.record(*place), lines);
             let given = given.unwrap_or_default().into_iter().map(|to| to.map(name_hash));
             let given = given.map(|to| to.map(|to| (to, editor.table.is_withdrawn(to))));
@@ -138,8 +134,7 @@ impl Persons {
     /// A group that gets a lane of its own would leave the withdrawn lane in which it may be.
     fn can_divide(&self, record: &FileRecord, lines: &Lines<'_>) -> bool {
         let mut withdrawn = record.withdrawn().map(|lane| lane.part);
-        lines.unknown_groups(record).is_empty()
-            || withdrawn.all(|part| matches!(part, FilePart::Group(_)))
+        lines.unknown_groups.is_empty() || withdrawn.all(|part| matches!(part, FilePart::Group(_)))
     }
 
     /// The name that each lane of a file gets, unless it stays as it is.

@@ -7,8 +7,9 @@
 use super::editor::{Editor, Numbering};
 use super::record::{Basis, Detail, FileRecord, Lane, NameHash};
 use super::{Persons, Place};
+use rustc_hash::FxHashMap;
 use sluice_protocol::{
-    DataFile, FilePart, FileRule, Lanes, Naming, Refusal, Sheet, Whose, name_hash, tails,
+    DataFile, FilePart, FileRule, Header, Lanes, Naming, Refusal, Sheet, Whose, name_hash, tails,
 };
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -29,10 +30,15 @@ pub struct Reading {
 /// What a sheet says of the lanes of one file.
 #[derive(Default)]
 pub(super) struct Lines<'a> {
+    /// What it calls the file, if it names it.
+    pub path: Option<&'a str>,
     pub groups: BTreeMap<FilePart, &'a str>,
     pub rest: Option<&'a str>,
+    names: BTreeSet<NameHash>,
     /// Whether the file may have further groups that the sheet names, since its own are not known.
     pub is_incomplete: bool,
+    /// The groups that it names, and that have no lanes in such a file.
+    pub unknown_groups: Vec<FilePart>,
 }
 
 impl<'a> Lines<'a> {
@@ -46,7 +52,9 @@ impl<'a> Lines<'a> {
         }
         let is_incomplete =
             lines.has_groups_of_any_file() && Detail::of(&file.labels.header) < Detail::Groups;
-        Lines { groups, rest: lines.of_rest(), is_incomplete }
+        let rest = lines.of_rest();
+        let names = groups.values().chain(&rest).map(|name| name_hash(name)).collect();
+        Lines { path: lines.path, groups, rest, names, is_incomplete, unknown_groups: Vec::new() }
     }
 
     pub fn name_the_file(&self) -> bool {
@@ -54,13 +62,25 @@ impl<'a> Lines<'a> {
     }
 
     fn gives_reads_to(&self, name: NameHash) -> bool {
-        self.groups.values().chain(&self.rest).any(|given| name_hash(given) == name)
+        self.names.contains(&name)
     }
 
-    /// The groups that it names, and that have no lanes in a file whose groups are not known.
-    pub fn unknown_groups(&self, record: &FileRecord) -> Vec<FilePart> {
-        let named = self.groups.keys().copied().filter(|_| record.detail < Detail::Groups);
-        named.filter(|part| record.lane(*part).is_none()).collect()
+    /// Whether they may say something else of a lane's reads than they seem to.
+    fn are_vague(&self) -> bool {
+        self.is_incomplete || !self.unknown_groups.is_empty()
+    }
+
+    fn note_unknown_groups(&mut self, record: &FileRecord) {
+        if record.detail == Detail::Groups || self.groups.is_empty() {
+            return;
+        }
+        let known = BTreeSet::from_iter(record.lanes.iter().map(|lane| lane.part));
+        self.unknown_groups =
+            self.groups.keys().copied().filter(|part| !known.contains(part)).collect();
+        if known.len() + self.unknown_groups.len() > Header::MAX_GROUPS {
+            self.unknown_groups.clear();
+            self.is_incomplete = true;
+        }
     }
 }
 
@@ -89,16 +109,16 @@ impl Persons {
                 records.any(|record| record.certain().any(|lane| !lane.is_settled()));
             lines.extend(named.into_iter().map(|named| (named.place, named.lines)));
         }
-        let places = match sheet.is_some() || chosen.is_some() {
-            true => Vec::from_iter(self.present.values().copied()),
-            false => Vec::from_iter(self.special.iter().copied()),
+        let places = match chosen {
+            Some(_) => BTreeSet::from_iter(self.present.values().copied()),
+            None => self.special.iter().chain(lines.keys()).copied().collect(),
         };
         let mut unread = Vec::new();
         for place in places {
             let record = self.record(place);
             let lines = lines.remove(&place).unwrap_or_default();
             self.check_countable(record, &lines, files)?;
-            let is_vague = lines.is_incomplete || !lines.unknown_groups(record).is_empty();
+            let is_vague = lines.are_vague();
             for lane in &record.lanes {
                 let column = lines.groups.get(&lane.part).or(lines.rest.as_ref());
                 let column = column.map(|name| name_hash(name)).or(lane.declared);
@@ -126,7 +146,7 @@ impl Persons {
     }
 
     fn rule(&self, record: &FileRecord, lines: &Lines<'_>) -> FileRule {
-        let withheld = lines.unknown_groups(record).into_iter();
+        let withheld = lines.unknown_groups.iter().copied();
         let withheld = withheld.filter(|part| self.is_withdrawn(name_hash(lines.groups[part])));
         let mut rule = Vec::from_iter(withheld.map(|part| (part, Whose::Withheld)));
         rule.extend(record.lanes.iter().map(|lane| (lane.part, self.whose(record, lane, lines))));
@@ -136,12 +156,11 @@ impl Persons {
     fn whose(&self, record: &FileRecord, lane: &Lane, lines: &Lines<'_>) -> Whose {
         let is_open = !lane.is_settled();
         // The lines may be for some of its reads.
-        let is_divided =
-            is_open && !lines.unknown_groups(record).is_empty() && lines.rest.is_none();
+        let is_divided = is_open && !lines.unknown_groups.is_empty() && lines.rest.is_none();
         match self.line_for(record, lane, lines).filter(|_| is_open).map(name_hash) {
             _ if is_divided || is_open && lines.is_incomplete => Whose::Unrecorded,
             Some(given) if Some(given) != lane.holder => match self.is_withdrawn(given) {
-                true if lines.unknown_groups(record).is_empty() => Whose::Withheld,
+                true if lines.unknown_groups.is_empty() => Whose::Withheld,
                 _ => Whose::Unrecorded,
             },
             _ if self.is_withheld(lane) => Whose::Withheld,
@@ -203,12 +222,17 @@ impl Persons {
         sheet: &'a Sheet,
         files: impl IntoIterator<Item = &'a DataFile>,
     ) -> Vec<Named<'a>> {
-        let named = |file: &'a DataFile| {
-            let lines = Lines::new(sheet, file);
-            let place = (lines.name_the_file() || lines.is_incomplete).then(|| self.place_of(file));
-            Some(Named { file, place: place??, lines })
-        };
-        files.into_iter().filter_map(named).collect()
+        files.into_iter().filter_map(|file| self.named(sheet, file)).collect()
+    }
+
+    fn named<'a>(&self, sheet: &'a Sheet, file: &'a DataFile) -> Option<Named<'a>> {
+        let mut lines = Lines::new(sheet, file);
+        if !lines.name_the_file() && !lines.is_incomplete {
+            return None;
+        }
+        let place = self.place_of(file)?;
+        lines.note_unknown_groups(self.record(place));
+        Some(Named { file, place, lines })
     }
 
     /// Each lane with a column of which a sheet speaks, after its file and before the name that it gets.
@@ -218,7 +242,7 @@ impl Persons {
     ) -> impl Iterator<Item = (&'a DataFile, &'b Lane, &'a str)> {
         named.iter().flat_map(move |Named { file, place, lines }| {
             let record = self.record(*place);
-            let is_clear = !lines.is_incomplete && lines.unknown_groups(record).is_empty();
+            let is_clear = !lines.are_vague();
             let lanes = record.certain().filter(move |_| is_clear);
             lanes.filter_map(move |lane| Some((*file, lane, self.line_for(record, lane, lines)?)))
         })
@@ -270,31 +294,31 @@ impl Persons {
         self.persons.get(&person)?.name.as_deref()
     }
 
-    /// A sheet that has passed [`Persons::reading`], without the lines that only repeat the table. So what is logged
-    /// of a nightly sheet does not grow with the old files.
+    /// A sheet without the lines that only repeat the table. So what is logged of a nightly sheet does not grow with
+    /// the old files. If the rest [renames](Reading::renames) a column, only the whole shows whether it divides a person.
     pub fn news_in(&self, sheet: &Sheet, files: &[DataFile]) -> Sheet {
-        let mut is_old = BTreeMap::new();
-        for Named { file, place, lines } in self.named_by(sheet, files) {
+        let has_groups_of_any_file = sheet.0.contains_key("");
+        let mut is_old = FxHashMap::default();
+        for file in files {
+            let Some(Named { place, lines, .. }) = self.named(sheet, file) else { continue };
             let record = self.record(place);
             let agrees = |lane: &Lane| {
                 let given = self.line_for(record, lane, &lines);
                 lane.is_settled() && given.is_none_or(|given| self.is_called(lane, given))
             };
-            let is_repeat = !lines.is_incomplete
-                && record.unplaced.is_empty()
-                && record.certain().all(agrees)
-                && lines.unknown_groups(record).is_empty();
-            let of_file = sheet.lines_for(&file.name);
+            let mut is_repeat =
+                !lines.are_vague() && record.unplaced.is_empty() && record.certain().all(agrees);
             // Other lines must not come to stand for the file.
-            let has_others =
-                tails(&file.name).filter(|tail| sheet.0.contains_key(*tail)).count() > 1;
-            let mut mentions = Vec::from_iter(of_file.path.map(|path| (path, None)));
-            for part in file.labels.header.parts(&file.name) {
-                mentions.extend(part.id.map(|id| ("", Some(id))));
+            let shorter = lines.path.into_iter().flat_map(|path| tails(path).skip(1));
+            is_repeat &= shorter.filter(|tail| sheet.0.contains_key(*tail)).count() == 0;
+            is_repeat &= lines.path.is_none() || !has_groups_of_any_file;
+            if let Some(path) = lines.path {
+                *is_old.entry((path, None)).or_insert(true) &= is_repeat;
             }
-            let is_mixed = of_file.path.is_some() && of_file.has_groups_of_any_file();
-            for mention in mentions {
-                *is_old.entry(mention).or_insert(true) &= is_repeat && !has_others && !is_mixed;
+            if has_groups_of_any_file {
+                for id in file.labels.header.parts(&file.name).iter().filter_map(|part| part.id) {
+                    *is_old.entry(("", Some(id))).or_insert(true) &= is_repeat;
+                }
             }
         }
         let is_news = |path: &str, id: &[u8]| {
@@ -311,8 +335,10 @@ impl Persons {
     }
 
     fn is_called(&self, lane: &Lane, name: &str) -> bool {
-        lane.holder == Some(name_hash(name))
-            && (self.is_withheld(lane) || self.name_of(name_hash(name)).is_some())
+        match self.is_withheld(lane) {
+            true => lane.holder == Some(name_hash(name)),
+            false => lane.holder.and_then(|holder| self.name_of(holder)) == Some(name),
+        }
     }
 
     /// Records the sheet with which the owner has counted these files. If that job was no more than a trial on a part
@@ -378,7 +404,7 @@ impl Persons {
     ) -> bool {
         self.named_by(sheet, files.iter().copied()).iter().any(|Named { place, lines, .. }| {
             let record = self.record(*place);
-            let is_vague = lines.is_incomplete || !lines.unknown_groups(record).is_empty();
+            let is_vague = lines.are_vague();
             record.filled().filter(|lane| !lane.is_settled()).any(|lane| {
                 let given = self.line_for(record, lane, lines).map(name_hash).or(lane.holder);
                 let is_concerned =
@@ -402,7 +428,7 @@ impl<'a> Editor<'a> {
     /// may be among settled reads, which the lane would take from their person.
     fn divide(&mut self, place: Place, lines: &Lines<'_>, is_trial: bool) -> bool {
         let record = self.table.record(place);
-        let parts = lines.unknown_groups(record);
+        let parts = &lines.unknown_groups;
         let is_settled =
             |lane: &Lane| lane.is_settled() && !matches!(lane.part, FilePart::Group(_));
         if parts.is_empty() {
@@ -410,7 +436,7 @@ impl<'a> Editor<'a> {
         } else if is_trial || record.certain().any(is_settled) {
             return false;
         }
-        self.change(place, |record, numbering| record.split_off(&parts, || numbering.lane()));
+        self.change(place, |record, numbering| record.split_off(parts, || numbering.lane()));
         true
     }
 }

@@ -288,11 +288,15 @@ impl Leaving<'_> {
             return lane.holder.filter(|name| self.names.contains_key(name) && lane.is_withdrawn);
         }
         let own = lane.holder.filter(|name| self.names.contains_key(name));
+        if lane.is_certain() {
+            return own.or(by_header(lane));
+        } else if own.is_some() || self.replaced.is_empty() {
+            return own;
+        }
         // Reads without a group go with those to whose person a sheet gave them.
         let mut others =
             record.certain().filter(|other| other.holder == lane.holder).map(by_header);
-        let along = others.next().flatten().filter(|name| others.all(|other| other == Some(*name)));
-        own.or(by_header(lane)).or(along.filter(|_| !lane.is_certain()))
+        others.next().flatten().filter(|name| others.all(|other| other == Some(*name)))
     }
 
     fn plan(&self) -> (Ruling, Preview) {

@@ -281,7 +281,7 @@ impl Footprint {
         let mut footprint = Footprint::default();
         for record in meta.jobs.values().filter(|it| it.end.is_none() && it.spec.user == user) {
             footprint.add_job(meta, &record.spec);
-            let plan_bytes = size_of(&record.plan);
+            let plan_bytes = size_of(&(&record.plan, &record.reads));
             footprint.bytes += plan_bytes;
             footprint.stored_for_jobs += plan_bytes;
         }
@@ -290,6 +290,7 @@ impl Footprint {
                 + entry.retired_files().map(weight).sum::<u64>()
                 + size_of(&(&entry.adoption, &entry.making, &entry.input_paths, &entry.searches))
                 + 2 * ITEM_BYTES * entry.edits() as u64
+                + entry.persons().weight_of_former_files()
                 + 8 * entry.dropped().len() as u64;
             footprint.bytes += ENTRY_BYTES + bytes;
             if let Origin::Job { program, .. } = &entry.origin {

@@ -1,0 +1,130 @@
+use super::{Numbering, Persons};
+use sluice_protocol::{
+    ContentHash, DataFile, DeclaredGroup, Header, Location, Naming, Sheet, Withdraw, name_hash,
+};
+use std::collections::BTreeSet;
+
+#[derive(Default)]
+struct Cohort {
+    table: Persons,
+    files: Vec<DataFile>,
+    numbering: Numbering,
+}
+
+/// Its read groups are numbered from 0.
+fn file(name: &str, content: &str, samples: &[&str]) -> DataFile {
+    let hash = ContentHash::of(content.as_bytes());
+    let mut file = DataFile::new(name.into(), 1, Some(hash), Location::Adopted(Vec::new()));
+    let group = |(id, sample): (u32, &&str)| DeclaredGroup {
+        id: id.to_string().into(),
+        sample: sample.to_string(),
+    };
+    file.labels.header = Header::of(&Vec::from_iter((0..).zip(samples).map(group)));
+    file
+}
+
+/// Each line has a file, a read group and a sample.
+fn sheet<'a>(lines: impl IntoIterator<Item = [&'a str; 3]>) -> Sheet {
+    let mut sheet = Sheet::default();
+    for [file, group, sample] in lines {
+        sheet.0.entry(file.into()).or_default().insert(group.into(), sample.into());
+    }
+    sheet
+}
+
+impl Cohort {
+    fn set(&mut self, files: Vec<DataFile>) {
+        self.files = files;
+        self.table.follow(&self.files, &mut self.numbering);
+        self.table.check_invariants(&self.files).unwrap();
+    }
+
+    fn record(&mut self, sheet: &Sheet) {
+        self.table.record_sheet(sheet, &Vec::from_iter(&self.files), false, &mut self.numbering);
+        self.table.check_invariants(&self.files).unwrap();
+    }
+
+    fn withdraw(&mut self, name: &str) {
+        let ungrouped = self.files.iter().map(|file| (file.name.clone(), false)).collect();
+        let request = Withdraw { labels: [name.into()].into(), ungrouped, ..Withdraw::default() };
+        let (ruling, _) = self.table.plan_withdrawal(&self.files, &request).unwrap();
+        self.table.withdraw(&ruling, &mut self.numbering);
+        self.table.check_invariants(&self.files).unwrap();
+    }
+}
+
+#[test]
+fn content_that_comes_back_gets_its_old_lanes_under_any_name_and_a_copy_gets_new_ones() {
+    let mut cohort = Cohort::default();
+    cohort.set(vec![file("a", "first", &["Ann"])]);
+    let lanes = cohort.table.present_lanes().clone();
+    cohort.set(vec![file("a", "second", &["Ann"])]);
+    assert!(!cohort.table.present_lanes().intersects(&lanes));
+    cohort.set(vec![file("b", "first", &["Ann"])]);
+    assert_eq!(*cohort.table.present_lanes(), lanes);
+    cohort.set(vec![file("b", "first", &["Ann"]), file("c", "first", &["Ann"])]);
+    assert!(!cohort.table.lanes_of_file(&cohort.files[1]).intersects(&lanes));
+}
+
+#[test]
+fn only_the_new_lines_of_a_growing_sheet_are_logged() {
+    for has_files in [true, false] {
+        let line =
+            |file, group, sample| if has_files { [file, "", sample] } else { ["", group, sample] };
+        let mut cohort = Cohort::default();
+        let old = file("run/a", "first", &["T1"]);
+        cohort.set(vec![old.clone()]);
+        cohort.record(&sheet([line("a", "0", "Ann")]));
+        let mut new = file("run/b", "second", &[]);
+        new.labels.header = Header::of(&[DeclaredGroup { id: "1".into(), sample: "T2".into() }]);
+        cohort.set(vec![old, new]);
+        let grown = sheet([line("a", "0", "Ann"), line("b", "1", "Bea")]);
+        assert_eq!(cohort.table.news_in(&grown, &cohort.files), sheet([line("b", "1", "Bea")]));
+    }
+}
+
+#[test]
+fn a_job_that_read_a_file_before_its_groups_were_known_has_read_each_of_them() {
+    let mut cohort = Cohort::default();
+    let known = file("pair", "first", &["Ann", "Bea"]);
+    cohort.set(vec![DataFile { hash: None, labels: Default::default(), ..known.clone() }]);
+    let early = cohort.table.present_lanes().clone();
+    cohort.set(vec![known]);
+    let chosen = Naming { sheet: None, chosen: Some([name_hash("Bea")].into()) };
+    let of_bea = cohort.table.reading(&cohort.files, Some(&chosen)).unwrap().lanes;
+    cohort.withdraw("Ann");
+    assert!(cohort.table.withdrawn_lanes().intersects(&early));
+    assert!(!of_bea.is_empty() && !cohort.table.withdrawn_lanes().intersects(&of_bea));
+}
+
+#[test]
+fn a_withdrawn_name_is_kept_only_as_a_hash_and_so_is_that_of_a_file_that_has_left() {
+    let mut cohort = Cohort::default();
+    let pair = file("pair", "first", &["Wilhelmina", "Bea"]);
+    cohort.set(vec![pair.clone(), file("Clementine", "second", &["Dorothea"])]);
+    cohort.withdraw("Wilhelmina");
+    cohort.set(vec![pair]);
+    let stored = String::from_utf8_lossy(&postcard::to_stdvec(&cohort.table).unwrap()).into_owned();
+    let kept = ["Wilhelmina", "Bea", "Clementine", "Dorothea"].map(|name| stored.contains(name));
+    assert_eq!(kept, [false, true, false, false]);
+}
+
+#[test]
+fn a_recalled_withdrawal_takes_its_read_group_from_a_file_that_is_hashed_later() {
+    let pair = file("pair", "first", &["X", "X"]);
+    let mut lost = Cohort::default();
+    lost.set(vec![pair.clone()]);
+    lost.record(&sheet([["pair", "0", "Ann"], ["pair", "1", "Bea"]]));
+    lost.withdraw("Ann");
+    let memos = lost.table.withheld_files(&BTreeSet::from([name_hash("Ann")]));
+    let memos = memos.into_iter().map(|(name, files)| (name, files.unwrap())).collect();
+
+    let mut restored = Cohort::default();
+    let renamed = DataFile { name: "other".into(), ..pair };
+    restored.set(vec![DataFile { hash: None, labels: Default::default(), ..renamed.clone() }]);
+    restored.table.recall(&memos, &mut restored.numbering);
+    restored.set(vec![renamed]);
+    let rule = &restored.table.rules()[&name_hash("other")];
+    let is_withheld = |id: &[u8]| rule.whose(Some(id), b"X") == sluice_protocol::Whose::Withheld;
+    assert_eq!([is_withheld(b"0"), is_withheld(b"1")], [true, false]);
+}
