@@ -301,6 +301,10 @@ impl Persons {
         let mut is_old = FxHashMap::default();
         for file in files {
             let Some(Named { place, lines, .. }) = self.named(sheet, file) else { continue };
+            if lines.is_incomplete {
+                // Any line without a file may be this one's.
+                return sheet.clone();
+            }
             let record = self.record(place);
             let agrees = |lane: &Lane| {
                 let given = self.line_for(record, lane, &lines);
