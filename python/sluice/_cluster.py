@@ -134,19 +134,22 @@ class Cluster:
         shared: bool = False,
         for_job: str | None = None,
         flat: bool = False,
+        # 1 saves the room of stand-ins, and 2 protects files that have no second copy. By default the layout of the data
+        # set decides. See journal/hashes-and-declared-copies.md.
+        copies: int | None = None,
         token: str | None = None,
     ) -> None:
         """Adds files to a data set, and takes out those in `remove`, in one step.
 
         The files are uploaded, or with `adopt` are found below that folder on the workers; without `files`, all
-        that are there. `without`, `shared`, `for_job` and `flat` are as the options of `sluice data adopt`.
+        that are there. `without`, `shared`, `for_job`, `flat` and `copies` are as the options of `sluice data adopt`.
         Jobs that have already been submitted read the data set as it was.
         """
         listed = [] if files is None else [files] if isinstance(files, (str, os.PathLike)) else list(files)
         if adopt is not None and files is not None and not listed:
             raise ValueError("`files` is empty; leave it out to adopt the whole folder")
         options: dict[str, Option] = {"adopt": adopt, "replace": replace, "remove": remove or None, "token": token}
-        options |= {"without": without or None, "shared": shared, "for": for_job, "flat": flat}
+        options |= {"without": without or None, "shared": shared, "for": for_job, "flat": flat, "copies": copies}
         self._ask(["data", "add"], [name, *listed], options | {"allow_unguarded": allow_unguarded})
 
     def drop(self, name: str, *files: str | Iterable[str], token: str | None = None) -> None:

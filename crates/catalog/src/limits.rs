@@ -251,6 +251,7 @@ fn check_input(input: &Input) -> Result<(), Refusal> {
         by_operator,
         labels,
         declared_copies: _,
+        trusts_copies: _,
     } = file;
     check_path(name)?;
     // A false id or hash can only have the client's own job refused.

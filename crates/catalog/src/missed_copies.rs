@@ -8,7 +8,7 @@ use crate::file_index::name_key;
 use crate::files::reject_copy;
 use crate::{Entry, MetaState};
 use serde::{Deserialize, Serialize};
-use sluice_protocol::{DataFile, FoundFile, Location};
+use sluice_protocol::{DataFile, DeclaredCopies, FoundFile, Location, PlainFile};
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
@@ -61,6 +61,8 @@ pub enum SearchStep {
     Answered { search: u64, worker: String, found: Vec<FoundFile> },
     /// The same for an answer that may lack files, so that the worker is asked again.
     AnsweredInPart { search: u64, worker: String, found: Vec<FoundFile> },
+    /// Leaves out a worker's trusted copy of the file with this name, which has been read and has other content.
+    Differs { file: String, copy: (String, PlainFile) },
 }
 
 impl SearchStep {
@@ -68,7 +70,7 @@ impl SearchStep {
     pub fn found(&self) -> &[FoundFile] {
         match self {
             SearchStep::Answered { found, .. } | SearchStep::AnsweredInPart { found, .. } => found,
-            SearchStep::Begin { .. } => &[],
+            SearchStep::Begin { .. } | SearchStep::Differs { .. } => &[],
         }
     }
 }
@@ -98,6 +100,23 @@ impl Entry {
                 reject_copy(file, worker.into(), copy.file.clone(), true)
             });
         }
+    }
+
+    /// The file goes on wanting that copy, and so gets a stand-in for it.
+    fn distrust(&mut self, name: &str, copy: &(String, PlainFile)) {
+        let has_it = |place: &usize| {
+            let file = &self.dataset.files[*place];
+            file.name == name && file.trusted_copies().any(|trusted| trusted == copy)
+        };
+        let Some(place) = self.places().of_name(name).find(has_it) else { return };
+        self.change_file(place, |file| {
+            let Location::Adopted(copies) = &mut file.location else { return };
+            copies.retain(|other| other != copy);
+            if file.declared_copies == DeclaredCopies::Listed {
+                file.declared_copies = DeclaredCopies::Two;
+            }
+            reject_copy(file, copy.0.clone(), copy.1.clone(), true);
+        });
     }
 
     fn add_copy(&mut self, search: &CopySearch, worker: &str, copy: &FoundFile) {
@@ -146,6 +165,7 @@ impl MetaState {
     pub(super) fn take_search_step(&mut self, dataset: &str, step: &SearchStep) {
         let Some(entry) = self.datasets.get_mut(dataset) else { return };
         match step {
+            SearchStep::Differs { file, copy } => entry.distrust(file, copy),
             SearchStep::Begin { owner, .. } if *owner != entry.owner => {}
             SearchStep::Begin { search, .. } => {
                 let mut search = search.clone();

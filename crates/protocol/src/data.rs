@@ -102,6 +102,9 @@ pub struct DataFile {
     /// How many copies it should have, if it is adopted.
     #[serde(default)]
     pub declared_copies: DeclaredCopies,
+    /// Whether its adoption has hashed only the first of its copies, and has taken the others on trust.
+    #[serde(default)]
+    pub trusts_copies: bool,
 }
 
 /// What tells one file of a machine from another, whatever they are called.
@@ -173,6 +176,7 @@ impl DataFile {
             by_operator: false,
             labels: Default::default(),
             declared_copies: DeclaredCopies::default(),
+            trusts_copies: false,
         }
     }
 
@@ -189,6 +193,12 @@ impl DataFile {
     /// How many copies of its own it should have.
     pub fn wanted_copies(&self) -> usize {
         self.declared_copies.count(self.adopted_copies().count())
+    }
+
+    /// The proved copies that its adoption has not hashed, but for those that are the very file which it has.
+    pub fn trusted_copies(&self) -> impl Iterator<Item = &(String, PlainFile)> {
+        let copies = if self.trusts_copies { self.proved_copies() } else { &[] };
+        copies.iter().filter(|(_, copy)| *copy != copies[0].1)
     }
 
     /// Whether it is adopted, and no worker has hashed it yet.

@@ -206,6 +206,8 @@ pub enum CopyState {
     Read,
     /// It is gone from a folder that is still in use, so it will not be back with a disk.
     Deleted,
+    /// All of it has been read, and it has other content, though nothing has touched it.
+    Differs,
 }
 
 impl CopyState {

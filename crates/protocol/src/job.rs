@@ -468,8 +468,8 @@ pub struct JobReport {
     pub bytes: BTreeMap<Purpose, u64>,
     /// The job's own counters, once it is committed. There are none unless they are exact.
     pub counters: BTreeMap<String, u64>,
-    /// The first few of its input files whose copies were found to differ after it had read one.
-    /// Each is described with the copy that it read.
+    /// The first few of its input files whose copies were found to differ. Each is described with the
+    /// copy that it read, or that it left out.
     #[serde(default)]
     pub differing_files: BTreeMap<String, String>,
     /// The earlier output that it builds on, if any.

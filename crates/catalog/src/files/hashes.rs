@@ -179,7 +179,7 @@ impl MetaState {
         for (file, difference) in
             differences.take(MAX_NOTED_DIFFERENCES.saturating_sub(report.differing_files.len()))
         {
-            let what = format!("{difference}, and this job has left the late copy out");
+            let what = format!("{difference}, and this job has left that copy out");
             report.differing_files.insert(file.name.clone(), what);
         }
     }

@@ -752,7 +752,14 @@ impl Adoption {
             }
             let file =
                 DataFile::new(name.clone(), first.bytes, Some(first.hash), Location::Adopted(held));
-            files.push(DataFile { ids, by_operator, labels: (&first.inspection).into(), ..file });
+            let trusts_copies = self.options.trust_copies;
+            files.push(DataFile {
+                ids,
+                by_operator,
+                trusts_copies,
+                labels: (&first.inspection).into(),
+                ..file
+            });
         }
         declare_copies(
             &mut files,

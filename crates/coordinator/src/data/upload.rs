@@ -277,6 +277,7 @@ impl Upload {
                 location: Location::Blocks(blocks),
                 unproved: Default::default(),
                 declared_copies: Default::default(),
+                trusts_copies: false,
                 ids: file.source.iter().map(id).collect(),
                 by_operator: false,
                 labels: (&file.inspection).into(),

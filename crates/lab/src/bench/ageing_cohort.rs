@@ -82,7 +82,7 @@ pub fn run(options: &Options, scratch: &Path) -> Result<Figures> {
         delete_from_workers(&lab, &dropped);
     }
 
-    client.adopt(AT_ONCE, INPUT, false)?;
+    client.adopt(AT_ONCE, INPUT)?;
     *job.last_mut().context("the job has no input")? = format!("data:{AT_ONCE}");
     let jobs = [last, client.run_for_changes(&job, Some(&output(AT_ONCE)))?.job];
     let batches = [client.await_store(INPUT)?.batches, client.await_store(AT_ONCE)?.batches];

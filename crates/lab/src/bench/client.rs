@@ -115,11 +115,18 @@ impl Client<'_> {
     }
 
     /// Makes a data set of all that the workers have in their input folders.
-    pub fn adopt(self, name: &str, folder: &str, trusts_copies: bool) -> Result<()> {
-        // An older program, which is run for comparison, never hashes and has no flag for it.
-        let flag = "--trust-copies";
-        let flag =
-            (trusts_copies && knows(self.lab.shape(), &["data", "adopt"], flag)?).then_some(flag);
+    pub fn adopt(self, name: &str, folder: &str) -> Result<()> {
+        self.output(self.lab.sluice()?.args(["data", "adopt", name, folder])).map(drop)
+    }
+
+    /// The same for one timed job, beside which the cluster is to make no stand-in and fill no cohort store. Every copy
+    /// is hashed now, since a trusted one would be hashed on the job's time.
+    pub fn adopt_for_one_job(self, name: &str, folder: &str) -> Result<()> {
+        // An older program, which is run for comparison, may have neither.
+        if knows(self.lab.shape(), &["admin"], "store-room")? {
+            self.output(self.lab.sluice()?.args(["admin", "store-room", "0"]))?;
+        }
+        let flag = knows(self.lab.shape(), &["data", "adopt"], "--copies")?.then_some("--copies=1");
         self.output(self.lab.sluice()?.args(["data", "adopt", name, folder]).args(flag)).map(drop)
     }
 

@@ -119,7 +119,7 @@ pub fn start(
     }
     lay_out(&lab, files)?;
     lab.start_cluster()?;
-    Client { lab: &lab, timeout: options.timeout, loud: true }.adopt(INPUT, INPUT, false)?;
+    Client { lab: &lab, timeout: options.timeout, loud: true }.adopt(INPUT, INPUT)?;
     lab.share(&reference.with_added_extension("fai"))?;
     let job = [options.variants(&lab.share(reference)?), vec![format!("data:{INPUT}")]];
     Ok((lab, job.concat()))

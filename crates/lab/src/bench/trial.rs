@@ -178,9 +178,10 @@ impl<'a> Trial<'a> {
             return Ok(trial);
         }
         let began = Instant::now();
-        // The lab made the copies itself, and hashing them on throttled disks takes twice the map
-        // time. Only a second night has a use for the hashes.
-        trial.client().adopt(INPUT, INPUT, options.name != Name::SecondNight)?;
+        match options.name {
+            Name::SecondNight => trial.client().adopt(INPUT, INPUT)?,
+            _ => trial.client().adopt_for_one_job(INPUT, INPUT)?,
+        }
         trial.adopt_s = began.elapsed().as_secs_f64();
         Ok(trial)
     }

@@ -33,7 +33,7 @@ fn begin() -> (Scenario, Cohort) {
 /// Puts each file on two workers, as the data set `reads`.
 fn adopt(scenario: &Scenario, files: &[PathBuf]) {
     lay_twice(scenario, files);
-    scenario.ok("data adopt reads reads --trust-copies");
+    scenario.ok("data adopt reads reads --copies 1");
 }
 
 /// Puts each file in the folder `reads` of two neighbouring workers.

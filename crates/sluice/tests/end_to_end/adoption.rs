@@ -665,6 +665,24 @@ fn a_job_does_not_wait_for_a_dead_holder_and_names_its_copy() {
 }
 
 #[test]
+fn a_first_night_leaves_the_hash_and_the_header_of_each_file_in_the_catalog() {
+    let sandbox = cluster_without(&[]);
+    crate::kept::write_reads(
+        &sandbox,
+        "root-2/reads/text.sam",
+        "@RG\tID:g\tSM:Ann\n",
+        &[(1000, "C", "\tRG:Z:g")],
+    );
+    sandbox.ok(&format!("run {} --adopt reads data:reads", crate::sandbox::VARIANTS));
+    sandbox.ok("admin backup backup");
+    crate::backup::alter(&sandbox, "backup", |meta| {
+        let file = &meta.datasets["reads"].dataset.files[0];
+        assert!(file.hash.is_some());
+        assert_eq!(*file.labels.declared, ["Ann"]);
+    });
+}
+
+#[test]
 fn a_job_gives_up_on_a_living_holder_that_makes_no_progress_and_names_its_copy() {
     let sandbox = cluster_without(&[]);
     lay(&sandbox, &[1, 2], "text", "one");
@@ -690,9 +708,12 @@ fn a_job_gives_a_holder_whose_connection_has_broken_time_to_come_back() {
 #[test]
 fn a_token_does_not_pass_a_lax_adoption_off_as_a_strict_one() {
     let sandbox = cluster_without(&[3]);
+    let text = |middle: &str| ["a ".repeat(100_000), middle.into(), " a".repeat(100_000)].concat();
     lay(&sandbox, &[1], "a", "a");
+    sandbox.write("root-1/unequal/a", text("b"));
+    sandbox.write("root-2/unequal/a", text("c"));
     for (strict, lax) in
-        [("trusted reads a", "--trust-copies"), ("some reads", "--without worker-3")]
+        [("trusted unequal a", "--trust-copies"), ("some reads", "--without worker-3")]
     {
         let strict = format!("data adopt {strict} --token t");
         (0..2).for_each(|_| _ = sandbox.ok(&format!("{strict} {lax}")));

@@ -185,7 +185,7 @@ fn one_file_is_not_counted_both_directly_and_through_an_overlay() {
 }
 
 #[test]
-fn a_file_without_a_hash_is_valid_only_while_its_ctime_stands() {
+fn a_trusted_file_that_is_written_with_its_time_set_back_is_refused() {
     let sandbox = Sandbox::with_cluster("--workers 2 --schedulers 1 --threads 1");
     sandbox.write("trusted/text", "old\n");
     sandbox.shell(

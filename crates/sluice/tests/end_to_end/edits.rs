@@ -111,10 +111,9 @@ fn an_adoption_leaves_an_equal_uploaded_file_as_it_is() {
     sandbox.write("root-1/reads/old", "old");
     sandbox.write("root-1/reads/new", "new");
     sandbox.ok("data put text root-1/reads/old");
-    for how in ["", "old", "old --replace", "old --remove old"] {
+    for how in ["", "old", "old --replace", "old --remove old", "old --replace --trust-copies"] {
         sandbox.ok(&format!("data add text --adopt reads {how}"));
     }
-    sandbox.fails("data add text --adopt reads old --replace --trust-copies", "uploaded");
     sandbox.ok("data drop text new");
     sandbox.shell("rm root-1/reads/old");
     assert_eq!(sandbox.ok("data ls")["datasets"][0]["copies"], 2);

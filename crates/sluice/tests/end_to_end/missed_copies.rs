@@ -70,48 +70,147 @@ fn a_stand_in_outlasts_the_forgetting_of_its_dead_holder_and_a_trusting_adoption
     sandbox.ok("admin forget worker-1");
     std::thread::sleep(std::time::Duration::from_secs(10));
     assert_eq!(summary(&sandbox)["stand_ins"], 1);
-    sandbox.fails("data add reads --replace --trust-copies --adopt reads b", "no stand-in");
-    sandbox.ok("data add reads --replace --trust-copies --adopt reads a");
+    sandbox.ok("data add reads --replace --trust-copies --adopt reads a b");
+    assert_eq!(wanted_copies(&sandbox), [2, 2]);
+    gets_two_copies(&sandbox, 1);
 }
 
-#[test]
-fn a_folder_that_is_rightly_empty_causes_no_stand_ins_and_a_half_copied_file_in_it_stops_no_job() {
+fn wanted_copies(sandbox: &Sandbox) -> Vec<u64> {
+    let listed = sandbox.ok("data ls reads");
+    let files = listed["files"].as_array().unwrap().iter();
+    files.map(|file| file["wanted_copies"].as_u64().unwrap()).collect()
+}
+
+/// The first worker's folder is bare. The file `a` has two copies, and `b` has one.
+fn beside_a_bare_folder() -> Sandbox {
     let sandbox = cluster_without(&[]);
     sandbox.shell("rm root-1/reads/*");
     lay(&sandbox, &[2, 3], "a", "a");
     lay(&sandbox, &[2], "b", "whole");
-    sandbox.ok("data adopt reads reads a b --lazy");
+    sandbox
+}
+
+#[test]
+fn one_declared_copy_causes_no_stand_ins_and_a_half_copied_file_stops_no_job() {
+    let sandbox = beside_a_bare_folder();
+    sandbox.ok("data adopt reads reads a b --lazy --copies 1");
     sandbox.ok(COUNT);
     std::thread::sleep(std::time::Duration::from_secs(15));
     assert_eq!(summary(&sandbox)["stand_ins"], 0);
     lay(&sandbox, &[1], "b", "who");
-    std::thread::sleep(std::time::Duration::from_secs(8));
+    until("it is seen", || summary(&sandbox)["differing_files"] == 1);
     sandbox.ok(COUNT);
 }
 
-/// This is expected to fail: see the known issues.
 #[test]
-#[should_panic = "the bare folder is forgotten"]
 fn a_first_night_beside_a_disk_that_was_never_seen_makes_a_stand_in() {
-    let sandbox = cluster_without(&[]);
-    sandbox.shell("rm root-1/reads/*");
-    lay(&sandbox, &[2, 3], "a", "a");
-    lay(&sandbox, &[2], "b", "whole");
+    let sandbox = beside_a_bare_folder();
     sandbox.ok("data adopt reads reads a b --lazy");
     sandbox.ok(COUNT);
-    std::thread::sleep(std::time::Duration::from_secs(15));
-    assert_eq!(summary(&sandbox)["stand_ins"], 1, "the bare folder is forgotten");
+    gets_two_copies(&sandbox, 1);
 }
 
-/// This is expected to fail: see the known issues.
 #[test]
-#[should_panic = "nobody is told"]
-fn a_shorter_copy_on_a_late_disk_is_reported() {
+fn a_first_night_makes_a_stand_in_for_a_holder_that_has_never_joined() {
     let sandbox = cluster_without(&[]);
-    lay(&sandbox, &[1], "b", "who");
-    lay(&sandbox, &[2], "b", "whole");
-    sandbox.shell("mv root-1 away && sluice data adopt reads reads b --lazy");
-    sandbox.ok(COUNT);
-    sandbox.shell("mv away root-1 && sleep 10");
-    assert_eq!(summary(&sandbox)["differing_files"], 1, "nobody is told");
+    sandbox.ok("admin roster-size 4");
+    lay(&sandbox, &[1, 2], "a", "a");
+    lay(&sandbox, &[3], "b", "b");
+    sandbox.write("list", "a\nb\n");
+    sandbox.ok(&format!("{COUNT} --adopt reads --adopt-list list"));
+    gets_two_copies(&sandbox, 1);
+}
+
+#[test]
+fn single_files_get_stand_ins_only_if_two_copies_are_declared() {
+    let sandbox = cluster_without(&[]);
+    ["a", "b", "c", "d"].into_iter().for_each(|name| lay(&sandbox, &[1], name, name));
+    lay(&sandbox, &[1, 2], "e", "e");
+    sandbox.ok("data adopt reads reads");
+    assert_eq!(wanted_copies(&sandbox), [1, 1, 1, 1, 2]);
+    sandbox.ok("data add reads --adopt reads d --copies 2");
+    until("it has a stand-in", || summary(&sandbox)["stand_ins"] == 1);
+
+    // Now two files of five are meant to have two, and the next is too.
+    lay(&sandbox, &[3], "f", "f");
+    sandbox.ok("data add reads --adopt reads f");
+    assert_eq!(wanted_copies(&sandbox), [1, 1, 1, 2, 2, 2]);
+    until("it has one too", || summary(&sandbox)["stand_ins"] == 2);
+    sandbox.ok("data add reads --adopt reads d f --copies 1");
+    until("they have gone", || summary(&sandbox)["stand_ins"] == 0);
+}
+
+#[test]
+fn files_on_shared_storage_are_no_sign_of_pairs_and_need_no_stand_ins() {
+    let sandbox = cluster_without(&[]);
+    sandbox.write("cohort/new/shared", "all see it");
+    sandbox.shell("sluice data adopt reads $PWD/cohort/new --trust-copies");
+    lay(&sandbox, &[1], "single", "one has it");
+    sandbox.ok("data add reads --adopt reads single");
+    assert_eq!(wanted_copies(&sandbox), [3, 1]);
+    // The single file's stand-in shows that the time for one has passed.
+    sandbox.shell("sluice data add reads --adopt $PWD/cohort/new --copies 2");
+    sandbox.ok("data add reads --adopt reads single --copies 2");
+    gets_two_copies(&sandbox, 1);
+    assert_eq!(sandbox.shell("grep -rls 'all see it' cluster/worker-?/ || true"), "");
+}
+
+/// The file `b` counts as it was adopted, and both the listing and a new job name the worker whose copy is left out.
+#[track_caller]
+fn leaves_out_the_first_workers_copy(sandbox: &Sandbox) {
+    until("it is reported", || summary(sandbox)["differing_files"] == 1);
+    assert!(sandbox.shell("sluice data ls reads").contains("worker-1 (differs, left out)"));
+    let told = sandbox.ok(COUNT)["report"]["differing_files"]["b"].to_string();
+    assert!(told.contains("b differs between worker-2 and worker-1"), "{told}");
+    assert_eq!(sandbox.parts("out"), b"whole\t1\n");
+}
+
+#[test]
+fn a_copy_on_a_late_disk_that_differs_is_left_out_and_reported() {
+    for (lazy, late) in [
+        ("--lazy", "who"),
+        ("--lazy", "whale"),
+        ("--lazy", "wholesale"),
+        ("", "who"),
+        ("", "whale"),
+    ] {
+        let sandbox = cluster_without(&[]);
+        lay(&sandbox, &[1], "b", late);
+        lay(&sandbox, &[2], "b", "whole");
+        sandbox.shell(&format!("mv root-1 away && sluice data adopt reads reads b {lazy}"));
+        sandbox.ok(COUNT);
+        sandbox.shell("mv away root-1");
+        leaves_out_the_first_workers_copy(&sandbox);
+    }
+}
+
+#[test]
+fn a_trusted_copy_that_differs_is_never_counted_and_is_replaced_by_a_stand_in() {
+    let sandbox = cluster_without(&[]);
+    let text = |middle: &str| ["a ".repeat(100_000), middle.into(), " a".repeat(100_000)].concat();
+    lay(&sandbox, &[1], "text", text("b"));
+    lay(&sandbox, &[2], "text", text("c"));
+    sandbox.ok("data adopt reads reads --trust-copies");
+    let hashers = sandbox.shell("find cluster/worker-?/chunk-hashes -type f | cut -d/ -f2");
+    let middle = match hashers.trim() {
+        "worker-1" => "b",
+        "worker-2" => "c",
+        other => panic!("not one copy was hashed, but those on {other}"),
+    };
+    // Small splits give both holders some of the file.
+    until("a job has turned to the other copy", || {
+        let report = sandbox.ok(&format!("{COUNT} --split-size 10kB"))["report"].take();
+        assert_eq!(sandbox.parts("out"), format!("a\t200000\n{middle}\t1\n").as_bytes());
+        report["differing_files"]["text"].is_string()
+    });
+    until("it is listed", || summary(&sandbox)["differing_files"] == 1);
+    gets_two_copies(&sandbox, 1);
+}
+
+#[test]
+fn trusted_copies_must_agree_at_their_ends() {
+    let sandbox = cluster_without(&[]);
+    lay(&sandbox, &[1], "text", "one");
+    lay(&sandbox, &[2], "text", "two");
+    sandbox.fails("data adopt reads reads --trust-copies", "text differs between");
 }

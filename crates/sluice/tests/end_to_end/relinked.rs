@@ -87,14 +87,26 @@ fn a_job_names_the_file_whose_link_it_waits_for() {
     sandbox.fails("wait 1", "b.sam has changed");
 }
 
-/// This is expected to fail: see the known issues.
 #[test]
-#[should_panic = "the old target counts"]
-fn a_night_on_a_store_notices_a_link_whose_holders_are_away() {
+fn a_night_on_a_store_names_a_file_whose_holders_are_away_and_fails_once_they_are_back() {
     let night = format!("{VARIANTS} --deliver changes --since none");
     let sandbox = without_the_links_holder(&format!("sluice run {night} data:reads"), &night);
-    let status = sandbox.shell("timeout 150 sluice wait 2 >&2 && echo committed || true");
-    assert!(status.is_empty(), "the old target counts");
+    let said = sandbox.shell("sluice wait 2 2>&1");
+    assert!(said.contains("no holder could be asked whether they have changed: b.sam"), "{said}");
+    assert_eq!(sandbox.status(2).report.unchecked_files, ["b.sam"]);
+    assert!(sandbox.status(1).report.unchecked_files.is_empty());
+    sandbox.restart();
+    crate::sandbox::until("it is back", || sandbox.workers_up() == 3);
+    sandbox.fails(&format!("run {night} data:reads"), "b.sam has changed");
+}
+
+#[test]
+fn so_does_a_job_that_reads_a_stand_in() {
+    let has_stand_in = "sluice data add reads --adopt linked b.sam --copies 2 &&
+        until sluice data ls --json | grep -q '\"stand_ins\":1'; do sleep 0.2; done";
+    let sandbox = without_the_links_holder(has_stand_in, "wordcount");
+    sandbox.ok("wait 1");
+    assert_eq!(sandbox.status(1).report.unchecked_files, ["b.sam"]);
 }
 
 #[test]
@@ -102,14 +114,17 @@ fn a_link_is_noticed_whose_holders_are_long_away() {
     relink_while_the_holders_are_away_for(40);
 }
 
-/// This is expected to fail: see the known issues.
 #[test]
-#[should_panic = "a.sam has changed"]
-fn an_equal_copy_behind_a_moved_link_fails_no_job_though_it_has_no_hash() {
-    let sandbox = with_two_versions();
-    sandbox.shell("ln -s v1 reads && sluice data adopt reads $PWD/reads a.sam --trust-copies");
-    sandbox.shell("ln -sfn v2 reads && touch -d yesterday v2/a.sam");
-    sandbox.ok("run wordcount -o out data:reads");
+fn an_equal_copy_behind_a_moved_link_fails_no_job_however_it_was_adopted() {
+    for how in ["--trust-copies", "--lazy"] {
+        let sandbox = with_two_versions();
+        sandbox.shell(&format!("ln -s v1 reads && sluice data adopt reads $PWD/reads a.sam {how}"));
+        crate::sandbox::until("it is listed", || {
+            crate::first_night::summary(&sandbox)["files"] == 1
+        });
+        sandbox.shell("ln -sfn v2 reads && touch -d yesterday v2/a.sam");
+        sandbox.ok("run wordcount -o out data:reads");
+    }
 }
 
 #[test]

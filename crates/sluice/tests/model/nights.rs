@@ -55,7 +55,7 @@ enum Place {
     Shared,
     Uploaded,
     Adopted,
-    /// Adopted without a hash, so that only its holders can tell when it changes.
+    /// Adopted with the hash of only one copy.
     Trusted,
 }
 

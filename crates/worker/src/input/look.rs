@@ -66,6 +66,7 @@ fn state_of(host: &Host, copy: &AdoptedCopy) -> Option<CopyState> {
     match recall(&listed.path) {
         Some(Finding::Suspect(until)) => (Instant::now() < until).then_some(CopyState::Unsound),
         Some(Finding::Hashed(then, found, read_for)) if then == state => Some(match hash {
+            Some(hash) if *hash != found && is_untouched => CopyState::Differs,
             Some(hash) if *hash != found => CopyState::Unsound,
             _ if drain.is_some() && *drain == read_for => CopyState::Read,
             _ => CopyState::Unchanged,

@@ -329,7 +329,7 @@ async fn a_copy_on_which_a_drain_relies_is_read_and_so_its_rot_is_found() {
     let rig = Rig::start().await;
     let (mut leader, hash) = (rig.session().await, Some(ContentHash::of(b"fig\n")));
     for (number, content, verdict) in
-        [(1, "fig\n", CopyState::Read), (2, "fog\n", CopyState::Unsound)]
+        [(1, "fig\n", CopyState::Read), (2, "fog\n", CopyState::Differs)]
     {
         let (_, listed) = unproved(&rig, number, content);
         let mut look = async |drain| {

@@ -160,6 +160,20 @@ impl MapStage {
         self.comparison.awaited.or(self.duplicates.examiner().filter(|_| self.is_complete()))
     }
 
+    /// Describes the first few copies that were taken on trust, and that the job could not use. The catalog
+    /// hears of them only once their workers have looked again.
+    pub fn differing_files(&self) -> BTreeMap<String, String> {
+        let describe = |(file, worker): (&String, &String)| {
+            (
+                file.clone(),
+                format!(
+                    "{file} differs or is missing on {worker}, and this job has left that copy out"
+                ),
+            )
+        };
+        self.locality.bad_trusted_copies().take(MAX_REPORTED).map(describe).collect()
+    }
+
     /// Names the first few copies of the input that have yet to be hashed, and counts the others.
     pub fn unproved_copies(&self, job: &JobCore, cluster: &Cluster) -> Vec<String> {
         let files = (0..self.input.file_count() as u32).map(|file| self.locality.file(file));

@@ -49,10 +49,6 @@ impl Study<'_> {
         let trust = pick(&mut self.rng, &["", "--trust-copies"]);
         self.sandbox.ok(&format!("data adopt {second} {} {alias} {trust}", folder.display()));
         self.expect_it_twice(&name, second);
-        // A hard link moves the `ctime`, which is all that vouches for such a file.
-        if self.members[&name].place == Place::Trusted && !command.contains("-s") {
-            self.join(name.clone(), self.members[&name].clone());
-        }
     }
 
     /// Puts a file into a second data set, in the way that the cluster has it already.
