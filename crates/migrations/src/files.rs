@@ -1,14 +1,22 @@
 //! Converts the files of data sets: their hashes and their copies.
+//!
+//! Version 7 never hashed a file that was adopted with `--trust-copies`. Its copies become unproved ones, as if a lazy
+//! adoption had just listed them, so their holders hash and compare them. Nor did it record how many copies a file should have.
 
-use crate::conversion::Subject;
+use crate::conversion::{Subject, carry};
 use crate::value::{Name, Result, Value};
 use sluice_protocol::DeclaredCopies;
 use sluice_v7 as v7;
+use std::collections::BTreeSet;
+use v7::protocol::{DataFile, Location};
 
 /// Edits a struct or an enum of this name wherever it occurs, also in workers' files.
 pub fn reshape(name: Name, new: &mut Value) -> Result<()> {
     match name {
-        "DataFile" => new.set("declared_copies", &DeclaredCopies::Listed),
+        "DataFile" => {
+            new.set("declared_copies", &DeclaredCopies::Listed)?;
+            new.set("trusts_copies", &false)
+        }
         "Unproved" => new.put("left_out", Value::List(Vec::new())),
         "Entry" => new.set("has_been_counted", &false),
         "JobRecord" | "JobReport" => new.put("unchecked_files", Value::List(Vec::new())),
@@ -18,18 +26,45 @@ pub fn reshape(name: Name, new: &mut Value) -> Result<()> {
     }
 }
 
-#[allow(dead_code, reason = "nothing has changed yet")]
 pub struct Files<'a> {
     old: &'a v7::MetaState,
+    /// The names of the data sets whose adopted files are all meant to have two copies.
+    in_pairs: BTreeSet<&'a String>,
 }
 
 impl<'a> Files<'a> {
     pub fn new(old: &'a v7::MetaState) -> Files<'a> {
-        Files { old }
+        let in_pairs = old.datasets.iter().filter(|(_, entry)| is_in_pairs(entry));
+        Files { old, in_pairs: in_pairs.map(|(name, _)| name).collect() }
     }
 }
 
+/// Whether a quarter of its adopted files have two copies, which are not one file on shared storage.
+fn is_in_pairs(entry: &v7::Entry) -> bool {
+    let adopted =
+        || entry.dataset.files.iter().filter(|file| matches!(file.location, Location::Adopted(_)));
+    let is_paired = |file: &&DataFile| {
+        let mut copies = file.adopted_copies().map(|(_, copy)| copy);
+        copies.next().is_some_and(|first| copies.any(|copy| copy != first))
+    };
+    !entry.is_growing() && 4 * adopted().filter(is_paired).count() >= adopted().count().max(1)
+}
+
 impl Subject for Files<'_> {
+    fn file(&self, entry: &v7::Entry, old: &DataFile, new: &mut Value) -> Result<()> {
+        let Location::Adopted(proved) = &old.location else { return Ok(()) };
+        let lacks_a_copy = entry.wanted_copies(old) > old.adopted_copies().count()
+            || self.old.stand_ins.of(old).is_some();
+        if lacks_a_copy || self.in_pairs.contains(&entry.dataset.name) {
+            new.set("declared_copies", &DeclaredCopies::Two)?;
+        }
+        if old.hash.is_none() && !proved.is_empty() {
+            new.put("location", carry(&Location::Adopted(Vec::new()))?)?;
+            new.at("unproved")?.put("copies", carry(&Vec::from_iter(old.adopted_copies()))?)?;
+        }
+        Ok(())
+    }
+
     fn entry(&self, old: &v7::Entry, new: &mut Value) -> Result<()> {
         // Before version 6, two copies were the default.
         new.at("history")?.remove("predates_third_copies")?;
