@@ -71,3 +71,47 @@ impl Subject for Files<'_> {
         new.at("dataset")?.set("copies", &old.copies())
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use v7::protocol::{ContentHash, Dataset, PlainFile};
+
+    fn file(name: &str, is_hashed: bool, copies: &[(&str, &str)]) -> DataFile {
+        let copy = |(worker, path): &(&str, &str)| {
+            (worker.to_string(), PlainFile { path: path.to_string(), ..PlainFile::default() })
+        };
+        let hash = is_hashed.then(|| ContentHash::of(name.as_bytes()));
+        DataFile::new(name.into(), 9, hash, Location::Adopted(copies.iter().map(copy).collect()))
+    }
+
+    fn converted(files: Vec<DataFile>) -> Vec<sluice_protocol::DataFile> {
+        let mut old = v7::MetaState::default();
+        let dataset = Dataset { name: "reads".into(), files, copies: Default::default() }.into();
+        old.apply(&v7::Change::Add {
+            dataset,
+            owner: "ada".into(),
+            token: "once".into(),
+            absences: Default::default(),
+        });
+        let new = crate::conversion::catalog(&old).unwrap();
+        new.check_invariants().unwrap();
+        new.datasets["reads"].dataset.files.clone()
+    }
+
+    #[test]
+    fn the_copies_of_a_trusted_file_are_left_to_be_hashed() {
+        let files = converted(vec![file("a", false, &[("w1", "/1/a"), ("w2", "/2/a")])]);
+        assert!(files[0].awaits_hash());
+        assert_eq!(files[0].unproved.copies.len(), 2);
+    }
+
+    #[test]
+    fn a_single_file_wants_two_copies_beside_pairs_but_not_beside_shared_storage() {
+        for (second_path, wanted) in [("/2/a", 2), ("/1/a", 1)] {
+            let seen_twice = file("a", true, &[("w1", "/1/a"), ("w2", second_path)]);
+            let files = converted(vec![seen_twice, file("b", true, &[("w1", "/1/b")])]);
+            assert_eq!(files[1].wanted_copies(), wanted);
+        }
+    }
+}

@@ -15,6 +15,9 @@ use sluice_slots::NodeId;
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
+/// A hash comes with its file's header, which may be large. This bounds an entry of the log.
+const MAX_HASHED_STEP_BYTES: u64 = 16 << 20;
+
 #[derive(Default)]
 pub(crate) struct LazyAdoptions {
     /// By the names of their data sets.
@@ -198,7 +201,14 @@ impl LazyAdoptions {
         self.open.iter_mut().for_each(|(name, search)| search.advance(cluster, name));
         if !self.hashed.is_empty() && now >= self.propose_hashes_at {
             self.propose_hashes_at = now + HASHES_PAUSE.max(pause(cluster));
-            propose(cluster, AdoptionStep::Hashed(std::mem::take(&mut self.hashed)));
+            let mut bytes = 0;
+            let fits = |copy: &&(String, HashedCopy)| {
+                let had_room = bytes < MAX_HASHED_STEP_BYTES;
+                bytes += encoded_size(copy);
+                had_room
+            };
+            let count = self.hashed.iter().take_while(fits).count();
+            propose(cluster, AdoptionStep::Hashed(self.hashed.drain(..count).collect()));
         }
     }
 }

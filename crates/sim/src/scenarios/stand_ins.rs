@@ -24,11 +24,18 @@ fn adopted_on(seed: u64, holders: &[usize]) -> World {
 }
 
 fn adopted_with_length(seed: u64, holders: &[usize], bytes: u64) -> World {
+    adopted_as(seed, holders, bytes, DeclaredCopies::Listed)
+}
+
+fn adopted_as(seed: u64, holders: &[usize], bytes: u64, declared_copies: DeclaredCopies) -> World {
     let mut world = cluster(seed);
     let plain = PlainFile { path: "/reads/a".into(), ..PlainFile::default() };
     let copies = holders.iter().map(|worker| (format!("w{worker}"), plain.clone())).collect();
     let hash = Some(ContentHash::of(b"a"));
-    let files = vec![DataFile::new("a".into(), bytes, hash, Location::Adopted(copies))];
+    let files = vec![DataFile {
+        declared_copies,
+        ..DataFile::new("a".into(), bytes, hash, Location::Adopted(copies))
+    }];
     world.wait_a_minute();
     world.add_public(Arc::new(Dataset { name: COHORT.into(), files, copies: Copies::Default }));
     // Only the next leader knows of it.
@@ -157,6 +164,27 @@ fn a_holder_that_returns_empty_takes_a_stand_in_and_jobs_read_it_there() {
     world.wait_a_minute();
     assert_eq!(world.with_stand_in(), [0, 1]);
     world.count_the_cohort();
+}
+
+#[test]
+fn a_file_gets_a_stand_in_just_if_it_is_below_its_declared_copies() {
+    for (declared, stand_ins) in [(DeclaredCopies::Listed, 0), (DeclaredCopies::Two, 1)] {
+        assert_eq!(adopted_as(0, &[0], FILE_BYTES, declared).with_stand_in().len(), stand_ins);
+    }
+    for (declared, stand_ins) in [(DeclaredCopies::One, 0), (DeclaredCopies::Listed, 1)] {
+        let mut world = adopted_as(0, &[0, 1], FILE_BYTES, declared);
+        world.destroy(0);
+        world.wait_a_minute();
+        assert_eq!(world.with_stand_in().len(), stand_ins);
+    }
+}
+
+#[test]
+fn a_holder_is_drained_of_a_file_that_is_declared_to_need_only_its_other_copy() {
+    let mut world = adopted_as(0, &[0, 1], FILE_BYTES, DeclaredCopies::One);
+    world.begin_drain(0);
+    world.wait_a_minute();
+    assert!(world.is_any_drained() && world.with_stand_in().is_empty());
 }
 
 #[test]

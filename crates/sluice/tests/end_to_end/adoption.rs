@@ -678,7 +678,9 @@ fn a_first_night_leaves_the_hash_and_the_header_of_each_file_in_the_catalog() {
     crate::backup::alter(&sandbox, "backup", |meta| {
         let file = &meta.datasets["reads"].dataset.files[0];
         assert!(file.hash.is_some());
-        assert_eq!(*file.labels.declared, ["Ann"]);
+        assert!(
+            matches!(&file.labels.header, sluice_protocol::Header::Groups(groups) if groups.len() == 1)
+        );
     });
 }
 
