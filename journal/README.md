@@ -52,6 +52,7 @@ These ten, in this order, explain most of the design. They use today's names and
 - [Two schedulers with one id](two-with-one-id.md), and [a split that kills its worker](deadly-splits.md)
 - [Tasks in processes of their own](executors.md), so that no job can stop the others
 - [Knowing what was read: tokens, hashes and rollbacks](identity-of-data.md)
+- [A hash and a declared number of copies for every file](hashes-and-declared-copies.md), in the place of two inferences
 - [Editing data sets](editing-data-sets.md) while jobs read them, and [counting files that were never seen](first-night.md)
 - [Nights on a cohort store](nights.md): the leader's steps, merging and erasure
 - [Keeping pileups](kept-runs.md) from one night to the next, and [building on last night's output](building-on-last-night.md)

@@ -6,7 +6,7 @@
 
 use crate::files::is_paired;
 use crate::limits::{plan_size, weight};
-use sluice_protocol::{ContentHash, DataFile, FileKind, Location, PlainFile, Unproved};
+use sluice_protocol::{ContentHash, DataFile, DeclaredCopies, FileKind, Location, PlainFile, Unproved};
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::{Arc, OnceLock};
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
@@ -100,6 +100,8 @@ pub struct Totals {
     pub weight: u64,
     /// The adopted files that have two copies, or are declared to.
     pub(crate) paired: u64,
+    /// Those that are declared to need only one.
+    pub single: u64,
     /// The files that may be duplicates whatever their hashes say, since they have none or are gzipped.
     doubtful: u64,
     /// How many adopted copies lie in each folder, leaving out those that an operator has adopted.
@@ -131,6 +133,7 @@ impl Totals {
         add(&mut self.plan_size, plan_size(file));
         add(&mut self.weight, weight(file));
         add(&mut self.paired, is_paired(file).into());
+        add(&mut self.single, (file.declared_copies == DeclaredCopies::One).into());
         add(&mut self.doubtful, (file.hash.is_none() || file.name.ends_with(".gz")).into());
         if let Location::Blocks(blocks) = &file.location {
             add(&mut self.blocks, blocks.len() as u64);

@@ -9,6 +9,12 @@ use sluice_coordinator::{Change, Command, Ending, StandIn};
 use sluice_protocol::*;
 use std::collections::BTreeSet;
 
+/// A file of this data set, adopted with `--copies 1` so that no stand-in eases what a scenario is about.
+pub(crate) fn adopted_without_stand_in(dataset: &str, name: String, bytes: u64, location: Location) -> DataFile {
+    let hash = ContentHash::of(format!("{dataset} {name}").as_bytes());
+    DataFile { declared_copies: DeclaredCopies::One, ..DataFile::new(name, bytes, Some(hash), location) }
+}
+
 impl World {
     /// Makes some copies unreadable for a while, even the last of their blobs.
     pub fn fail_some_reads(&mut self, workers: usize) {

@@ -659,8 +659,10 @@ impl Leader {
         let has_stand_in =
             |file: &&DataFile| self.cluster.stand_in_holders(file).iter().any(|id| workers[*id].up);
         let machines = workers.machines(in_service);
+        let is_single = totals.single > 0 && totals.single == dataset.files.len() as u64;
+        let needed_copies = if is_single { 1 } else { asked.confirmed_at() };
         let wanted_copies = match totals.adopted > 0 {
-            true => asked.confirmed_at(),
+            true => needed_copies,
             false => asked.kept_on(machines),
         };
         let stores = self.cluster.meta().stores_of(&dataset.name).map(|store| {
@@ -677,7 +679,7 @@ impl Leader {
             bytes: totals.bytes.try_into().unwrap_or(u64::MAX),
             copies,
             wanted_copies,
-            needed_copies: asked.confirmed_at(),
+            needed_copies,
             stores: stores.collect(),
             version,
             lacks_second_rack,

@@ -26,7 +26,7 @@ impl World {
             let plain = PlainFile { path: format!("/disk/f{index}"), ..PlainFile::default() };
             let copies = holders_of(index).into_iter().map(|it| (format!("w{it}"), plain.clone()));
             let location = Location::Adopted(copies.collect());
-            DataFile::new(format!("f{index}"), *bytes, None, location)
+            crate::copies::adopted_without_stand_in("reads", format!("f{index}"), *bytes, location)
         };
         let files = self.checker.input.iter().enumerate().map(file).collect();
         self.add_public(Arc::new(Dataset { name: "reads".into(), files, copies: Copies::Default }));
