@@ -6,7 +6,9 @@
 
 use crate::files::is_paired;
 use crate::limits::{plan_size, weight};
-use sluice_protocol::{ContentHash, DataFile, DeclaredCopies, FileKind, Location, PlainFile, Unproved};
+use sluice_protocol::{
+    ContentHash, DataFile, DeclaredCopies, FileKind, Location, PlainFile, Unproved,
+};
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::{Arc, OnceLock};
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};

@@ -10,9 +10,17 @@ use sluice_protocol::*;
 use std::collections::BTreeSet;
 
 /// A file of this data set, adopted with `--copies 1` so that no stand-in eases what a scenario is about.
-pub(crate) fn adopted_without_stand_in(dataset: &str, name: String, bytes: u64, location: Location) -> DataFile {
+pub(crate) fn adopted_without_stand_in(
+    dataset: &str,
+    name: String,
+    bytes: u64,
+    location: Location,
+) -> DataFile {
     let hash = ContentHash::of(format!("{dataset} {name}").as_bytes());
-    DataFile { declared_copies: DeclaredCopies::One, ..DataFile::new(name, bytes, Some(hash), location) }
+    DataFile {
+        declared_copies: DeclaredCopies::One,
+        ..DataFile::new(name, bytes, Some(hash), location)
+    }
 }
 
 impl World {

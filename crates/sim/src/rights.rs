@@ -57,7 +57,12 @@ impl World {
             let plain = PlainFile { path: format!("/{name}/f{index}"), ..PlainFile::default() };
             let holders = (0..workers).choose_multiple(&mut self.rng, 2).into_iter();
             let copies = holders.map(|holder| (format!("w{holder}"), plain.clone()));
-            crate::copies::adopted_without_stand_in(name, format!("f{index}"), *bytes, Location::Adopted(copies.collect()))
+            crate::copies::adopted_without_stand_in(
+                name,
+                format!("f{index}"),
+                *bytes,
+                Location::Adopted(copies.collect()),
+            )
         });
         Arc::new(Dataset { name: name.into(), files: files.collect(), copies: Copies::Default })
     }

@@ -48,7 +48,12 @@ impl Scenario {
     fn make(&mut self, token: &str, names: &[&str]) {
         let file = |name: &&str| {
             let copy = PlainFile { path: format!("/reads/{name}"), ..PlainFile::default() };
-            DataFile::new(name.to_string(), 1, Some(ContentHash::of(name.as_bytes())), Location::Adopted(vec![("w".into(), copy)]))
+            DataFile::new(
+                name.to_string(),
+                1,
+                Some(ContentHash::of(name.as_bytes())),
+                Location::Adopted(vec![("w".into(), copy)]),
+            )
         };
         let (resource, with) =
             (Resource::Folder("/reads".into()), vec![Principal::User("ada".into())]);

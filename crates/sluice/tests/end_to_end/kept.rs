@@ -169,12 +169,12 @@ fn a_changed_file_never_gives_old_counts_though_its_length_and_time_are_the_same
     let (file, run) = ("root-1/reads/s.sam", "--reuse pileups");
     write_reads(&sandbox, file, "", &[(7, "C", "")]);
     sandbox.ok("data adopt hashed reads");
+    assert_eq!([0; 2].map(|_| reused_as(&sandbox, run, "data:hashed", file)), [0.0, 1.0]);
     sandbox.ok("data adopt trusted reads --trust-copies");
-    for input in ["data:hashed", "data:trusted"] {
-        assert_eq!([0; 2].map(|_| reused_as(&sandbox, run, input, file)), [0.0, 1.0]);
-    }
     sandbox.shell(&format!("chmod 600 {file}"));
-    assert_eq!(reused_as(&sandbox, run, "data:hashed", file), 1.0);
+    for input in ["data:hashed", "data:trusted"] {
+        assert_eq!(reused_as(&sandbox, run, input, file), 1.0);
+    }
     change(file);
     sandbox.fails(&format!("run {VARIANTS} data:hashed"), "has changed");
     sandbox.fails(&format!("run {VARIANTS} data:trusted"), "has changed");

@@ -156,6 +156,9 @@ impl Old {
                 _ if name == "text" || name.starts_with("job-") => (Some(3), Some(3)),
                 both => both,
             };
+            if name == "trusted" {
+                old["differing_files"] = old["files"].clone();
+            }
             until(&format!("{old} is listed"), || {
                 let listed = self.sandbox.ok("data ls");
                 listed["datasets"].as_array().unwrap().iter().any(|new| {

@@ -41,7 +41,7 @@ fn her_file_is_dropped_from_a_restored_data_set_that_calls_it_otherwise() {
     assert_eq!(columns(&sandbox, &sandbox.ok(&format!("run {VARIANTS} data:cohort"))), "S1");
 }
 
-/// She is withdrawn from an upload, and a backup is restored in which the same files had no hashes.
+/// She is withdrawn from an upload, and a backup is restored in which the same files were adopted on trust.
 fn restored_with_trusted_copies(options: &str, her: &str) -> Sandbox {
     let (sandbox, adopt) = two_files();
     sandbox.ok(&format!("{adopt} --trust-copies"));
