@@ -217,12 +217,6 @@ impl Entry {
         }
     }
 
-    fn do_without(&mut self, absent: &Absent) {
-        if let Some(adoption) = self.adoption.as_ref().filter(|_| self.is_growing()) {
-            self.absences.entry(adoption.folder.clone()).or_default().absorb(absent);
-        }
-    }
-
     /// The first of a seal and a failure stands, since a job may have acted on it.
     fn stop_growing(&mut self, end: AdoptionState) {
         if let Some(LazyAdoption { state: state @ AdoptionState::Growing, .. }) = &mut self.adoption
