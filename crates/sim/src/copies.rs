@@ -114,11 +114,18 @@ impl World {
         })
     }
 
-    /// Whether a cluster at rest may have this stand-in: for a drained worker's copy, or of a forgotten file.
+    /// Whether a cluster at rest may have this stand-in: for a drained worker's copy, for a declared copy that
+    /// never was, or of a forgotten file.
     pub fn may_stand_in(&self, blob: BlobId) -> bool {
         let mut copies = self.files_of_stand_in(blob).flat_map(DataFile::adopted_copies).peekable();
         match copies.peek() {
-            Some(_) => copies.any(|(worker, _)| self.quorum.meta.draining.contains(worker)),
+            Some(_) => {
+                let lacks_one = |file: &DataFile| {
+                    file.declared_copies == DeclaredCopies::Two && file.adopted_copies().count() < 2
+                };
+                copies.any(|(worker, _)| self.quorum.meta.draining.contains(worker))
+                    || self.files_of_stand_in(blob).any(lacks_one)
+            }
             None => StandIn::IDS.contains(&blob) && self.checker.forgotten.is_some(),
         }
     }
