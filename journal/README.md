@@ -45,13 +45,14 @@ These ten, in this order, explain most of the design. They use today's names and
 - [A job as stages](stages.md), and the heuristics that it did not need
 - [The leader in layers](layers.md), and what went on the way
 - [One worker state machine for the cluster and the simulator](worker-state.md)
-- [Schedulers whose disks forget](rolled-back-disks.md)
+- [Schedulers whose disks forget](rolled-back-disks.md), and [a catalog of any size](large-states.md)
 - [How long a change of leader takes](failover.md), and [finding the leader](finding-the-leader.md)
-- [An encoding that can evolve](versioned-encoding.md)
+- [An encoding that can evolve](versioned-encoding.md), and [converting old formats once](converting-once.md)
 - [What a client may conclude](what-a-client-may-conclude.md), and [what a hostile one can do](hostile-analysts.md)
 - [Two schedulers with one id](two-with-one-id.md), and [a split that kills its worker](deadly-splits.md)
 - [Tasks in processes of their own](executors.md), so that no job can stop the others
 - [Knowing what was read: tokens, hashes and rollbacks](identity-of-data.md)
+- [A hash and a declared number of copies for every file](hashes-and-declared-copies.md), in the place of two inferences
 - [Editing data sets](editing-data-sets.md) while jobs read them, and [counting files that were never seen](first-night.md)
 - [Nights on a cohort store](nights.md): the leader's steps, merging and erasure
 - [Keeping pileups](kept-runs.md) from one night to the next, and [building on last night's output](building-on-last-night.md)
@@ -70,7 +71,7 @@ These ten, in this order, explain most of the design. They use today's names and
 - [A command that fails in a `stream` job fails the job](strict-shell.md)
 - [One reader for tables](tables.md)
 - [`--overwrite` keeps the old folder](overwrite-keeps-the-old-folder.md), and [workers keep a trash](trash.md)
-- [The cohort store](cohort-store.md)
+- [The cohort store](cohort-store.md), and [the design of its next format](next-store-format.md)
 - [A cohort's sums are stored, and its cells are not](sums-and-cells.md)
 - [The homes of a cohort store's ranges](homes.md)
 - [Samples, not files](samples-not-files.md), and [finding bad ones](sample-quality.md)
@@ -156,7 +157,7 @@ These ten, in this order, explain most of the design. They use today's names and
 - [One queue for all copies, and stand-ins as ordinary blobs](one-repair-queue.md)
 - [Tests that lost strength](tests-that-lost-strength.md)
 - [Watching a `stream` script without changing it](watching-shells.md)
-- [Whose a file is](whose-a-file-is.md)
+- [Whose a file is](whose-a-file-is.md), and [recording it](recorded-persons.md)
 
 ## Former names
 

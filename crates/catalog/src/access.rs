@@ -140,7 +140,7 @@ impl Caller {
                     let Program { attachments, shared_options, .. } = &record.spec.program;
                     let is_open = |attachment: &Attachment| {
                         attachment.name != Attachment::OPTIONS
-                            || shared_options.is_none()
+                            || *shared_options == SharedOptions::Same
                             || self.may_see_options_of(meta, *job)
                     };
                     attachments
@@ -166,6 +166,17 @@ impl Caller {
         resource: &Resource,
     ) -> Result<(), Refusal> {
         if self.may(meta, action, resource) {
+            if let (Action::List | Action::Read, &Resource::Job(job)) = (action, resource)
+                && meta.has_unknown_shared_options(job)
+                && !self.may_see_options_of(meta, job)
+            {
+                return Err(Refusal::forbidden(format!(
+                    "an earlier release ran job {job}, and its options may have a sample sheet; ask {} to repeat \
+                     `sluice share job-{job} {}`, which takes that out",
+                    meta.owner(resource).unwrap_or(&String::new()),
+                    self.user
+                )));
+            }
             let is_analysts_read = action == Action::Read && !self.is_operator;
             let closed = is_analysts_read.then(|| meta.closed_folder(resource, None)).flatten();
             return closed.map_or(Ok(()), |why| Err(Refusal::forbidden(why)));
@@ -402,10 +413,16 @@ fn uses(facts: &Facts, request: &Request) -> Result<Vec<Use>, Refusal> {
             vec![of_edit(name, format!("adoption of {folder}"), remove)]
         }
         Request::RemoveFiles { name, files, .. } => vec![of_edit(name, String::new(), files)],
+        Request::Preview { name, .. } => {
+            vec![of(Action::Edit, Resource::in_catalog(name), "preview")]
+        }
         Request::Consent { name, consent, .. } => {
             let what = match consent {
-                Consent::Withdraw { .. } => "withdrawal",
+                Consent::Withdraw(_) => "withdrawal",
                 Consent::Readmit(_) => "readmission",
+                Consent::Relabel(Relabel { sheet: Some(_), .. }) => "relabel by a sample sheet",
+                Consent::Relabel(_) => "relabel by the headers",
+                Consent::Describe { .. } => "headers",
             };
             let mut details = Vec::from_iter(
                 consent.labels().into_iter().map(|label| format!("{what} of {label}")),
@@ -414,14 +431,12 @@ fn uses(facts: &Facts, request: &Request) -> Result<Vec<Use>, Refusal> {
             details.extend(details.is_empty().then(|| what.into()));
             details.into_iter().map(|detail| of_edit(name, detail, &[])).collect()
         }
-        Request::Undeclared { name, file } => {
+        Request::Undeclared { name, file, .. } => {
             vec![of(Action::Edit, Resource::in_catalog(name), &format!("check of {file}"))]
         }
-        Request::FilePage { name, job, .. } => {
-            let listed = [Resource::in_catalog(name)].into_iter().chain(job.map(Resource::Job));
-            listed.map(|resource| of(Action::List, resource, "")).collect()
+        Request::FilePage { name, .. } | Request::Descendants { name, .. } => {
+            vec![of(Action::List, Resource::in_catalog(name), "")]
         }
-        Request::Descendants { name, .. } => vec![of(Action::List, Resource::in_catalog(name), "")],
         Request::Put { name, .. } => {
             vec![of(Action::Write, Resource::Dataset(name.clone()), "upload")]
         }
@@ -452,6 +467,12 @@ fn uses(facts: &Facts, request: &Request) -> Result<Vec<Use>, Refusal> {
         },
         Request::RemoveStore { name, store } => {
             vec![of_edit(name, format!("removal of the cohort store {store:.16}"), &[])]
+        }
+        Request::Settle(Settlement::NoLinks(name)) => {
+            vec![of_edit(name, "confirmation of its links".into(), &[])]
+        }
+        Request::Settle(Settlement::SharedOptions { job, .. }) => {
+            vec![of(Action::Share, Resource::Job(*job), "options for its readers")]
         }
         Request::Remove(name) => vec![of(Action::Remove, Resource::in_catalog(name), "")],
         Request::Share(sharing) => vec![of_sharing(Action::Share, sharing)],
@@ -564,9 +585,8 @@ pub fn authorize(
         spec.program.user.clone_from(&spec.user);
         spec.program.submitter = (spec.user != caller.user).then(|| caller.user.clone().into());
         spec.program.folders = caller.folders(meta);
-        let sheet_lines = spec.program.labels.sheet_lines.clone();
-        spec.program.labels =
-            LabelRules { sheet_lines, ..spec.program.labels.as_submitted() }.into();
+        let naming = spec.program.labels.naming.clone();
+        spec.program.labels = LabelRules { naming, ..spec.program.labels.as_submitted() }.into();
         for file in &mut spec.program.on_demand {
             file.dataset = OnDemand::dataset_of(&caller.user, file.hash);
         }

@@ -6,7 +6,7 @@
 //! first. A flood then pushes out only its own kind of entry.
 
 use serde::{Deserialize, Serialize};
-use sluice_protocol::{Action, AuditEntry, AuditReport, Resource};
+use sluice_protocol::{Action, AuditEntry, AuditReport};
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, VecDeque};
 
@@ -113,42 +113,6 @@ impl From<AuditLog> for Stored {
 }
 
 impl AuditLog {
-    /// Whether its owner had an operator's credential when she asked for a data set to be made. If that
-    /// entry has been dropped, the latest of her entries about her own things stands in for it. So this
-    /// is a guess, and only for the migration of catalogs that did not record it.
-    pub(crate) fn was_made_by_operator(&self, owner: &str, dataset: &str) -> bool {
-        let Some(pair) = self.pairs.get(&(owner.into(), Some(owner.into()))) else { return false };
-        let making = (Action::Write as u8, Resource::Dataset(dataset.into()).to_string(), true);
-        let made = pair.0.iter().find_map(|kinds| kinds.queues.get(&making)?.back());
-        // A job's commit is recorded in its owner's name, whatever her role.
-        let requests = || pair.entries().filter(|(_, entry)| entry.object.starts_with("data:"));
-        let latest = made.or_else(|| requests().max_by_key(|(number, _)| *number));
-        latest.is_some_and(|(_, entry)| entry.as_operator)
-    }
-
-    /// The folders whose adoption into a data set of this name has been asked for, the earliest first.
-    pub(crate) fn adopted_folders(&self, dataset: &str) -> impl Iterator<Item = &str> {
-        let object = Resource::Dataset(dataset.into()).to_string();
-        let mut folders = BTreeMap::new();
-        for kind in [Action::Write, Action::Edit].map(|action| (action as u8, object.clone(), true))
-        {
-            for (number, entry) in
-                self.pairs.values().filter_map(|pair| pair.0[1].queues.get(&kind)).flatten()
-            {
-                let addition = entry.detail.split("; removal of ").next();
-                let folder = addition.and_then(|addition| addition.strip_prefix("adoption of "));
-                folders.extend(folder.map(|folder| (number, folder)));
-            }
-        }
-        folders.into_values()
-    }
-
-    /// The entries that jobs have made for their data sets, when they were submitted.
-    pub(crate) fn inputs_of_jobs(&self) -> impl Iterator<Item = &AuditEntry> {
-        let reads = self.pairs.values().flat_map(|pair| pair.0[0].queues.values().flatten());
-        reads.map(|(_, entry)| entry).filter(|entry| entry.detail.starts_with("by a "))
-    }
-
     pub fn len(&self) -> u64 {
         self.appended - self.dropped
     }

@@ -26,10 +26,9 @@ const MAX_GROWTH: u64 = 2;
 pub struct Provenance {
     pub(crate) series: ContentHash,
     pub(crate) files: Vec<LabelledFile>,
-    /// Whether its job read every file afresh. Only version 4 went by this, and not by rereads.
-    pub(crate) supersedes: bool,
     pub layout: Layout,
-    pub(crate) remarks: Arc<sluice_protocol::Remarks>,
+    /// They are unknown if an earlier release ran its job, and may have had some.
+    pub(crate) remarks: Option<Arc<sluice_protocol::Remarks>>,
     /// Whether it has counts from a copy that had yet to be hashed, also by way of its own base. Nothing has
     /// checked those against the hash, so a cold start retires it as it does all that goes by stamps.
     pub is_unchecked: bool,
@@ -77,11 +76,6 @@ impl FileKeys {
         FileKeys(files.into_iter().map(keyed).collect())
     }
 
-    /// For each file, all that an output may have called it.
-    pub(crate) fn aliases(&self) -> impl Iterator<Item = &[ContentHash]> {
-        self.0.iter().map(|file| &file.known_as[..])
-    }
-
     pub fn bytes(&self) -> u64 {
         self.0.iter().map(|file| file.bytes).fold(0, u64::saturating_add)
     }
@@ -122,9 +116,8 @@ impl Provenance {
         let provenance = Provenance {
             series,
             files: files.collect(),
-            supersedes: spec.reuse == Reuse::None,
             layout,
-            remarks: cohort_of(spec).map(|cohort| cohort.remarks.clone()).unwrap_or_default(),
+            remarks: Some(cohort_of(spec).map(|cohort| cohort.remarks.clone()).unwrap_or_default()),
             is_unchecked,
         };
         (size_of(&provenance) <= MAX_PROVENANCE_BYTES / 2).then_some(provenance)
@@ -170,11 +163,6 @@ impl Provenance {
             .iter()
             .map(|file| (places.get(&file.key).copied(), file.key, &file.labelling))
             .collect()
-    }
-
-    /// The key and the labels of each of its files.
-    pub(crate) fn labels(&self) -> impl Iterator<Item = (&ContentHash, &BTreeSet<String>)> {
-        self.files.iter().map(|file| (&file.key, &file.labelling.labels))
     }
 
     fn bytes(&self) -> u64 {

@@ -51,7 +51,7 @@ enum Clue<'a> {
 #[derive(Clone, Copy, PartialEq, Eq, Hash)]
 enum Source {
     Inode(u64),
-    /// Version 4 has made it, and did not say.
+    /// It was not recorded.
     Unknown,
     Any,
 }
@@ -197,7 +197,7 @@ fn check_sources(files: &[Named], alike: &[usize]) -> Result<Vec<usize>, Refusal
                     Some(_) => all.get_key_value(&born).or(all.get_key_value(&None))?,
                     None => all.first_key_value()?,
                 };
-                // Version 4 has refused a link among the files of one upload.
+                // Even an upload that recorded no inodes has refused a link among its files.
                 let were_compared = is_upload(file) && inodes.is_empty() && upload.0 == dataset;
                 (!were_compared).then_some((*upload, born.and(*source_born).is_some()))
             });
@@ -256,12 +256,7 @@ fn clues(data: &DataFile) -> Vec<(Clue<'_>, Option<Place<'_>>)> {
 /// Whether two files of one length, and of one name or path, would be copies of one file in one data set.
 fn are_copies(one: &DataFile, other: &DataFile) -> bool {
     let pairs = || one.adopted_copies().flat_map(|a| other.adopted_copies().map(move |b| (a, b)));
-    // A file that is never to be hashed is known only by its path.
-    let is_trusted = |file: &DataFile| file.hash.is_none() && file.unproved.copies.is_empty();
-    let are_equal = match is_trusted(one) || is_trusted(other) {
-        true => pairs().any(|(a, b)| a.1.path == b.1.path),
-        false => one.hash.is_some() && one.hash == other.hash,
-    };
+    let are_equal = one.hash.is_some() && one.hash == other.hash;
     // A worker that has both can tell whether they are one.
     are_equal && one.bytes > 0 && pairs().all(|(a, b)| a.0 != b.0)
 }
@@ -290,7 +285,7 @@ impl<'a> Place<'a> {
                 Some((one, other)) => one == other && (a.device == b.device || is_as_old),
                 None => has_same_times || (a.device == b.device && is_as_old),
             },
-            // An earlier release has listed one of them, and recorded no more than this.
+            // No more than this was recorded of one of them.
             None => has_same_times,
         };
         is_on_one_machine && (is_one_inode || self.paths().any(|a| other.paths().any(|b| a == b)))

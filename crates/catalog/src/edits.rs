@@ -8,9 +8,9 @@
 //! new ones only if those date from before a cold start and seem to be gone. Nobody has removed them,
 //! and a backup may know where they are, so they are then only set aside.
 
+use super::consent::ConsentChange;
 use super::file_index::take_out;
 use super::limits::{MAX_DATASET_ITEMS, MAX_REMEMBERED_DROPS, MAX_REMEMBERED_EDITS};
-use super::withdrawals::ConsentChange;
 use super::{Absences, Entry, MetaState, Origin, blocks, dataset_identity, hash_of};
 use serde::{Deserialize, Serialize};
 use sluice_protocol::*;
@@ -35,7 +35,7 @@ pub struct DatasetEdit {
     pub request: ContentHash,
     /// Who was absent, if it adopts all of a folder.
     pub absences: Absences,
-    /// The labels that it withdraws or readmits. Its added files are then those that are marked anew.
+    /// What it does to the table of persons. It then adds no files of its own.
     pub consent: Option<ConsentChange>,
 }
 
@@ -48,13 +48,6 @@ pub struct History {
     /// The [`name_hash`] of each [tail](tails) of the names of the files that were dropped. The names
     /// themselves are not kept, since a file may be dropped for privacy.
     pub(super) dropped: VecDeque<u64>,
-    /// The *depleted* files, which were adopted again with fewer copies than before. By its hash, each has
-    /// its length and the number of copies that it had.
-    #[serde(with = "encoding::since::Field::<7>")]
-    pub(super) depleted: BTreeMap<ContentHash, (u64, usize)>,
-    /// Whether it dates from before version 6, when two copies were the default.
-    #[serde(with = "encoding::since::Field::<7>")]
-    pub(super) predates_third_copies: bool,
 }
 
 /// An edit takes some files out of the list, and appends the new ones.
@@ -95,41 +88,7 @@ impl Entry {
 
     /// How many copies its blobs get.
     pub fn copies(&self) -> Copies {
-        let has_old_default = self.history.predates_third_copies
-            && self.dataset.copies == Copies::Exactly(Copies::MIN);
-        if has_old_default { Copies::Default } else { self.dataset.copies }
-    }
-
-    /// How many copies of its own an adopted file should have. No later listing lowers that.
-    pub fn wanted_copies(&self, file: &DataFile) -> usize {
-        let earlier = file.hash.and_then(|hash| self.history.depleted.get(&hash));
-        file.adopted_copies().count().max(earlier.map_or(0, |(_, copies)| *copies))
-    }
-
-    /// The length and the hash of each file that should have more copies than it lists.
-    pub fn depleted(&self) -> impl Iterator<Item = (u64, ContentHash)> {
-        self.history.depleted.iter().map(|(hash, (bytes, _))| (*bytes, *hash))
-    }
-
-    /// Hands the wanted copies of the files that an edit takes out to those that it brings in their places.
-    fn keep_wanted_copies(&mut self, removed: &[(usize, DataFile)], added: &[DataFile]) {
-        let (mut by_hash, mut unhashed) = (BTreeMap::new(), BTreeMap::new());
-        for (_, file) in removed {
-            match file.hash {
-                Some(hash) => by_hash.insert(hash, self.wanted_copies(file)),
-                None => unhashed.insert((&file.name, file.bytes), self.wanted_copies(file)),
-            };
-        }
-        by_hash.keys().for_each(|hash| _ = self.history.depleted.remove(hash));
-        for file in added {
-            if let Some(hash) = file.hash
-                && let Some(&wanted) =
-                    by_hash.get(&hash).or(unhashed.get(&(&file.name, file.bytes)))
-                && (1..wanted).contains(&file.adopted_copies().count())
-            {
-                self.history.depleted.insert(hash, (file.bytes, wanted));
-            }
-        }
+        self.dataset.copies
     }
 
     pub(super) fn kept_files_mut(&mut self) -> impl Iterator<Item = &mut DataFile> {
@@ -162,13 +121,15 @@ impl Entry {
         named.map(|file| (&file.name, file)).collect()
     }
 
-    /// The same entry with only the files of these names, and the retired ones.
+    /// The same entry with only the files of these names and the retired ones, and without its persons.
     pub fn excerpt(&self, names: &[String]) -> Entry {
         let Dataset { name, files, copies } = &*self.dataset;
         let files =
             self.places_named(names).into_iter().map(|place| files[place].clone()).collect();
         Entry {
             index: Default::default(),
+            // While an excerpt shared the table, any change would copy all of that.
+            persons: Arc::default(),
             dataset: Arc::new(Dataset { name: name.clone(), files, copies: *copies }),
             ..self.clone()
         }
@@ -312,8 +273,19 @@ pub(crate) fn toggle(identity: ContentHash, file: &DataFile) -> ContentHash {
 
 impl DatasetEdit {
     fn displaced(&self, entry: &Entry) -> Result<BTreeSet<&String>, Refusal> {
-        let added = self.added.files.iter().map(|file| (&file.name, file.identity()));
-        entry.displaced_by(&self.edit, added)
+        let present = entry.files_named(self.added.files.iter().map(|file| &file.name));
+        // A file that has no hash yet is the same if one of its copies was found again, untouched.
+        let identity = |file: &DataFile| {
+            let is_found_again = |old: &&&DataFile| {
+                old.hash.is_none()
+                    && file.adopted_copies().any(|copy| old.unproved.copies.contains(copy))
+            };
+            present.get(&file.name).filter(is_found_again).unwrap_or(&file).identity()
+        };
+        entry.displaced_by(
+            &self.edit,
+            self.added.files.iter().map(|file| (&file.name, identity(file))),
+        )
     }
 }
 
@@ -361,21 +333,16 @@ impl MetaState {
             let Some(old) = uploaded.get(&file.name).filter(|old| old.bytes == file.bytes) else {
                 continue;
             };
-            if file.hash.is_none() {
-                return Err(Refusal::conflict(format!(
-                    "{name} has an uploaded file {}, and without reading the one on the workers \
-                     nothing says that it differs; leave out --trust-copies, or that file",
-                    file.name
-                )));
-            }
             spared.extend((file.hash == old.hash).then_some(&file.name));
         }
         let mut sparing = edit.clone();
         sparing.added.files.retain(|file| !spared.contains(&file.name));
         sparing.edit.remove.retain(|file| !spared.contains(file));
         let entry = self.entry(name)?;
-        let withdrawals = entry.withdrawals_after(edit, self.last_job, self.replays(6));
-        withdrawals.admit(&mut sparing.added.files, entry, edit.consent.as_ref());
+        sparing.added.files.retain_mut(|file| {
+            let marks = entry.persons.admit(file);
+            marks.map(|marks| file.labels.withdrawn = marks).is_some()
+        });
         Ok(sparing)
     }
 
@@ -389,6 +356,7 @@ impl MetaState {
             return Ok(());
         }
         edit.consent.iter().try_for_each(|consent| consent.check(entry))?;
+        entry.persons.check_room_for(added.len())?;
         let displaced = entry.files_named(edit.displaced(entry)?).into_values();
         let size = |file: &DataFile| match &file.location {
             Location::Blocks(blocks) => blocks.len() as u64,
@@ -408,8 +376,6 @@ impl MetaState {
     /// Makes an edit that has passed its check, unless it is a repeat.
     pub(super) fn edit(&mut self, edit: &DatasetEdit) {
         let Dataset { name, files: added, .. } = &edit.added;
-        let (is_of_an_old_log, keeps_wanted_copies) = (self.replays(5), !self.replays(6));
-        let (ends_adoption, is_version_6) = (self.replays(6), self.replays(6));
         let Some(entry) = self.datasets.get_mut(name) else { return };
         let (Ok(false), Ok(displaced)) =
             (entry.has_had(&edit.token, edit.request), edit.displaced(entry))
@@ -417,19 +383,15 @@ impl MetaState {
             return;
         };
         let was_lazy = entry.note_first_files();
-        entry.withdrawals = entry.withdrawals_after(edit, self.last_job, is_version_6);
         let places = entry.places_named(displaced);
-        entry.adoption.take_if(|_| ends_adoption);
         entry.narrow_adoption(places.iter().copied());
         let files = &mut Arc::make_mut(&mut entry.dataset).files;
         let removed = take_out(files, places.iter().copied());
         files.extend_from_slice(added);
         entry.index.edit(&removed, added);
-        if keeps_wanted_copies {
-            entry.keep_wanted_copies(&removed, added);
-        }
+        entry.forget_unknown_links(&removed, edit);
         let toggled = removed.iter().map(|(_, file)| file).chain(added);
-        entry.identity = match was_lazy || is_of_an_old_log {
+        entry.identity = match was_lazy {
             true => dataset_identity(&entry.dataset),
             false => toggled.fold(entry.identity, toggle),
         };
@@ -443,10 +405,14 @@ impl MetaState {
         undo.push_back(Undo { last_job, removed, added: added.len(), absences });
         made.push_back((hash_of(&edit.token), edit.request));
         made.drain(..made.len().saturating_sub(MAX_REMEMBERED_EDITS));
-        let paths =
-            edit.edit.remove.iter().filter(|_| !is_of_an_old_log).flat_map(|file| tails(file));
+        let paths = edit.edit.remove.iter().flat_map(|file| tails(file));
         dropped.extend(paths.map(name_hash));
         dropped.drain(..dropped.len().saturating_sub(MAX_REMEMBERED_DROPS));
+        self.change_persons(name, |persons, entry, numbering| {
+            let removed = entry.latest_edit().map_or(&[][..], |(removed, _)| removed);
+            let removed = removed.iter().map(|(_, file)| file.name.as_str());
+            persons.edit(removed, &Vec::from_iter(added), numbering)
+        });
         self.edit_stores(name);
         self.forget_old_versions(name);
     }
@@ -458,8 +424,8 @@ impl MetaState {
         }
         self.prune_originals(name);
         let reader = self.first_reader(name);
-        // Version 4 gave every upload new blobs. So does an on-demand file.
-        let keeps_blobs = !self.replays(4) && !Attachment::is_dataset(name);
+        // Every upload of an on-demand file gets new blobs.
+        let keeps_blobs = !Attachment::is_dataset(name);
         let Some(entry) = self.datasets.get_mut(name) else { return };
         let is_unneeded = |it: &Undo| reader.is_none_or(|job| job > it.last_job);
         let unneeded = entry.history.undo.partition_point(is_unneeded);
@@ -537,22 +503,5 @@ mod tests {
         assert_eq!(removed_by(&[same, None], &meta), [1]);
         assert_eq!(removed_by(&[None, renewed], &meta), [1]);
         assert_eq!(removed_by(&[new, renewed], &meta), [1, 3]);
-    }
-
-    #[test]
-    fn two_copies_from_before_version_6_mean_the_default() {
-        for (version, wanted) in [(5, Copies::Default), (6, Copies::Exactly(2))] {
-            let (mut meta, owner, token, absences): (MetaState, _, _, _) = Default::default();
-            let (files, copies) = (vec![file("a", ("old", 1))], Copies::Exactly(2));
-            let dataset = Dataset { name: "reads".into(), files, copies }.into();
-            meta.replay(version, &[Change::Add { dataset, owner, token, absences }]);
-            assert_eq!(meta.datasets["reads"].copies(), wanted);
-        }
-    }
-
-    #[test]
-    fn a_log_of_version_4_still_removes_the_blobs_that_an_equal_upload_replaced() {
-        let replaying = MetaState { replayed: Some(4), ..MetaState::default() };
-        assert_eq!(removed_by(&[Some(("old", 2))], &replaying), [1]);
     }
 }

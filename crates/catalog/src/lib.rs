@@ -16,33 +16,36 @@ pub mod bases;
 mod blob_ranges;
 pub mod checkpoint;
 pub mod cohort;
+mod consent;
 mod deliveries;
-mod descendants;
 pub mod duplicates;
 mod edits;
 mod file_index;
+mod files;
 mod input_paths;
+mod invariants;
 mod known_workers;
 mod lazy_adoption;
 pub mod limits;
-pub mod links;
 mod memos;
-pub mod migrations;
 mod missed_copies;
+pub mod persons;
 mod profiles;
 mod receipts;
 mod removed_hashes;
+pub mod request_hashes;
 mod rereads;
-mod sheet_lines;
-mod sheets;
 mod stand_ins;
 mod topics;
-pub mod withdrawals;
+mod unknowns;
 mod witnesses;
 
 pub use bases::Provenance;
+pub use consent::{ConsentChange, Reads};
 pub use edits::DatasetEdit;
-pub use file_index::Totals;
+pub use file_index::{HolderGroup, Totals};
+pub use files::identity_of_upload;
+pub use files::{NewlyHashed, declare_copies};
 pub use known_workers::{KnownWorkers, Place, RosterChange, StatedSize};
 pub use lazy_adoption::{AdoptionState, Listings, Supposed, was_listed_by};
 pub use lazy_adoption::{AdoptionStep, LazyAdoption};
@@ -62,7 +65,6 @@ use crate::limits::InputSize;
 use rand::Rng;
 use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
-use sluice_protocol::encoding::Version;
 use sluice_protocol::*;
 use std::collections::{BTreeMap, BTreeSet};
 use std::panic::{AssertUnwindSafe, catch_unwind};
@@ -118,23 +120,15 @@ pub struct MetaState {
     pub store_room: StoreRoom,
     pub store_copies: Copies,
     pub stand_ins: StandIns,
-    #[serde(with = "sluice_protocol::encoding::since::Field::<7>")]
     pub stand_in_blobs: StandInBlobs,
-    #[serde(with = "sluice_protocol::encoding::since::Field::<7>")]
     fills: cohort::Fills,
     /// Those of the removed blobs that were removed since the latest [`Change::ColdStart`].
-    #[serde(with = "sluice_protocol::encoding::since::Field::<7>")]
     lately_removed_blobs: BlobRanges,
     /// Those that no history can confirm again, since they are a store's or were never committed.
-    #[serde(with = "sluice_protocol::encoding::since::Field::<7>")]
     erased_blobs: BlobRanges,
-    #[serde(with = "sluice_protocol::encoding::since::Field::<7>")]
     abandoned: abandoned::Abandoned,
-    #[serde(with = "sluice_protocol::encoding::since::Field::<7>")]
     removed_hashes: removed_hashes::RemovedHashes,
-    /// The version of the change that is being applied, while that is one of an old log.
-    #[serde(skip)]
-    replayed: Option<Version>,
+    numbering: persons::Numbering,
 }
 
 /// What leaders have seen of a draining worker, and the catalog cannot tell.
@@ -161,11 +155,16 @@ pub struct JobRecord {
     /// Whether its own user is known to have got what it was submitted for: its changes, or else its whole
     /// output. Only such a job is [`Since::LastDelivered`], so a delivery that fails loses no sample.
     pub is_delivered: bool,
-    /// The [ids](Entry::id) of those of its data sets that its user owns, or of all if she is an operator.
-    #[serde(with = "encoding::since::OptionalField::<7>")]
-    pub speaks_for: BTreeSet<String>,
-    #[serde(with = "encoding::since::OptionalField::<7>")]
     pub handover: deliveries::Handover,
+    pub reads: Arc<Reads>,
+    /// Its [`JobReport::unchecked_files`], until it ends. A later leader may not ask about its files again.
+    pub unchecked_files: Vec<String>,
+}
+
+impl JobRecord {
+    pub(crate) fn is_committed(&self) -> bool {
+        matches!(self.end, Some((JobState::Committed, ..)))
+    }
 }
 
 /// What decides a job's output. The rest of what its token stands for stays in its spec.
@@ -222,9 +221,15 @@ pub struct Entry {
     /// For an output, the [ids](Entry::id) of the data sets that it was made from, also by way of other
     /// outputs. Earlier releases did not record them.
     sources: Option<BTreeSet<String>>,
-    withdrawals: Arc<withdrawals::Withdrawals>,
+    /// The last job that was accepted before its latest withdrawal, readmission or relabel.
+    last_job_before_consent: Option<JobId>,
+    persons: Arc<persons::Persons>,
     /// The searches for copies on workers that were down at an adoption, the oldest first.
     pub searches: Vec<Arc<CopySearch>>,
+    /// The names of its adopted files of which it is not known by which links they were found.
+    pub unknown_links: BTreeSet<String>,
+    /// Whether a job has committed on it. From then on a copy that differs from its file is no copy.
+    has_been_counted: bool,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -288,7 +293,7 @@ pub enum Change {
     /// Workers and clients may then remember ids from a history that the log has lost. The leader
     /// therefore skips `job_gap` job numbers and adds `id_offset` to all other ids, and chooses
     /// both at random, so that no id recurs. The random `mark` tells this history from the one that
-    /// may have been lost. Earlier releases left it zero.
+    /// may have been lost. It is zero in a new cluster.
     ColdStart { term: Term, job_gap: u64, id_offset: u64, mark: u64 },
     /// Takes the place of [`Change::Found`]: the cluster carries on from this backup, unless it has
     /// a name. A [`Change::ColdStart`] must follow.
@@ -324,9 +329,6 @@ pub enum Change {
     WorkersGone(Vec<String>),
     /// Has the workers remember that this one is on the roster.
     NoteOnRoster(String),
-    /// Stands in an old log for a kind of [`Memo`] that is no longer kept. Memos are numbered in the
-    /// order of the log, and the workers hold the later ones by the numbers that they got then.
-    NumberSkipped,
     /// Notes what is known of these workers, if they are draining.
     SeenDraining(Vec<(String, SeenWorker)>),
     /// Notes the rack and the rate that a worker has stated, or that it states neither.
@@ -353,6 +355,10 @@ pub enum Change {
     RosterStored(u64),
     /// Dooms the unfinished jobs of a user who has been revoked.
     Dismiss(String, Role),
+    /// Records a fact that was unknown.
+    Settle(Settlement),
+    /// Notes the files of an unfinished job whose holders could not be asked whether they have changed.
+    Unchecked(JobId, Vec<String>),
 }
 
 impl Change {
@@ -385,7 +391,7 @@ pub fn output_name(job: JobId) -> String {
     format!("job-{job}")
 }
 
-/// If the hash is stored, the value must be encoded alike by every release: see [`migrations::hashes`].
+/// If the hash is stored, the value must be encoded alike by every release: see [`request_hashes`].
 pub fn hash_of(value: &impl Serialize) -> ContentHash {
     ContentHash::of(&postcard::to_stdvec(value).unwrap_or_default())
 }
@@ -420,8 +426,11 @@ impl Entry {
             input_paths: Vec::new(),
             index: Default::default(),
             sources: None,
-            withdrawals: Arc::default(),
+            last_job_before_consent: None,
+            persons: Arc::default(),
             searches: Vec::new(),
+            unknown_links: BTreeSet::new(),
+            has_been_counted: false,
         }
     }
 
@@ -496,11 +505,8 @@ impl MetaState {
     /// Carries on from a backup. Nothing that the backup had planned is carried out, because it may
     /// have been done or called off since.
     fn restore(&mut self, backup: &MetaState) {
-        let spares_stores = !self.replays(6);
         *self = MetaState { cold_start_term: None, uploads: Vec::new(), ..backup.clone() };
-        if spares_stores {
-            self.restore_stores();
-        }
+        self.restore_stores();
         // The time to keep outputs may have been raised since.
         self.keep_outputs = Some(None);
         let reason = "it had not ended when the schedulers' backup was taken; submit it again";
@@ -583,6 +589,7 @@ impl MetaState {
             }
             Change::Requested(requested) => self.apply_requested(requested),
             Change::Reread(files) => self.note_reread(files),
+            Change::Edit(edit) if edit.consent.is_some() => self.edit_with_receipt(edit),
             Change::Edit(edit) => self.edit(edit),
             Change::Adoption(step) => self.take_step(step),
             Change::Store(store, change) => self.change_store(*store, change),
@@ -609,13 +616,18 @@ impl MetaState {
                 self.dismiss_jobs(user, *role, JobId(self.last_job));
                 self.remember([Fact::Dismissed(user.clone(), *role)])
             }
-            Change::NumberSkipped => self.skip_a_number(),
+            Change::Unchecked(job, files) => {
+                if let Some(record) = self.unfinished(*job) {
+                    record.unchecked_files.clone_from(files);
+                }
+            }
             Change::RightsChecked(()) => {
                 self.repeat_lost_withdrawals(change);
                 self.note_ended_path_readers();
                 self.dismiss_witnesses();
                 (self.memos.doubt, self.memos.waiting) = Default::default()
             }
+            Change::Settle(settlement) => self.settle(settlement),
             Change::Share(sharing) => self.access.share(sharing),
             Change::Unshare(sharing) => self.unshare(sharing),
             Change::Audit(entries) => entries.iter().for_each(|it| self.audit.append(it.clone())),
@@ -651,9 +663,6 @@ impl MetaState {
                 self.change_service(worker, |meta| meta.workers.apply(change));
                 if !self.workers.contains(worker) {
                     self.forget_worker(worker);
-                    if !self.replays(6) {
-                        self.stop_seeking_on(worker);
-                    }
                 }
             }
             Change::Roster(change) => self.workers.apply(change),
@@ -692,6 +701,7 @@ impl MetaState {
             Change::Submit { spec, .. } if self.repeated_job(spec)?.is_none() => {
                 self.check_countable(None, spec)?;
                 self.input_size(spec)?;
+                self.reads_of(spec)?;
                 let attachments = &spec.program.attachments;
                 attachments.iter().try_for_each(|it| self.attachment_block(it).map(drop))
             }
@@ -719,6 +729,7 @@ impl MetaState {
                 Err(Refusal::conflict(format!("job {job} reads {name}; wait for it or cancel it")))
             }
             Change::Edit(edit) => self.check_edit(edit),
+            Change::Settle(settlement) => self.check_settlement(settlement),
             Change::Delivering(job) => self.check_handover(*job),
             Change::Store(store, change) => self.check_store_change(*store, change),
             Change::Adoption(step) => self.check_step(step),
@@ -785,7 +796,7 @@ impl MetaState {
     fn fingerprint(&self, spec: &JobSpec) -> Fingerprint {
         let identity = |name| self.datasets.get(name).map(Entry::countable_identity);
         let datasets = dataset_names(&spec.inputs).map(identity).collect();
-        Fingerprint { request: migrations::hashes::of_job(spec), datasets }
+        Fingerprint { request: request_hashes::of_job(spec), datasets }
     }
 
     /// The data set that an earlier request with this token added, or a refusal if another request
@@ -813,15 +824,14 @@ impl MetaState {
 
     /// Adds a data set, unless its name is taken. The repeat of a failed adoption leaves it as it is,
     /// so that its job is found again.
-    fn add(&mut self, mut entry: Entry) {
-        if !self.replays(6) {
-            Arc::make_mut(&mut entry.withdrawals).no_sheet_until = Some(JobId(self.last_job));
-        }
+    fn add(&mut self, entry: Entry) {
         let name = &entry.dataset.name;
         if self.is_vacant(name) && self.datasets[name].origin != entry.origin {
             self.remove(&entry.dataset.name);
         }
-        self.datasets.entry(entry.dataset.name.clone()).or_insert(entry);
+        let name = entry.dataset.name.clone();
+        self.datasets.entry(name.clone()).or_insert(entry);
+        self.record_files(&name);
     }
 
     pub fn entry(&self, name: &str) -> Result<&Entry, Refusal> {
@@ -931,7 +941,9 @@ impl MetaState {
                 attachment.block = self.attachment_block(attachment).ok().cloned();
             }
         }
-        let labels = self.label_rules(&spec.program, dataset_names(&spec.inputs));
+        let (reads, files) = self.reads_of(spec).unwrap_or_default();
+        let mut labels = self.label_rules(&spec.program, dataset_names(&spec.inputs));
+        Arc::make_mut(&mut labels).files = files;
         if labels != spec.program.labels {
             Arc::make_mut(&mut accepted).program.labels = labels;
         }
@@ -946,7 +958,8 @@ impl MetaState {
             end: None,
             is_delivered: false,
             handover: self.new_handover(spec),
-            speaks_for: self.spoken_for_by(spec),
+            unchecked_files: Vec::new(),
+            reads: Arc::new(reads),
         };
         self.jobs.insert(JobId(self.last_job), record);
         if self.jobs.len() > REMEMBERED_JOBS {
@@ -956,23 +969,15 @@ impl MetaState {
 
     /// Forgets the oldest job of the user who has most, if too many jobs are no longer needed.
     fn forget_a_job(&mut self) {
-        // A log from before there were receipts made no difference between users.
-        let tells_users = !self.replays(5) || self.receipts.are_kept();
         let mut by_user = BTreeMap::new();
-        let needed = self.naming_jobs().chain(self.last_deliveries());
-        let needed = BTreeSet::from_iter(needed.filter(|_| !self.replays(6)));
+        let needed = self.last_deliveries();
+        let needed = BTreeSet::from_iter(needed);
         for (job, record) in self.jobs.iter().filter(|(job, _)| !needed.contains(job)) {
             if record.end.is_some() && !self.datasets.contains_key(&output_name(*job)) {
-                let user = tells_users.then_some(&record.spec.user);
-                by_user.entry(user).or_insert((0, *job)).0 += 1;
+                by_user.entry(&record.spec.user).or_insert((0, *job)).0 += 1;
             }
         }
-        // Version 4 counted the needed jobs too. Its logs must forget what they did then, since they may
-        // use a forgotten job's token for a new job.
-        let counted = match self.replays(4) {
-            true => self.jobs.len(),
-            false => by_user.values().map(|(count, _)| count).sum(),
-        };
+        let counted: usize = by_user.values().map(|(count, _)| count).sum();
         if counted > REMEMBERED_JOBS
             && let Some((_, oldest)) = by_user.into_values().max()
         {
@@ -989,7 +994,9 @@ impl MetaState {
         committed_unix_ms: u64,
         provenance: &Option<Arc<Provenance>>,
     ) {
-        let Some(record) = self.unfinished(job) else { return };
+        if self.unfinished(job).is_none() {
+            return;
+        }
         let (state, message) = match ending {
             Ending::Version(new) => {
                 let refused = |refusal: Refusal| Ending::Failed(refusal.reason);
@@ -1000,7 +1007,10 @@ impl MetaState {
             Ending::Failed(reason) => (JobState::Failed, Some(reason.clone())),
             Ending::Cancelled => (JobState::Cancelled, None),
         };
-        record.end = Some((state, message, report.clone()));
+        self.record_sheet(job, state == JobState::Committed);
+        let Some(record) = self.unfinished(job) else { return };
+        let unchecked_files = std::mem::take(&mut record.unchecked_files);
+        record.end = Some((state, message, JobReport { unchecked_files, ..report.clone() }));
         record.checkpoint = Default::default();
         let names = record.spec.legend.names_for(record.plan.take().as_deref());
         // The large fields are no longer needed, and dropping the inputs lets them be removed.
@@ -1011,7 +1021,7 @@ impl MetaState {
         let mut input_paths = Arc::unwrap_or_clone(std::mem::take(&mut spec.delivered_inputs));
         *spec.legend = Legend { names, ..Legend::default() };
         let options = std::mem::take(&mut spec.program.options);
-        let shared_options = spec.program.shared_options.as_mut().map(std::mem::take);
+        let shared_options = spec.program.shared_options.take();
         spec.program.labels = spec.program.labels.as_submitted().into();
         if let Ending::Committed(parts) = ending {
             input_paths.extend(input_paths::to_remember(&inputs));
@@ -1023,7 +1033,6 @@ impl MetaState {
             });
             let entry = Entry::new(dataset, &spec.user, Origin::Job { program, committed_unix_ms });
             self.audit.append(output_entry(job, &entry.owner, Action::Write, committed_unix_ms));
-            self.remember_sheet(job);
             let owner = entry.owner.clone();
             let entry = Entry { sources: self.sources_of(&inputs), ..entry };
             self.datasets.insert(
@@ -1037,6 +1046,9 @@ impl MetaState {
         for name in dataset_names(&inputs) {
             if report.store.is_some() && state == JobState::Committed {
                 self.note_night(job, name);
+            }
+            if state == JobState::Committed {
+                self.note_counted(job, name);
             }
             self.review_readers(name);
             self.forget_old_versions(name);
@@ -1052,10 +1064,8 @@ impl MetaState {
     }
 
     fn expire(&mut self, name: &str) {
-        // Version 5 left the blobs to be set aside.
-        if let Some(entry) = self.take_out(name, Fate::Expired).filter(|_| !self.replays(5)) {
+        if let Some(entry) = self.take_out(name, Fate::Expired) {
             self.expired_blobs.note(&entry.dataset.files);
-            self.trace_expired_output(&entry);
         }
     }
 
@@ -1064,9 +1074,7 @@ impl MetaState {
         let entry = self.datasets.remove(name)?;
         self.access.forget(&Resource::Dataset(name.into()));
         self.receipts.note_removed(&entry);
-        if !self.replays(6) {
-            self.receipts.retire_token(&entry);
-        }
+        self.receipts.retire_token(&entry);
         (!self.take_out_of_stores(name, fate)).then_some(entry)
     }
 
@@ -1081,9 +1089,7 @@ impl MetaState {
     fn note_removed(&mut self, files: &[DataFile]) {
         self.removed_blobs.note(files);
         self.lately_removed_blobs.note(files);
-        if !self.replays(6) {
-            self.removed_hashes.note(files);
-        }
+        self.removed_hashes.note(files);
     }
 
     fn note_removed_runs(&mut self, runs: Vec<std::ops::Range<u64>>) {
@@ -1204,15 +1210,5 @@ mod tests {
         run(&mut meta, "too many", Ending::Cancelled);
         assert!(!meta.jobs.contains_key(&first) && meta.jobs.contains_key(&second));
         assert_eq!(meta.jobs.len(), 2 * REMEMBERED_JOBS + 1);
-    }
-
-    #[test]
-    fn a_log_of_version_4_keeps_the_output_of_a_job_that_took_a_forgotten_token() {
-        let mut meta = with_many_outputs();
-        meta.replayed = Some(4);
-        let first = run(&mut meta, "night", Ending::Cancelled);
-        run(&mut meta, "other", Ending::Cancelled);
-        let again = run(&mut meta, "night", Ending::Committed(Vec::new()));
-        assert!(again.0 == first.0 + 2 && meta.datasets.contains_key(&output_name(again)));
     }
 }

@@ -170,13 +170,21 @@ pub fn check_request(request: &Request) -> Result<(), Refusal> {
         }
         Request::Adopt { folder, .. } => check_path(folder),
         Request::Share(sharing) | Request::Unshare(sharing) => check_sharing(sharing),
+        Request::Settle(sluice_protocol::Settlement::SharedOptions {
+            options, attached, ..
+        }) => match options.bytes() + attached.as_ref().map_or(0, String::len) {
+            ..=Program::MAX_OPTIONS_BYTES => Ok(()),
+            _ => Err(Refusal::too_large("upload larger options as an attachment")),
+        },
         Request::RenderAhead { format, .. } => check_name("a format's name", format),
         Request::Examine(paths) if paths.len() > sluice_protocol::MAX_PATHS_TO_EXAMINE => {
             Err(Refusal::too_large("ask about fewer paths at a time"))
         }
         Request::Undeclared { file, .. } => check_path(file),
         Request::Examine(paths) => paths.iter().try_for_each(|path| check_path(path)),
-        Request::Consent { consent, .. } => check_labels(consent.labels().len()),
+        Request::Consent { consent, .. } | Request::Preview { consent, .. } => {
+            check_labels(consent.labels().len())
+        }
         Request::Descendants { labels, .. } => check_labels(labels.len()),
         Request::Export(export) => check_export(export),
         _ => Ok(()),
@@ -233,7 +241,18 @@ fn check_export(Export { destination, setup, tasks, .. }: &Export) -> Result<(),
 /// is for the leader to find out. The pattern names every field, so that none can be added unchecked.
 fn check_input(input: &Input) -> Result<(), Refusal> {
     let Input::File(file) = input else { return Ok(()) };
-    let DataFile { name, bytes: _, hash: _, location, unproved, ids, by_operator, labels } = file;
+    let DataFile {
+        name,
+        bytes: _,
+        hash: _,
+        location,
+        unproved,
+        ids,
+        by_operator,
+        labels,
+        declared_copies: _,
+        trusts_copies: _,
+    } = file;
     check_path(name)?;
     // A false id or hash can only have the client's own job refused.
     let has_copies = *unproved != Unproved::default() || ids.keys().any(|it| it != FileId::CLIENT);
@@ -269,8 +288,7 @@ fn check_program(
     Program { kind, options, shared_options, attachments, on_demand, .. }: &Program,
 ) -> Result<(), Refusal> {
     check_name("a job's kind", kind)?;
-    if options.len().max(shared_options.as_deref().map_or(0, String::len))
-        > Program::MAX_OPTIONS_BYTES
+    if options.len().max(shared_options.bytes()) > Program::MAX_OPTIONS_BYTES
         || attachments.len() + on_demand.len() > MAX_ATTACHMENTS
     {
         return Err(Refusal::too_large(format!(

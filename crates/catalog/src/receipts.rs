@@ -7,10 +7,10 @@
 //! | a new command | its token | the same, if it asks for the same and its content is the same |
 //!
 //! All that one request does is one entry of the log, together with its receipt. Only such entries
-//! add to what is kept here, so a log from before they existed replays as it always did.
+//! add to what is kept here.
 //!
 //! When a token's record is pushed out, eight bytes of its hash stay, so that its repeat is refused. Only
-//! the leader looks at those, before it proposes, and so they do not change how a log replays either.
+//! the leader looks at those, before it proposes.
 
 use super::{Change, DatasetEdit, Entry, MetaState, dataset_identity, hash_of};
 use serde::{Deserialize, Serialize};
@@ -60,7 +60,6 @@ pub struct Receipts {
     /// These outlast their data sets, and are kept under the data sets' owners.
     pub(super) edits: Ledger<MadeEdit>,
     /// For each data set that is gone, the hash of its name and of the token that made it.
-    #[serde(with = "encoding::since::Field::<7>")]
     pub(super) removed: Ledger<ContentId>,
 }
 
@@ -77,10 +76,11 @@ pub struct MadeEdit {
 }
 
 impl MadeEdit {
-    /// Whether the edit adopted this file, with this content.
-    pub fn has_adopted(&self, found: &FoundFile, is_hashed: bool) -> bool {
-        let hash = is_hashed.then_some(found.hash);
-        self.marks.binary_search(&mark(&found.name, found.bytes, hash, &found.file)).is_ok()
+    /// Whether the edit adopted this file, with this content or else with these times.
+    pub fn has_adopted(&self, found: &FoundFile) -> bool {
+        let marks =
+            [Some(found.hash), None].map(|hash| mark(&found.name, found.bytes, hash, &found.file));
+        marks.iter().any(|mark| self.marks.binary_search(mark).is_ok())
     }
 }
 
@@ -164,11 +164,6 @@ impl<T> Ledger<T> {
 }
 
 impl Receipts {
-    /// Whether any entry of the log has left a receipt.
-    pub fn are_kept(&self) -> bool {
-        self.commands.weight > 0
-    }
-
     /// If this command has taken effect, the job that it was about, if any.
     pub fn of_command(&self, (user, nonce): &Asker) -> Option<Option<JobId>> {
         self.commands.of(user).find(|it| it.0 == *nonce).map(|it| it.1)
@@ -248,7 +243,7 @@ impl Receipts {
 /// How a data set came to be.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Making {
-    /// The command that made it, unless version 4 did, which kept no record of it.
+    /// The command that made it, if that is known.
     pub(super) nonce: Option<Nonce>,
     /// The identity of the files that it had then. A lazy adoption has none then, so its first edit
     /// puts their [`stamps`] here.
@@ -262,7 +257,7 @@ pub fn stamps<'a>(copies: impl Iterator<Item = (&'a String, u64, &'a PlainFile)>
 }
 
 impl Entry {
-    /// Notes what a lazy adoption has found, or what version 4 has stored, before an edit changes that.
+    /// Notes what a lazy adoption has found, or what a data set without a `Making` has, before an edit changes that.
     /// Returns whether this is the first edit since a lazy adoption.
     pub(super) fn note_first_files(&mut self) -> bool {
         let none = super::identity(std::iter::empty());
@@ -308,9 +303,7 @@ impl MetaState {
         }
         match &changes[..] {
             [Change::Edit(edit)] => self.check_edit(&self.sparing_uploads(edit)?),
-            [change] | [change, Change::NoteOnRoster(_) | Change::NumberSkipped] => {
-                self.check(change)
-            }
+            [change] | [change, Change::NoteOnRoster(_)] => self.check(change),
             [begin, submit] => {
                 let supposed = self.suppose(begin)?;
                 let verdict = self.check(submit);
@@ -328,18 +321,7 @@ impl MetaState {
         let nonce = requested.asker.as_ref().map_or(0, |it| it.1);
         for change in &requested.changes {
             match change {
-                Change::Edit(edit) => {
-                    let name = &edit.added.name;
-                    let before = self.entry(name).map(|entry| entry.withdrawals.clone());
-                    self.edit_with_receipt(edit);
-                    let mut labels = Vec::new();
-                    if let Some(consent) = &edit.consent {
-                        labels = consent.withdrawn_labels();
-                        self.end_reprieves(name, &labels);
-                        self.erase_expired_outputs(name, &labels);
-                    }
-                    self.remember_consents(name, &before.unwrap_or_default(), &labels);
-                }
+                Change::Edit(edit) => self.edit_with_receipt(edit),
                 Change::Remove(name) => self.remove_with_attachments(name),
                 Change::Submit { spec, .. } if self.job_of(spec).is_none() => {
                     self.apply(change);
@@ -367,16 +349,20 @@ impl MetaState {
     }
 
     pub(crate) fn edit_with_receipt(&mut self, edit: &DatasetEdit) {
-        if let Ok(sparing) = self.sparing_uploads(edit)
-            && let Ok(false) = self.has_had(&edit.added.name, &edit.token, edit.request)
-        {
-            self.trace_former_files(&sparing);
-            self.remember_old_deliveries(edit);
+        let name = &edit.added.name;
+        if self.has_had(name, &edit.token, edit.request) != Ok(false) {
+            return;
+        }
+        let marking = edit.consent.as_ref().map(|consent| self.take_consent(edit, consent));
+        if let Ok(sparing) = self.sparing_uploads(marking.as_ref().unwrap_or(edit)) {
             self.edit(&sparing);
-            self.remember_former_labels(edit);
             self.discard_withdrawn_uploads(edit);
             self.erase_abandoned_uploads(edit);
             self.receipts.note_edit(edit);
+        }
+        let withdrawn = edit.consent.as_ref().map(|consent| consent.withdrawn_labels());
+        if let Some(labels) = withdrawn.filter(|labels| !labels.is_empty()) {
+            self.end_reprieves(name, &labels);
         }
     }
 

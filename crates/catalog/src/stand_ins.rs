@@ -257,10 +257,8 @@ impl MetaState {
                 }
                 Fact::StandInsServe { dataset, blobs } => claims.add(&dataset, &blobs),
                 Fact::Consent { dataset, files: Some(files), .. } => {
-                    let hers = files
-                        .into_iter()
-                        .filter(|file| file.is_dropped)
-                        .flat_map(|file| file.contents);
+                    let hers =
+                        files.into_iter().filter(|file| file.is_dropped).map(|file| file.content);
                     claims.end(Some(&dataset), &hers.map(StandIn::id_of).collect());
                 }
                 _ => {}
@@ -296,38 +294,18 @@ fn equal_content_at_another_path_gives_no_access_to_a_stand_in() {
 
 #[cfg(test)]
 #[test]
-fn a_log_of_version_6_tells_which_stand_ins_were_dropped() {
-    let (mut meta, blob, hash) = (MetaState::default(), BlobId(3 << 62), ContentHash::of(b"ACGT"));
-    let added = vec![StandIn { blob, bytes: 4, hash, origin: hash }];
-    let changes = [(added, BTreeSet::new()), (Vec::new(), [blob].into())];
-    meta.replay(6, &changes.map(|(added, dropped)| crate::Change::StandIns { added, dropped }));
-    assert_eq!(meta.stand_in_blobs.id_by_content(blob), Some(StandIn::id_of(hash)));
-    assert_eq!(meta.stand_in_blobs.given_up_in(StandIn::id_of(hash)), Some(0));
-}
-
-#[cfg(test)]
-#[test]
 fn a_lost_history_claims_only_the_stand_ins_that_it_has_not_withdrawn() {
     let [hers, his, other] = [b"a", b"b", b"c"].map(|content| ContentHash::of(content));
     let (dataset, blobs) = (String::from("newer"), [hers, his].map(StandIn::id_of).into());
-    let (name, members, aliases, sheet_lines) = Default::default();
-    let file = sluice_protocol::TracedFile {
-        name,
-        contents: vec![hers],
+    let file = sluice_protocol::WithheldFile {
+        content: hers,
+        parts: Default::default(),
+        has_all_else: None,
         is_dropped: true,
-        members,
-        aliases,
-        sheet_lines,
     };
     let facts = [
         Fact::StandInsServe { dataset: dataset.clone(), blobs },
-        Fact::Consent {
-            owner: "ada".into(),
-            dataset,
-            label: 0,
-            files: Some(vec![file]),
-            former: vec![],
-        },
+        Fact::Consent { owner: "ada".into(), dataset, label: 0, files: Some(vec![file]) },
     ];
     let mut meta = MetaState::default();
     meta.recall_claims(&Vec::from_iter(

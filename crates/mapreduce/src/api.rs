@@ -83,9 +83,15 @@ pub trait JobFactory: clap::Args + Serialize + DeserializeOwned + 'static {
         None
     }
 
-    /// What that sheet says of a label's part of a file.
-    fn sheet_lines(&self, _label: &str, _file: &str) -> crate::SheetLines {
-        crate::SheetLines::new()
+    /// What the prepared options say of whose the records are. A job that has a [`JobFactory::LABELS_FORMAT`] must
+    /// tell that.
+    fn naming(&self) -> Option<crate::Naming> {
+        None
+    }
+
+    /// Reads a sample sheet for `sluice data relabel`, if the job takes one.
+    fn read_sheet(_path: &std::path::Path) -> Result<Option<crate::Sheet>> {
+        Ok(None)
     }
 
     /// Takes out of the prepared options what tells of the input, and is not needed to read the output. Those with whom

@@ -69,10 +69,12 @@ pub use sluice_protocol::{
     SelectionPlan, Selectivity, Sequence, SkewSample, Staging, StoredRecords, TaskWarnings, tails,
 };
 pub use sluice_protocol::{
-    HER_LINES_ARE_GONE, Inspection, LabelRules, Marked, SheetLines, name_hash,
+    DeclaredGroup, FilePart, FileRule, Inspection, LabelRules, Naming, PersonId, Sheet, Whose,
+    name_hash,
 };
 pub use sluice_protocol::{
-    ReadContent, ReadName, ReadPlace, ReadSample, ReadSampler, SequenceFormat,
+    ReadContent, ReadName, ReadPlace, ReadSample, ReadSampler, ReadSketch, ReadSketcher,
+    SequenceFormat,
 };
 pub use sorter::Sorter;
 pub use stages::{

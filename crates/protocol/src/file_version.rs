@@ -14,9 +14,6 @@ pub const HEAD_BYTES: u64 = 64 << 10;
 /// A larger file has reads. A smaller one may be all header.
 pub const MAX_HEADER_BYTES: u64 = 16 << 20;
 
-/// A worker's weakest doubt of a listing ends so. Such a folder may well be rightly empty.
-pub const MERELY_EMPTY: &str = "holds no file, as if its disk were not mounted";
-
 /// What stands for a file's content, and so the key of all that is made from it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub enum FileVersion {
@@ -45,7 +42,7 @@ pub enum Stamp {
         changed_ns: i64,
         /// When it was last written.
         modified_ns: i64,
-        /// The number of its inode, unless a release before version 6 has listed it.
+        /// The number of its inode, if that was recorded.
         inode: Option<u64>,
     },
     /// That of an object on S3.
@@ -131,18 +128,18 @@ pub enum Question {
     },
     /// The hash of this unproved copy, for which a job waits. It is sent as a
     /// [`HashedCopy`](crate::HashedCopy), as when maps have found it.
-    Proof(PlainFile),
+    Proof(crate::CopyToHash),
     /// Whether this copy is still what was adopted. A copy that is in doubt is read after the answer.
     Soundness(AdoptedCopy),
     /// Whether this copy of the file with this name has records that its header gives to no label. All of it
     /// is read.
-    Undeclared(String, Readable),
+    Undeclared(String, Readable, crate::Sought),
     /// Whether other content lies where this copy was. It is read only if it has its old length and has been
     /// touched, and then only once.
     Rewritten(AdoptedCopy),
-    /// Whether the link by which this copy was adopted now leads to another file, with other content. It is one of these
-    /// paths, of which a relative one lies below a root.
-    Relinked(AdoptedCopy, Vec<String>),
+    /// Whether the link by which this copy was adopted now leads to another file, with other content. If its
+    /// path is relative, it lies below a root.
+    Relinked(AdoptedCopy, String),
     /// Which batch of a cohort store this blob belongs to, of which the catalog knows nothing.
     Batch(crate::BlobId),
     /// The length and the hash of this blob, of which the catalog knows nothing.
@@ -161,7 +158,7 @@ pub enum Finding {
     /// The copy is in this state.
     Soundness(CopyState),
     /// The copy has such records, or has none.
-    Undeclared(bool),
+    Undeclared(crate::Shown),
     /// Other content lies there, or the same. If no file does, the question has failed.
     Rewritten(bool),
     /// A shorter file lies there in its place, which is empty or lacks its end, and so could not be adopted.
@@ -209,6 +206,8 @@ pub enum CopyState {
     Read,
     /// It is gone from a folder that is still in use, so it will not be back with a disk.
     Deleted,
+    /// All of it has been read, and it has other content, though nothing has touched it.
+    Differs,
 }
 
 impl CopyState {

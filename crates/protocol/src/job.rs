@@ -31,12 +31,38 @@ pub struct Program {
     #[serde(default)]
     pub labels: Arc<crate::LabelRules>,
     /// The operator who has submitted it, if `user` is not her name. The leader fills this in, until the job ends.
-    #[serde(default, with = "crate::encoding::since::OptionalField::<7>")]
+    #[serde(default)]
     pub submitter: Option<Arc<String>>,
-    /// What those with whom the job is shared get in place of its options, if these tell of its input. It is empty if it
-    /// is in the attachment [`Attachment::SHARED_OPTIONS`].
-    #[serde(default, with = "crate::encoding::since::OptionalField::<7>")]
-    pub shared_options: Option<Arc<String>>,
+    /// What those with whom the job is shared get in place of its options.
+    #[serde(default)]
+    pub shared_options: SharedOptions,
+}
+
+/// The options that the readers of a job get. Only the job's own code can make them.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub enum SharedOptions {
+    /// Its own, which tell nothing of its input.
+    #[default]
+    Same,
+    /// These. They are empty if they are in the attachment [`Attachment::SHARED_OPTIONS`].
+    Other(Arc<String>),
+    /// They were never made. Readers are refused until its owner [supplies](crate::Settlement::SharedOptions) them.
+    Unknown,
+}
+
+impl SharedOptions {
+    /// How much they take in a message.
+    pub fn bytes(&self) -> usize {
+        if let SharedOptions::Other(options) = self { options.len() } else { 0 }
+    }
+
+    /// Returns them, and keeps only their kind.
+    pub fn take(&mut self) -> SharedOptions {
+        match self {
+            SharedOptions::Other(options) => SharedOptions::Other(std::mem::take(options)),
+            other => other.clone(),
+        }
+    }
 }
 
 impl Program {
@@ -56,7 +82,7 @@ impl Program {
             on_demand: Vec::new(),
             labels: Arc::default(),
             submitter: None,
-            shared_options: None,
+            shared_options: SharedOptions::Same,
         }
     }
 
@@ -69,7 +95,10 @@ impl Program {
     /// Leaves only what it takes to read its output.
     pub fn withhold_input(&mut self) {
         (self.labels, self.folders) = (self.labels.as_submitted().into(), None);
-        if let Some(options) = self.shared_options.take() {
+        if self.shared_options == SharedOptions::Unknown {
+            self.options.clear();
+            self.attachments.clear();
+        } else if let SharedOptions::Other(options) = std::mem::take(&mut self.shared_options) {
             let shared = self.attachment(Attachment::SHARED_OPTIONS).cloned();
             let shared =
                 shared.map(|shared| Attachment { name: Attachment::OPTIONS.into(), ..shared });
@@ -439,8 +468,8 @@ pub struct JobReport {
     pub bytes: BTreeMap<Purpose, u64>,
     /// The job's own counters, once it is committed. There are none unless they are exact.
     pub counters: BTreeMap<String, u64>,
-    /// The first few of its input files whose copies were found to differ after it had read one.
-    /// Each is described with the copy that it read.
+    /// The first few of its input files whose copies were found to differ. Each is described with the
+    /// copy that it read, or that it left out.
     #[serde(default)]
     pub differing_files: BTreeMap<String, String>,
     /// The earlier output that it builds on, if any.
@@ -456,6 +485,10 @@ pub struct JobReport {
     /// workers were down or stuck.
     #[serde(default)]
     pub unproved_copies: Vec<String>,
+    /// The adopted files that it has counted as they were adopted, though none of their holders could be asked
+    /// whether they have changed since. The last of a long list is the number of the others.
+    #[serde(default)]
+    pub unchecked_files: Vec<String>,
     /// Whether it runs on its data set's cohort store, if jobs of its kind can.
     #[serde(default)]
     pub store: Option<StoreReport>,

@@ -9,6 +9,20 @@ use sluice_coordinator::{Change, Command, Ending, StandIn};
 use sluice_protocol::*;
 use std::collections::BTreeSet;
 
+/// A file of this data set, adopted with `--copies 1` so that no stand-in eases what a scenario is about.
+pub(crate) fn adopted_without_stand_in(
+    dataset: &str,
+    name: String,
+    bytes: u64,
+    location: Location,
+) -> DataFile {
+    let hash = ContentHash::of(format!("{dataset} {name}").as_bytes());
+    DataFile {
+        declared_copies: DeclaredCopies::One,
+        ..DataFile::new(name, bytes, Some(hash), location)
+    }
+}
+
 impl World {
     /// Makes some copies unreadable for a while, even the last of their blobs.
     pub fn fail_some_reads(&mut self, workers: usize) {
@@ -100,11 +114,18 @@ impl World {
         })
     }
 
-    /// Whether a cluster at rest may have this stand-in: for a drained worker's copy, or of a forgotten file.
+    /// Whether a cluster at rest may have this stand-in: for a drained worker's copy, for a declared copy that
+    /// never was, or of a forgotten file.
     pub fn may_stand_in(&self, blob: BlobId) -> bool {
         let mut copies = self.files_of_stand_in(blob).flat_map(DataFile::adopted_copies).peekable();
         match copies.peek() {
-            Some(_) => copies.any(|(worker, _)| self.quorum.meta.draining.contains(worker)),
+            Some(_) => {
+                let lacks_one = |file: &DataFile| {
+                    file.declared_copies == DeclaredCopies::Two && file.adopted_copies().count() < 2
+                };
+                copies.any(|(worker, _)| self.quorum.meta.draining.contains(worker))
+                    || self.files_of_stand_in(blob).any(lacks_one)
+            }
             None => StandIn::IDS.contains(&blob) && self.checker.forgotten.is_some(),
         }
     }

@@ -2,7 +2,7 @@
 
 use crate::global::Global;
 use crate::input_args::read_list;
-use crate::job_args::{OutputArgs, copies, nonzero_bytes};
+use crate::job_args::{OutputArgs, copies, declared_copies, nonzero_bytes};
 use crate::outcome::{Outcome, say};
 use crate::{samples, show, show_stores};
 use anyhow::Result;
@@ -10,7 +10,10 @@ use serde_json::json;
 use sluice_client::{Client, LocalFile, own_token};
 use sluice_mapreduce::Registry;
 use sluice_protocol::units::show_bytes;
-use sluice_protocol::{AdoptOptions, Copies, DataFile, DatasetSummary, Edit, Request, RollCall};
+use sluice_protocol::{
+    AdoptOptions, Copies, DataFile, DatasetSummary, DeclaredCopies, Edit, Request, RollCall,
+    Withdraw,
+};
 use std::collections::BTreeSet;
 use std::convert::Infallible;
 use std::path::PathBuf;
@@ -81,6 +84,7 @@ pub enum Command {
     #[command(mut_arg("job", |arg| arg.requires("adopt")))]
     #[command(mut_arg("flat", |arg| arg.requires("adopt")))]
     #[command(mut_arg("allow_unguarded", |arg| arg.requires("adopt")))]
+    #[command(mut_arg("copies", |arg| arg.requires("adopt")))]
     #[command(mut_arg("trust_copies", |arg| arg.requires("adopt")))]
     Add {
         /// The data set
@@ -142,11 +146,35 @@ pub enum Command {
         // have everybody else's results too. See journal/samples-not-files.md.
         #[arg(long)]
         outputs: bool,
-        /// Go by this job's output alone for whose each file is, where the jobs disagree
-        // Settles a refusal, and gains nothing. It is off since a wrong sheet would then delete
-        // somebody else's file. See journal/whose-a-file-is.md.
+        /// Go ahead though a sample sheet has replaced the name or joined several under it, or may overrule a header
+        // Settles a refusal, and gains nothing. It is off since a name that can be meant in two ways would then
+        // delete somebody else's file. See journal/recorded-persons.md.
+        #[arg(long)]
+        confirm: bool,
+        /// The same, but only if this job's names are the recorded ones
+        // Off by default: see --confirm above, and journal/recorded-persons.md.
         #[arg(long, value_name = "JOB", value_parser = crate::args::job_id)]
         names_of: Option<sluice_protocol::JobId>,
+    },
+    /// Record that reads belong to other samples, and say whose they were
+    ///
+    /// The first sample sheet that names a file overrules its header. After that, only this command gives its reads
+    /// to somebody else.
+    #[command(after_help = "Example:\n  sluice data relabel cohort --sample-sheet samples.csv")]
+    Relabel {
+        /// The data set
+        #[arg(value_parser = bare_name)]
+        name: String,
+        /// The sheet, as for `sluice run variants`. Files that it does not name stay as they are
+        #[arg(long, value_name = "FILE", required_unless_present = "headers")]
+        sample_sheet: Option<PathBuf>,
+        /// Have every file go by its header instead
+        // Undoes a sheet, and gains nothing. It is off since one of the two must be chosen. See journal/recorded-persons.md.
+        #[arg(long, conflicts_with = "sample_sheet")]
+        headers: bool,
+        /// Makes the command safe to repeat: with the same token, it takes effect once
+        #[arg(long)]
+        token: Option<String>,
     },
     /// Count withdrawn samples again. Their dropped files must be added anew
     #[command(
@@ -159,6 +187,13 @@ pub enum Command {
         /// The samples
         #[arg(required = true, value_name = "SAMPLE")]
         samples: Vec<String>,
+    },
+    /// After an upgrade, say that no file whose link is unknown was adopted by a link that may move
+    #[command(after_help = "Example:\n  sluice data confirm-links cohort")]
+    ConfirmLinks {
+        /// The data set
+        #[arg(value_parser = bare_name)]
+        name: String,
     },
     /// Copy a data set into a folder
     #[command(after_help = "Example:\n  sluice data get cohort -o reads")]
@@ -229,14 +264,18 @@ pub struct AdoptArgs {
     // Off by default: see --for above, and journal/complete-input.md.
     #[arg(long, conflicts_with_all = ["files", "input_list"])]
     flat: bool,
-    /// Do not read the files, but compare only their lengths and their first and last 4 KiB.
-    /// A file that is touched later, even by chmod, must be adopted again.
-    /// RISK: if files of one name differ elsewhere, jobs read a mixture and give wrong answers
-    /// without an error
-    // Saves hashing every copy, which took 55 s for the lab's `second-night` (10 GB, two copies,
-    // 100 workers with limited disks). It is off since this very comparison once gave a wrong
-    // answer with status 0. Turn it on only for copies that are known to be equal and never change,
-    // as in the benchmarks. See journal/identity-of-data.md and journal/second-night.md.
+    /// How many copies each file should have, 1 or 2. A file with fewer gets a stand-in [default: 2 if
+    /// a quarter of the data set's files have two, and else as many as each has]
+    // 1 saves the room of stand-ins, and 2 protects files that have no second copy. It has no fixed default
+    // since an adoption should copy nothing unless the layout shows that copies are meant. See
+    // journal/hashes-and-declared-copies.md.
+    #[arg(long, value_name = "N", value_parser = declared_copies())]
+    copies: Option<DeclaredCopies>,
+    /// Hash one copy of each file now, and the others when they are first read. Until then only their
+    /// lengths and their first and last 4 KiB are compared, and they count as copies
+    // Saves half of the reading where files have two copies; the gain in time was not measured. It is off
+    // since a copy that differs in its middle is then found only when it is needed. See
+    // journal/hashes-and-declared-copies.md.
     #[arg(long)]
     trust_copies: bool,
     /// Adopt even an output of Sluice in which you cannot leave a note for its owner's --overwrite
@@ -264,6 +303,7 @@ impl AdoptArgs {
             is_flat: self.flat,
             trust_copies: self.trust_copies,
             is_lazy: false,
+            copies: self.copies,
         })
     }
 }
@@ -375,11 +415,23 @@ pub async fn run(global: &Global, command: Command, registry: &Registry) -> Resu
                 format!("data:{name} is in {folder}"),
             )
         }
-        Command::Withdraw { name, samples, outputs, names_of } => {
-            let samples = samples.into_iter().collect();
-            samples::withdraw(&mut client, &name, samples, outputs, names_of, registry).await?
+        Command::Withdraw { name, samples, outputs, confirm, names_of } => {
+            let labels = samples.into_iter().collect();
+            let request =
+                Withdraw { labels, is_confirmed: confirm, names_of, ..Withdraw::default() };
+            samples::withdraw(&mut client, &name, request, outputs, registry).await?
+        }
+        Command::Relabel { name, sample_sheet, headers: _, token } => {
+            let sheet = sample_sheet.map(|path| registry.read_sheet(&path)).transpose()?;
+            samples::relabel(&mut client, &name, sheet, token.unwrap_or_else(own_token), registry)
+                .await?
         }
         Command::Readmit { name, samples } => samples::readmit(&mut client, name, samples).await?,
+        Command::ConfirmLinks { name } => {
+            let text = format!("data:{name} has no unknown links");
+            client.change(Request::Settle(sluice_protocol::Settlement::NoLinks(name))).await?;
+            Outcome::done(text)
+        }
         Command::Ls { name: Some(name), samples: true } => {
             samples::list(&mut client, &name, registry, global.json).await?
         }
@@ -421,7 +473,12 @@ pub async fn run(global: &Global, command: Command, registry: &Registry) -> Resu
 
 fn file_as_json(file: &DataFile) -> serde_json::Value {
     let mut json = json!({ "name": file.name, "bytes": file.bytes });
+    if file.adopted_copies().next().is_some() {
+        json["wanted_copies"] = file.wanted_copies().into();
+    }
     if let Some(difference) = file.difference() {
+        json["left_out"] =
+            file.unproved.left_out.iter().map(|(worker, _)| worker.as_str()).collect();
         let reader = |(job, worker): &_| json!({ "job": job, "copy_on": worker });
         json["difference"] = difference.into();
         json["read_by"] = file.unproved.readers.iter().map(reader).collect();

@@ -9,7 +9,6 @@ use super::{
 use crate::{Change, Ending, MetaState, output_name};
 use rustc_hash::FxHashSet;
 use serde::{Deserialize, Serialize};
-use sluice_protocol::encoding::since;
 use sluice_protocol::{
     BasePart, BatchLabel, Block, DataFile, JobId, JobSpec, Legend, Location, MemberId, Members,
     Partition, Refusal,
@@ -30,7 +29,6 @@ pub enum StoreChange {
         files: Vec<MemberKey>,
         blank: Members,
         blobs: Vec<BasePart>,
-        #[serde(with = "since::Field::<7>")]
         names: Vec<Names>,
     },
     /// Replaces some batches by one, or by none if no member is left. Their other members leave the store.
@@ -50,6 +48,8 @@ pub enum StoreChange {
     Found { members: Members, label: BatchLabel, blobs: Vec<BasePart> },
     /// Adds a batch of members that were [carved](Store::to_carve) for these files.
     Carve { first: MemberId, files: Vec<MemberKey>, blobs: Vec<BasePart> },
+    /// Adds a batch of copies of these members, which have other labels. They supersede those.
+    Rename { first: MemberId, files: Vec<MemberKey>, originals: Members, blobs: Vec<BasePart> },
     /// Has these members made again by the next night that finds their files. One whose file is archived first still counts.
     Renew(Members),
     /// Lets go of members that nothing needs, and whose batch is lost. If that comes back, it is rewritten without them.
@@ -71,6 +71,7 @@ impl Change {
                 StoreChange::Append { blobs, .. }
                 | StoreChange::Merge { blobs, .. }
                 | StoreChange::Found { blobs, .. }
+                | StoreChange::Rename { blobs, .. }
                 | StoreChange::Carve { blobs, .. } => blobs,
                 StoreChange::Head(version) => &version.summaries,
                 _ => &[],
@@ -153,7 +154,6 @@ impl Store {
         replaced: &[BatchId],
         members: &Members,
         blobs: &[BasePart],
-        is_of_an_old_log: bool,
     ) -> Vec<(Vec<Range<u64>>, Fate)> {
         let is_replaced = |batch: &Arc<Batch>| replaced.contains(&batch.id());
         let place = self.batches.iter().position(is_replaced).unwrap_or(0);
@@ -167,13 +167,6 @@ impl Store {
             }
             let left = batch.members.difference(members);
             self.held = self.held.difference(&left);
-            // Version 6 erased every member that left.
-            if is_of_an_old_log {
-                let fate = if left.is_empty() { Fate::Expired } else { Fate::Removed };
-                leaving.push((self.traces.give_up(&batch.blobs, fate), fate));
-                leaving.push((self.traces.erase(&left), Fate::Removed));
-                continue;
-            }
             for (member, key) in batch.files().filter(|(member, _)| left.contains(*member)) {
                 self.spare(member, *key);
             }
@@ -206,7 +199,9 @@ impl MetaState {
             _ => self.store(id)?,
         };
         match change {
-            StoreChange::Append { .. } | StoreChange::Head(_) if !store.is_attached => {
+            StoreChange::Append { .. } | StoreChange::Rename { .. } | StoreChange::Head(_)
+                if !store.is_attached =>
+            {
                 Err(MetaState::no_dataset(&store.dataset))
             }
             StoreChange::Carve { files, .. }
@@ -215,11 +210,17 @@ impl MetaState {
             {
                 Err(Refusal::conflict("a file has been taken in or marked anew meanwhile"))
             }
+            StoreChange::Rename { files, originals, .. }
+                if !store.keys(originals).values().eq(files) =>
+            {
+                Err(Refusal::conflict("a member has left the store meanwhile"))
+            }
             StoreChange::Found { members, label, blobs } => {
                 require(store.recognizes(members, label), "that batch has other members")?;
                 self.check_new_blobs(store, blobs)
             }
             StoreChange::Append { first, files, blobs, .. }
+            | StoreChange::Rename { first, files, blobs, .. }
             | StoreChange::Carve { first, files, blobs } => {
                 let members = numbered(*first, files);
                 let is_new = members.len() == files.len() && !members.intersects(&store.used);
@@ -296,7 +297,7 @@ impl MetaState {
 
     /// Makes a change that has passed its check.
     pub(crate) fn change_store(&mut self, id: StoreId, change: &StoreChange) {
-        let (last_job, is_of_an_old_log) = (self.last_job, self.replays(6));
+        let last_job = self.last_job;
         let twin = if let StoreChange::Head(version) = change { version.twin } else { None };
         let twin = twin.filter(|job| !self.is_outdated(*job));
         if let StoreChange::Head(_) | StoreChange::Remove = change {
@@ -333,21 +334,25 @@ impl MetaState {
                 store.reserve(members);
             }
             StoreChange::Append { first, files, blobs, .. }
+            | StoreChange::Rename { first, files, blobs, .. }
             | StoreChange::Carve { first, files, blobs } => {
                 let members = numbered(*first, files);
                 let batch = store.new_batch(&members, files.clone(), blobs);
-                store.appends.extend((!is_of_an_old_log).then_some((*first, batch.id().0)));
+                store.appends.extend([(*first, batch.id().0)]);
                 store.add_batch(batch);
                 match change {
                     StoreChange::Append { blank, names, .. } => {
                         store.note_names(&members, names);
                         store.blank = store.blank.union(&blank.intersection(&members))
                     }
+                    StoreChange::Rename { originals, .. } => {
+                        store.note_renamed(&members, originals)
+                    }
                     _ => store.note_carved(&members, files),
                 }
                 let left = store.files.append(&members, files);
                 let entry = self.datasets.get(&store.dataset).filter(|_| store.is_attached);
-                if let Some(entry) = entry.filter(|_| !left.is_empty() && !is_of_an_old_log) {
+                if let Some(entry) = entry.filter(|_| !left.is_empty()) {
                     store.keep_late_originals(entry);
                 }
                 store.release(last_job, Release::Members(left));
@@ -357,10 +362,10 @@ impl MetaState {
             StoreChange::Merge { replaced, members, blobs } => {
                 // A store of version 6 has yet to hear of the withdrawals from its data set.
                 let entry = self.datasets.get(&store.dataset);
-                if let Some(entry) = entry.filter(|_| store.is_attached && !is_of_an_old_log) {
+                if let Some(entry) = entry.filter(|_| store.is_attached) {
                     store.follow_withdrawals(entry);
                 }
-                for (runs, fate) in store.merge(replaced, members, blobs, is_of_an_old_log) {
+                for (runs, fate) in store.merge(replaced, members, blobs) {
                     self.dispose(runs, fate);
                 }
             }
@@ -461,9 +466,7 @@ impl MetaState {
             store.readers.insert(job, spec.user.clone());
         }
         // A log that is rolled back to the middle of this job thus learns that its blobs are an output's.
-        if !self.replays(6) {
-            self.remember([sluice_protocol::Fact::Version]);
-        }
+        self.remember([sluice_protocol::Fact::Version]);
         Ok(version.files())
     }
 }

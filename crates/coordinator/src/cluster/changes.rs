@@ -209,11 +209,7 @@ impl Cluster {
             change
         {
             self.adopted.look_soon();
-            if self.is_any_worker_missing()
-                || matches!(change, Change::Search(..) | Change::Adoption(_))
-            {
-                self.stand_ins.wake();
-            }
+            self.stand_ins.wake();
         }
         match change {
             Change::StandIns { added, dropped } => self.follow_stand_ins(added, dropped),
@@ -313,7 +309,7 @@ impl<'a> Touched<'a> {
         let retired = meta.datasets.get(dataset).into_iter().flat_map(Entry::retired_files);
         let retired = retired.map(|file| &file.name);
         let files = match change.parts() {
-            [Change::Edit(edit)] => {
+            [Change::Edit(edit)] if edit.consent.is_none() => {
                 let added = edit.added.files.iter().map(|file| &file.name);
                 Some(retired.chain(added).chain(&edit.edit.remove).cloned().collect())
             }

@@ -24,8 +24,7 @@ use sluice_slots::{NodeId, Port};
 use std::time::Duration;
 
 const MAX_METADATA_BYTES: u64 = 256 << 20;
-/// What all metadata may take, encoded. With the reserve and with 640 entries of the log, it fits
-/// the 1 GiB that schedulers can send to each other.
+/// What all metadata may take, encoded. Every scheduler holds it in memory several times.
 const ALL_METADATA_BYTES: u64 = 640 << 20;
 /// A job that, with its user's other jobs and their outputs, takes no more than the first of a pair may fill
 /// the reserve up to the second. It takes 8, another 32 and another 512 analysts to fill each step.
@@ -251,7 +250,9 @@ pub(crate) fn cost_of_request(request: &Request) -> Duration {
         | Request::Put { .. }
         | Request::Remove(_)
         | Request::RemoveStore { .. }
+        | Request::Settle(_)
         | Request::Consent { .. }
+        | Request::Preview { .. }
         | Request::RemoveFiles { .. } => COST_PER_CHANGE,
         _ => Duration::ZERO,
     };
@@ -280,7 +281,7 @@ impl Footprint {
         let mut footprint = Footprint::default();
         for record in meta.jobs.values().filter(|it| it.end.is_none() && it.spec.user == user) {
             footprint.add_job(meta, &record.spec);
-            let plan_bytes = size_of(&record.plan);
+            let plan_bytes = size_of(&(&record.plan, &record.reads));
             footprint.bytes += plan_bytes;
             footprint.stored_for_jobs += plan_bytes;
         }
@@ -289,6 +290,7 @@ impl Footprint {
                 + entry.retired_files().map(weight).sum::<u64>()
                 + size_of(&(&entry.adoption, &entry.making, &entry.input_paths, &entry.searches))
                 + 2 * ITEM_BYTES * entry.edits() as u64
+                + entry.persons().weight_of_former_files()
                 + 8 * entry.dropped().len() as u64;
             footprint.bytes += ENTRY_BYTES + bytes;
             if let Origin::Job { program, .. } = &entry.origin {

@@ -276,6 +276,8 @@ impl Upload {
                 hash: Some(file.hash),
                 location: Location::Blocks(blocks),
                 unproved: Default::default(),
+                declared_copies: Default::default(),
+                trusts_copies: false,
                 ids: file.source.iter().map(id).collect(),
                 by_operator: false,
                 labels: (&file.inspection).into(),

@@ -1,7 +1,6 @@
 //! Handling clients' requests.
 
 use super::Leader;
-use super::consent::file_keys;
 use crate::cluster::quota::{cost_of_items, cost_of_request};
 use crate::cluster::{RequestId, StoreSurvey};
 use crate::data::{Adoption, Download, Operation, RunningExport, Target, Upload};
@@ -12,7 +11,7 @@ use sluice_catalog::access::Caller;
 use sluice_catalog::attachments;
 use sluice_catalog::cohort::StoreChange;
 use sluice_catalog::limits::{check_job, check_name, check_request, size_of};
-use sluice_catalog::migrations::hashes::adopt_options;
+use sluice_catalog::request_hashes::adopt_options;
 use sluice_catalog::{
     Change, Ending, Entry, MetaState, Origin, blocks, hash_of, identity, output_name,
 };
@@ -85,6 +84,7 @@ impl Leader {
                 meta.growing_input(&spec).map_or(Ok(()), Entry::check_whole)?;
                 meta.check_countable(None, &spec)?;
                 let plan_size = check_job(meta, &spec)?;
+                let spec = self.cluster.meta().with_news_of_sheet(spec)?;
                 self.cluster.charge(request_id.0, cost_of_items(plan_size));
                 Reply::Forecast(forecast(&mut self.cluster, spec)?)
             }
@@ -220,9 +220,11 @@ impl Leader {
                 };
                 return self.change(request_id, change);
             }
-            Request::FilePage { name, job, from } => {
-                let entry = meta.editable(&name)?;
-                let page = meta.file_page(entry, job, from, file_keys(entry));
+            Request::Preview { name, consent } => {
+                Reply::Preview(self.plan_consent(&name, &consent)?.1.into())
+            }
+            Request::FilePage { name, from } => {
+                let page = meta.editable(&name)?.file_page(from);
                 self.cluster.charge(request_id.0, cost_of_items(page.files.len() as u64));
                 Reply::FilePage(page)
             }
@@ -230,9 +232,14 @@ impl Leader {
                 let entry = meta.editable(&name)?;
                 Reply::Descendants(self.descendants(entry, &labels, caller)?)
             }
-            Request::Undeclared { name, file } => {
-                let search =
-                    crate::data::UndeclaredSearch::new(meta, &name, file, caller.is_operator)?;
+            Request::Undeclared { name, file, sought } => {
+                let search = crate::data::UndeclaredSearch::new(
+                    meta,
+                    &name,
+                    file,
+                    sought,
+                    caller.is_operator,
+                )?;
                 return self.start_operation(request_id, &user, Operation::Undeclared(search));
             }
             Request::Fetch(blobs) => {
@@ -301,6 +308,9 @@ impl Leader {
             Request::Share(sharing) => {
                 self.cluster.check_shares(request_id.0, &sharing)?;
                 return self.change(request_id, Change::Share(sharing));
+            }
+            Request::Settle(settlement) => {
+                return self.change(request_id, Change::Settle(settlement));
             }
             Request::Unshare(sharing) => return self.change(request_id, Change::Unshare(sharing)),
             Request::Revoke(all, holder) => {
@@ -392,6 +402,7 @@ impl Leader {
             | Request::Adopt { name, edit: Some(_), .. }
             | Request::NamedFiles((name, _))
             | Request::Consent { name, .. }
+            | Request::Preview { name, .. }
             | Request::RemoveFiles { name, .. } => {
                 let entry = self.cluster.meta().datasets.get(name);
                 entry.map_or(0, |entry| {
@@ -466,8 +477,11 @@ impl Leader {
         let is_own = self.cluster.is_own_token(request_id, &spec.token);
         self.cluster.meta().receipts.check_new_job(&spec.user, &spec.token, is_own)?;
         let plan_size = check_job(self.cluster.meta(), &spec)?;
-        self.cluster.meta().check_old_withdrawals(&spec)?;
-        self.cluster.meta().check_recalled_withdrawals(&spec)?;
+        if let Err(refusal) = self.cluster.meta().check_files_are_judged(&spec) {
+            sluice_catalog::dataset_names(&spec.inputs)
+                .for_each(|name| self.cluster.hurry_hashes(name));
+            return Err(refusal);
+        }
         self.cluster.charge(request_id.0, cost_of_items(plan_size));
         // A repeat must not be refused for want of the place that its own first try is about to
         // take.
@@ -625,14 +639,13 @@ impl Leader {
         // Adopted files are counted by their holders, unless some copies do not count or may have stand-ins.
         let totals = entry.totals();
         let by_holders =
-            totals.holders().map(|(names, _)| self.cluster.count_adopted_copies(names));
+            totals.holders().map(|group| self.cluster.count_adopted_copies(&group.workers));
         let by_holders = by_holders
             .collect::<Option<Vec<_>>>()
             .filter(|_| totals.blocks == 0 && self.cluster.meta().stand_ins.is_empty());
         let one_by_one = if by_holders.is_some() { &[] } else { own };
         let needed = one_by_one.iter().chain(options.iter().flat_map(|it| &it.dataset.files));
-        let unsettled = if totals.unsettled > 0 { &dataset.files[..] } else { &[] };
-        let unproved = || unsettled.iter().map(|file| &file.unproved);
+        let unsettled = entry.unsettled_present_files();
         let (copies, lacks_second_rack) = needed
             .filter_map(fewest)
             .chain(by_holders.into_iter().flatten())
@@ -646,8 +659,10 @@ impl Leader {
         let has_stand_in =
             |file: &&DataFile| self.cluster.stand_in_holders(file).iter().any(|id| workers[*id].up);
         let machines = workers.machines(in_service);
+        let is_single = totals.single > 0 && totals.single == dataset.files.len() as u64;
+        let needed_copies = if is_single { 1 } else { asked.confirmed_at() };
         let wanted_copies = match totals.adopted > 0 {
-            true => asked.confirmed_at(),
+            true => needed_copies,
             false => asked.kept_on(machines),
         };
         let stores = self.cluster.meta().stores_of(&dataset.name).map(|store| {
@@ -664,7 +679,7 @@ impl Leader {
             bytes: totals.bytes.try_into().unwrap_or(u64::MAX),
             copies,
             wanted_copies,
-            needed_copies: asked.confirmed_at(),
+            needed_copies,
             stores: stores.collect(),
             version,
             lacks_second_rack,
@@ -675,8 +690,8 @@ impl Leader {
                     .then(|| self.adoptions.awaited(&self.cluster, entry).unwrap_or_default()),
             },
             absent: entry.absent_for(None),
-            unproved_copies: unproved().map(|it| it.copies.len() as u64).sum(),
-            differing_files: unproved().filter(|it| !it.differing.is_empty()).count() as u64,
+            unproved_copies: unsettled.clone().map(|file| file.unproved.copies.len() as u64).sum(),
+            differing_files: unsettled.filter_map(DataFile::difference).count() as u64,
             stand_ins: one_by_one.iter().filter(has_stand_in).count() as u64,
             id: entry.id(),
         }

@@ -4,9 +4,11 @@
 //! as each member's one record in the first range. They reach it through the shuffle, and so are
 //! counted exactly once like any other. An [`Entry`] is a stored format.
 
-use super::malformed;
+use super::batch::Batches;
+use super::scan::Scan;
 use super::trailer::{decode, encode};
-use crate::{Accumulators, ContentHash, FileReads, Result};
+use super::{Members, Schema, malformed};
+use crate::{Accumulators, ContentHash, FileReads, KeyRange, ReadSketch, Result};
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeSet;
 
@@ -33,7 +35,8 @@ impl FileFacts {
     /// The [`Entry`] of a whole file, which a job with this labelling key has mapped.
     pub(super) fn to_entry(&self, labelling_key: ContentHash) -> Vec<u8> {
         let Accumulators { counters, marks, reads, .. } = &self.accumulators;
-        let FileReads { lanes, named_after_file, named_by_group: _, sample, format: _ } = reads;
+        let FileReads { lanes, named_after_file, named_by_group: _, sample, format: _, sketch } =
+            reads;
         encode(&Entry {
             name: &self.name,
             labelling_key: labelling_key.id().0,
@@ -41,7 +44,8 @@ impl FileFacts {
             notes: &encode(&self.notes),
             counters: &encode(counters),
             marks: &encode(marks),
-            reads: &encode(&(lanes, named_after_file, sample)),
+            reads: &encode(&(lanes, named_after_file, sample, sketch)),
+            is_renamed: false,
         })
     }
 }
@@ -57,9 +61,42 @@ pub struct Entry<'a> {
     counters: &'a [u8],
     marks: &'a [u8],
     reads: &'a [u8],
+    /// Whether it was copied from a member with other labels. A byte after the other fields says so.
+    #[serde(skip)]
+    pub is_renamed: bool,
+}
+
+/// The one record that each of these members has, in their order.
+pub(super) fn read_records(
+    schema: &dyn Schema,
+    batches: &Batches<'_>,
+    members: &Members,
+) -> Result<Vec<Vec<u8>>> {
+    let mut scan = Scan::new(schema, batches, members.clone(), &KeyRange::ALL)?;
+    let next = |member| {
+        scan.peek().filter(|(_, found)| *found == member).ok_or_else(malformed)?;
+        let mut record = Vec::new();
+        scan.take(|value| {
+            record = value.into();
+            Ok(())
+        })?;
+        Ok(record)
+    };
+    members.iter().map(next).collect()
 }
 
 impl<'a> Entry<'a> {
+    pub fn parse(record: &'a [u8]) -> Result<Entry<'a>> {
+        let (entry, rest) = postcard::take_from_bytes(record).map_err(|_| malformed())?;
+        Ok(Entry { is_renamed: !rest.is_empty() && decode(rest)?, ..entry })
+    }
+
+    /// The same record, for a member that [is renamed](Entry::is_renamed).
+    pub fn as_renamed(mut record: Vec<u8>) -> Vec<u8> {
+        record.extend(encode(&true));
+        record
+    }
+
     pub fn was_labelled_by(&self, key: ContentHash) -> bool {
         self.labelling_key == key.id().0
     }
@@ -80,8 +117,13 @@ impl<'a> Entry<'a> {
         let ((lanes, named_after_file), rest) =
             postcard::take_from_bytes(self.reads).map_err(|_| malformed())?;
         // An entry of version 6 ends here.
-        let sample = if rest.is_empty() { Default::default() } else { decode(rest)? };
-        Ok(FileReads { lanes, named_after_file, sample, ..FileReads::default() })
+        let (sample, rest) = match rest {
+            [] => Default::default(),
+            _ => postcard::take_from_bytes(rest).map_err(|_| malformed())?,
+        };
+        // One of version 7 ends here.
+        let sketch = if rest.is_empty() { ReadSketch::default() } else { decode(rest)? };
+        Ok(FileReads { lanes, named_after_file, sample, sketch, ..FileReads::default() })
     }
 }
 
@@ -111,8 +153,17 @@ mod tests {
     fn an_entry_of_version_6_is_read_and_compared_with_new_files() {
         let reads = &encode(&(file(9, 1).lanes, None::<String>));
         let (name, labelling_key, is_named_after_file, notes, counters, marks) = Default::default();
-        let entry =
-            Entry { name, labelling_key, is_named_after_file, notes, counters, marks, reads };
+        let is_renamed = false;
+        let entry = Entry {
+            name,
+            labelling_key,
+            is_named_after_file,
+            notes,
+            counters,
+            marks,
+            reads,
+            is_renamed,
+        };
         let passes =
             |new| compare_reads(&[("old", entry.reads().unwrap()), ("new", new)], true).is_ok();
         assert_eq!([file(9, 1), file(8, 1), file(9, 2)].map(passes), [false, false, true]);

@@ -11,6 +11,7 @@ mod group_index;
 mod header;
 mod index;
 mod index_chunks;
+mod lane_map;
 mod left_out;
 mod read_builder;
 mod sam;
@@ -22,8 +23,9 @@ pub use cram::check_rans;
 pub(crate) use header::Header;
 pub use header::HeaderCache;
 pub use index_chunks::{IndexChunks, ProvedFiles};
-pub(crate) use left_out::{as_withdrawn, pseudonym};
-pub(crate) use samples::{Group, ReadGroup, Samples};
+pub(crate) use lane_map::{LaneMap, LaneUse};
+pub(crate) use left_out::{Owners, is_pseudonym, pseudonym, pseudonym_of_hash};
+pub(crate) use samples::{Group, ReadGroup, Samples, group_of_lane, named_by_group, own_sample};
 
 use crate::bgzf;
 use crate::count::{Counter, Read};
@@ -46,7 +48,8 @@ pub struct Mapper<'a> {
     pub reference: &'a LazyReference,
 }
 
-enum Format {
+#[derive(Clone, Copy)]
+pub(crate) enum Format {
     Bam,
     Cram,
     Sam,
@@ -54,7 +57,7 @@ enum Format {
 
 impl Format {
     /// About twice what a base usually takes, with its share of all else in the file.
-    fn bits_per_base(self) -> u64 {
+    pub(crate) fn bits_per_base(self) -> u64 {
         match self {
             Format::Bam => 12,
             Format::Cram => 5,
@@ -95,19 +98,11 @@ fn pass_over(
     split: &InputSplit<'_>,
     out: &mut dyn Emit,
 ) -> Result<RecordBoundaries> {
-    Counter::new(
-        &job.options,
-        job.reference.get()?,
-        header,
-        split,
-        Format::Bam.bits_per_base(),
-        out,
-    )
-    .finish()?;
+    Counter::new(&job.options, job.reference.get()?, header, split, Format::Bam, out).finish()?;
     Ok(split.exact_boundaries())
 }
 
-/// Whether a file has its end, and if so which samples its header names.
+/// Whether a file has its end, and if so which read groups its header lists.
 pub fn inspect(whole: &InputSplit<'_>) -> Result<Inspection> {
     let (mut file, end) = (SplitReader::new(whole), &mut SplitReader::new(whole));
     match file.read_at_least(0, FORMAT_BYTES)? {
@@ -127,9 +122,13 @@ pub fn inspect(whole: &InputSplit<'_>) -> Result<Inspection> {
     if let Err(Failure::Input(_)) = end {
         return Ok(Inspection::Truncated);
     }
-    let samples =
-        header::read_groups(&text?).map(|groups| samples::own_samples(whole.name, &groups));
-    Ok(samples.map_or(Inspection::Unknown, Inspection::Declares))
+    let declared = |ReadGroup { id, sample }| sluice_mapreduce::DeclaredGroup {
+        id,
+        sample: String::from_utf8(sample).unwrap_or_default(),
+    };
+    let groups =
+        header::read_groups(&text?).map(|groups| groups.into_iter().map(declared).collect());
+    Ok(groups.map_or(Inspection::Unknown, Inspection::Declares))
 }
 
 /// Whether a file lists read groups, and has a read of none of them. No filter applies.

@@ -1,5 +1,8 @@
-//! The disks and the backups of clusters that spoke versions 3 to 6. `golden/released/N-cluster.sh`
+//! The disks and the backups of clusters that spoke versions 3 to 7. `golden/released/N-cluster.sh`
 //! made each, and says what it holds. Some of that is in a snapshot, and the rest in the log.
+
+mod unknowns;
+mod version_7;
 
 use crate::sandbox::{Sandbox, has_tool, until};
 use parquet::file::reader::{FileReader, SerializedFileReader};
@@ -59,6 +62,10 @@ impl Old {
             record["program"] = sandbox.path("node").to_str().into();
             sandbox.write("cluster/sluice-cluster.json", record.to_string());
         }
+        // Since version 7 a scheduler notices that its folder was copied to another address.
+        if version > 6 {
+            sandbox.shell("sed -i '1i force-join = true' cluster/scheduler-?.toml");
+        }
         Some(old)
     }
 
@@ -67,6 +74,7 @@ impl Old {
     }
 
     fn keep_only_the_backup(&self) {
+        self.sandbox.shell("sed -i /force-join/d cluster/scheduler-?.toml");
         let setting = format!("restore = {:?}", self.sandbox.path("old/backup"));
         self.sandbox.shell(&format!(
             "rm -r cluster/scheduler-?; echo '{setting}' | tee -a cluster/scheduler-?.toml"
@@ -148,6 +156,9 @@ impl Old {
                 _ if name == "text" || name.starts_with("job-") => (Some(3), Some(3)),
                 both => both,
             };
+            if name == "trusted" {
+                old["differing_files"] = old["files"].clone();
+            }
             until(&format!("{old} is listed"), || {
                 let listed = self.sandbox.ok("data ls");
                 listed["datasets"].as_array().unwrap().iter().any(|new| {

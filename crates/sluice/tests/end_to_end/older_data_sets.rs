@@ -25,7 +25,7 @@ fn a_withdrawal_from_a_data_set_that_was_made_anew_holds_for_the_restored_one() 
 }
 
 #[test]
-fn her_file_is_marked_in_a_restored_data_set_that_calls_it_otherwise() {
+fn her_file_is_dropped_from_a_restored_data_set_that_calls_it_otherwise() {
     let (sandbox, adopt) = two_files();
     for command in [&adopt, "admin backup before", "data rm cohort"] {
         sandbox.ok(command);
@@ -37,7 +37,8 @@ fn her_file_is_marked_in_a_restored_data_set_that_calls_it_otherwise() {
     sandbox.ok("data withdraw cohort Bea");
     sandbox.shell("mv cohort/new.sam cohort/S2.sam");
     wipe_and_restore(&sandbox, "before");
-    sandbox.fails(&format!("run {VARIANTS} data:cohort"), "withdrawn");
+    assert_that_her_file_is_not_read(&sandbox);
+    assert_eq!(columns(&sandbox, &sandbox.ok(&format!("run {VARIANTS} data:cohort"))), "S1");
 }
 
 /// She is withdrawn from an upload, and a backup is restored in which the same files had no hashes.
@@ -142,12 +143,29 @@ fn nor_does_one_if_the_data_set_was_made_anew_before_her_withdrawal() {
 fn a_backup_from_the_middle_of_a_lazy_adoption_does_not_bring_her_reads_back() {
     let (sandbox, _schedulers) = restored_amid_adoption(withdraw_by_a_sheet);
     let night = format!("run {VARIANTS} data:cohort");
-    // A job that is accepted before the listing ends has her file, and a later one has not.
-    let said = sandbox.shell(&format!("sluice {night} -o early 2>&1 || true"));
-    match sandbox.path("early").exists() {
-        true => assert!(String::from_utf8_lossy(&sandbox.vcf("early")).contains("FORMAT\tS1\n")),
-        false => assert!(said.contains("withdrawn"), "{said}"),
-    }
+    assert_eq!(columns(&sandbox, &sandbox.ok(&night)), "S1");
     assert_eq!(columns(&sandbox, &sandbox.ok(&format!("{night} --sample-sheet sheet.tsv"))), "Ann");
     assert_eq!(columns(&sandbox, &sandbox.ok(&night)), "S1");
+}
+
+#[test]
+fn a_second_withdrawal_from_a_data_set_of_the_same_name_outlasts_a_restore() {
+    let (sandbox, adopt) = two_files();
+    let withdraw = "data withdraw cohort S2";
+    for command in [&adopt, withdraw, "data rm cohort", &adopt, "admin backup before", withdraw] {
+        sandbox.ok(command);
+    }
+    wipe_and_restore(&sandbox, "before");
+    assert_that_her_file_is_not_read(&sandbox);
+}
+
+#[test]
+fn both_names_of_her_file_leave_a_restored_data_set() {
+    let (sandbox, adopt) = two_files();
+    sandbox.shell("mkdir cohort/again && cp cohort/S2.sam cohort/again");
+    for command in [&adopt, "admin backup before", "data withdraw cohort S2"] {
+        sandbox.ok(command);
+    }
+    wipe_and_restore(&sandbox, "before");
+    assert_that_her_file_is_not_read(&sandbox);
 }

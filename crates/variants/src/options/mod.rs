@@ -452,8 +452,18 @@ impl JobFactory for Variants {
         self.prepared.0.sheet.as_ref().map(hash)
     }
 
-    fn sheet_lines(&self, sample: &str, file: &str) -> sluice_mapreduce::SheetLines {
-        self.prepared.0.sheet.as_ref().map(|sheet| sheet.part_of(sample, file)).unwrap_or_default()
+    fn naming(&self) -> Option<sluice_mapreduce::Naming> {
+        let hashes = |names: &std::collections::BTreeSet<String>| {
+            names.iter().map(|name| sluice_mapreduce::name_hash(name)).collect()
+        };
+        Some(sluice_mapreduce::Naming {
+            sheet: self.prepared.0.sheet.as_ref().map(SampleSheet::lines),
+            chosen: self.choice.chosen().map(hashes),
+        })
+    }
+
+    fn read_sheet(path: &std::path::Path) -> Result<Option<sluice_mapreduce::Sheet>> {
+        Ok(Some(SampleSheet::read(path)?.lines()))
     }
 
     fn withhold_input(&mut self) -> bool {

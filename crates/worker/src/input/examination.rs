@@ -92,12 +92,12 @@ fn answer_now(worker: &Arc<Worker>, examination: &Examination, uplink: &Uplink) 
                 is_rewritten(worker, &copy, copy.listed.path.as_ref(), &report_if_due)
                     .map(Finding::Rewritten)
             }
-            Question::Relinked(copy, links) => {
-                Ok(Finding::Relinked(is_relinked(worker, &copy, &links, &report_if_due)))
+            Question::Relinked(copy, link) => {
+                Ok(Finding::Relinked(is_relinked(worker, &copy, &link, &report_if_due)))
             }
-            Question::Undeclared(name, copy) => {
+            Question::Undeclared(name, copy, sought) => {
                 let beat = || uplink.send(ToLeader::Examined(examination.number, Vec::new()));
-                undeclared::search(worker, &name, &copy, &beat).map(Finding::Undeclared)
+                undeclared::search(worker, &name, &copy, sought, &beat).map(Finding::Undeclared)
             }
         };
         findings.borrow_mut().push(finding.unwrap_or_else(Finding::Failed));
@@ -141,12 +141,9 @@ fn is_cut_short(worker: &Worker, AdoptedCopy { listed, bytes, .. }: &AdoptedCopy
     })
 }
 
-fn is_relinked(worker: &Worker, copy: &AdoptedCopy, links: &[String], beat: &dyn Fn()) -> bool {
-    let roots = &worker.host.roots;
-    let paths = BTreeSet::from_iter(
-        links.iter().flat_map(|link| roots.iter().map(move |root| root.join(link))),
-    );
-    let targets = BTreeSet::from_iter(paths.into_iter().flat_map(std::fs::canonicalize));
+fn is_relinked(worker: &Worker, copy: &AdoptedCopy, link: &str, beat: &dyn Fn()) -> bool {
+    let paths = worker.host.roots.iter().map(|root| root.join(link));
+    let targets = BTreeSet::from_iter(paths.flat_map(std::fs::canonicalize));
     // An empty file is what a fault leaves, and nobody's correction.
     let has_bytes = |target: &&PathBuf| !target.metadata().is_ok_and(|now| now.len() == 0);
     let mut verdicts = targets
@@ -170,9 +167,19 @@ fn is_rewritten(worker: &Worker, copy: &AdoptedCopy, path: &Path, beat: &dyn Fn(
         return Ok(false);
     }
     match worker.hashes.hash_while(&|| true, &file, path, &|_| beat()) {
-        Ok((_, hash)) => Ok(Some(hash) != copy.hash),
+        Ok((_, hash)) => {
+            Ok(Some(hash) != copy.hash.or_else(|| hash_as_listed(worker, &copy.listed, beat)))
+        }
         // It is being written.
         Err(_) if file.metadata().is_ok_and(|now| !stamp.stands(Stamp::of(&now))) => Ok(true),
         Err(failure) => Err(failure),
     }
+}
+
+/// The hash of an unproved copy, unless it has been touched.
+fn hash_as_listed(worker: &Worker, listed: &PlainFile, beat: &dyn Fn()) -> Option<ContentHash> {
+    let path = Path::new(&listed.path);
+    let (file, _) = open_regular(&worker.host, path).ok()?;
+    let (state, hash) = worker.hashes.hash_while(&|| true, &file, path, &|_| beat()).ok()?;
+    listed.stamp.stands(state.stamp).then_some(hash)
 }

@@ -18,6 +18,7 @@ use std::sync::Arc;
 /// Plans a job as if it began now, alone on the cluster.
 pub(crate) fn forecast(cluster: &mut Cluster, spec: JobSpec) -> Result<Forecast, Refusal> {
     let record = JobRecord {
+        unchecked_files: Vec::new(),
         spec: Arc::new(spec),
         fingerprint: Default::default(),
         lineage: None,
@@ -28,7 +29,7 @@ pub(crate) fn forecast(cluster: &mut Cluster, spec: JobSpec) -> Result<Forecast,
         end: None,
         is_delivered: false,
         handover: Default::default(),
-        speaks_for: Default::default(),
+        reads: Default::default(),
     };
     let (job, stored_bytes) = match cohort::suppose(cluster, &record.spec)? {
         Some(night) => night,

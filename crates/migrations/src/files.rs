@@ -1,0 +1,117 @@
+//! Converts the files of data sets: their hashes and their copies.
+//!
+//! Version 7 never hashed a file that was adopted with `--trust-copies`. Its copies become unproved ones, as if a lazy
+//! adoption had just listed them, so their holders hash and compare them. Nor did it record how many copies a file should have.
+
+use crate::conversion::{Subject, carry};
+use crate::value::{Name, Result, Value};
+use sluice_protocol::DeclaredCopies;
+use sluice_v7 as v7;
+use std::collections::BTreeSet;
+use v7::protocol::{DataFile, Location};
+
+/// Edits a struct or an enum of this name wherever it occurs, also in workers' files.
+pub fn reshape(name: Name, new: &mut Value) -> Result<()> {
+    match name {
+        "DataFile" => {
+            new.set("declared_copies", &DeclaredCopies::Listed)?;
+            new.set("trusts_copies", &false)
+        }
+        "Unproved" => new.put("left_out", Value::List(Vec::new())),
+        "Entry" => new.set("has_been_counted", &false),
+        "JobRecord" | "JobReport" => new.put("unchecked_files", Value::List(Vec::new())),
+        "AdoptOptions" => new.set("copies", &None::<DeclaredCopies>),
+        "History" => new.remove("depleted").map(drop),
+        _ => Ok(()),
+    }
+}
+
+pub struct Files<'a> {
+    old: &'a v7::MetaState,
+    /// The names of the data sets whose adopted files are all meant to have two copies.
+    in_pairs: BTreeSet<&'a String>,
+}
+
+impl<'a> Files<'a> {
+    pub fn new(old: &'a v7::MetaState) -> Files<'a> {
+        let in_pairs = old.datasets.iter().filter(|(_, entry)| is_in_pairs(entry));
+        Files { old, in_pairs: in_pairs.map(|(name, _)| name).collect() }
+    }
+}
+
+/// Whether a quarter of its adopted files have two copies, which are not one file on shared storage.
+fn is_in_pairs(entry: &v7::Entry) -> bool {
+    let adopted =
+        || entry.dataset.files.iter().filter(|file| matches!(file.location, Location::Adopted(_)));
+    let is_paired = |file: &&DataFile| {
+        let mut copies = file.adopted_copies().map(|(_, copy)| copy);
+        copies.next().is_some_and(|first| copies.any(|copy| copy != first))
+    };
+    !entry.is_growing() && 4 * adopted().filter(is_paired).count() >= adopted().count().max(1)
+}
+
+impl Subject for Files<'_> {
+    fn file(&self, entry: &v7::Entry, old: &DataFile, new: &mut Value) -> Result<()> {
+        let Location::Adopted(proved) = &old.location else { return Ok(()) };
+        let lacks_a_copy = entry.wanted_copies(old) > old.adopted_copies().count()
+            || self.old.stand_ins.of(old).is_some();
+        if lacks_a_copy || self.in_pairs.contains(&entry.dataset.name) {
+            new.set("declared_copies", &DeclaredCopies::Two)?;
+        }
+        if old.hash.is_none() && !proved.is_empty() {
+            new.put("location", carry(&Location::Adopted(Vec::new()))?)?;
+            new.at("unproved")?.put("copies", carry(&Vec::from_iter(old.adopted_copies()))?)?;
+        }
+        Ok(())
+    }
+
+    fn entry(&self, old: &v7::Entry, new: &mut Value) -> Result<()> {
+        // Before version 6, two copies were the default.
+        new.at("history")?.remove("predates_third_copies")?;
+        new.at("dataset")?.set("copies", &old.copies())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use v7::protocol::{ContentHash, Dataset, PlainFile};
+
+    fn file(name: &str, is_hashed: bool, copies: &[(&str, &str)]) -> DataFile {
+        let copy = |(worker, path): &(&str, &str)| {
+            (worker.to_string(), PlainFile { path: path.to_string(), ..PlainFile::default() })
+        };
+        let hash = is_hashed.then(|| ContentHash::of(name.as_bytes()));
+        DataFile::new(name.into(), 9, hash, Location::Adopted(copies.iter().map(copy).collect()))
+    }
+
+    fn converted(files: Vec<DataFile>) -> Vec<sluice_protocol::DataFile> {
+        let mut old = v7::MetaState::default();
+        let dataset = Dataset { name: "reads".into(), files, copies: Default::default() }.into();
+        old.apply(&v7::Change::Add {
+            dataset,
+            owner: "ada".into(),
+            token: "once".into(),
+            absences: Default::default(),
+        });
+        let new = crate::conversion::catalog(&old).unwrap();
+        new.check_invariants().unwrap();
+        new.datasets["reads"].dataset.files.clone()
+    }
+
+    #[test]
+    fn the_copies_of_a_trusted_file_are_left_to_be_hashed() {
+        let files = converted(vec![file("a", false, &[("w1", "/1/a"), ("w2", "/2/a")])]);
+        assert!(files[0].awaits_hash());
+        assert_eq!(files[0].unproved.copies.len(), 2);
+    }
+
+    #[test]
+    fn a_single_file_wants_two_copies_beside_pairs_but_not_beside_shared_storage() {
+        for (second_path, wanted) in [("/2/a", 2), ("/1/a", 1)] {
+            let seen_twice = file("a", true, &[("w1", "/1/a"), ("w2", second_path)]);
+            let files = converted(vec![seen_twice, file("b", true, &[("w1", "/1/b")])]);
+            assert_eq!(files[1].wanted_copies(), wanted);
+        }
+    }
+}
