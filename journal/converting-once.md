@@ -20,6 +20,9 @@ For the same reason a snapshot stays in version 7 until then.
 A typed conversion would name every field of every stored type, and would need the private fields of the live ones. So the old state becomes a value that describes itself, which is edited by name and read as
 the live type. That gives up the compiler's check. In its place, reading fails on a field that is missing or left over, and the test `golden` converts a sample of every stored variant of each old version.
 
+Files, data sets, jobs and stores are converted and packed one at a time. A made-up catalog of 500,000 adopted files, whose snapshot has 97 MB, took 12 s in one run of a little-optimized build on a busy machine,
+before the tables of persons were added. The process grew from 1.0 to 2.4 GB, with both catalogs in it.
+
 ## What was not recorded
 
 Three known bugs stored "unknown" as "nothing". Each is now an explicit unknown, and what depends on it is refused.

@@ -24,7 +24,7 @@ use std::sync::Arc;
 /// What a job's record keeps for the changes of later nights. It outlasts the job's output.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Handover {
-    /// A hash of the job's remarks, unless an earlier release has accepted it.
+    /// A hash of the job's remarks, if they are known.
     remarks: Option<ContentHash>,
     /// Whether its user has begun to have its changes delivered.
     pub has_begun: bool,

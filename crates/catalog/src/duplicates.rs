@@ -5,8 +5,7 @@
 //! counts reads also refuses two with *equal content*, unless they have no reads.
 //!
 //! The leader asks this before it accepts a job or an adoption. What only the files can tell comes back
-//! as [`Doubts`], which the running job has workers settle. Applying the log never asks, so an old log
-//! means what it meant.
+//! as [`Doubts`], which the running job has workers settle. Applying the log never asks.
 
 use super::{MetaState, Origin};
 use rustc_hash::FxHashMap;

@@ -219,7 +219,7 @@ pub struct Entry {
     #[serde(skip)]
     index: file_index::FileIndex,
     /// For an output, the [ids](Entry::id) of the data sets that it was made from, also by way of other
-    /// outputs. Earlier releases did not record them.
+    /// outputs, if they are known.
     sources: Option<BTreeSet<String>>,
     /// The last job that was accepted before its latest withdrawal, readmission or relabel.
     last_job_before_consent: Option<JobId>,

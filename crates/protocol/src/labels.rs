@@ -104,7 +104,7 @@ pub struct LabelRules {
 /// Where a job's labels come from.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub enum NamedBy {
-    /// An earlier release has not recorded it.
+    /// It is not known.
     #[default]
     Unrecorded,
     /// From its files alone.
