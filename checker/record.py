@@ -336,24 +336,6 @@ class Erasure:
 
 
 @dataclass
-class TrashedPart:
-    """A worker's trash has a part of a job without a cohort store, and no worker has it elsewhere."""
-
-    id: str
-    worker: str
-    written: float
-    seen: float
-
-
-@dataclass
-class Election:
-    """When a scheduler began to lead, by its log, and when each worker first joined it."""
-
-    time: float
-    joined: dict[str, float]
-
-
-@dataclass
 class Panic:
     node: str
     line: str

@@ -7,7 +7,7 @@ from collections.abc import Callable, Iterator
 
 from .. import capture, judge
 from ..record import Call, Delivery, Erasure, Expiry, Fault, Holding, LookUp, Night, Record, Recovery, Withdrawal
-from . import interrupted, questions
+from . import questions
 from .questions import Question
 from .truth import OPTIONS, Allele, Samples, Truth, digest_of, files_of, samples_of
 
@@ -340,10 +340,9 @@ def a_withdrawal_drops_her_own_files_and_names_every_output_that_has_her(case: C
 
 @promise
 def a_withdrawn_sample_is_erased_once_no_output_has_her(case: Case) -> Iterator[str]:
-    excused = interrupted.excused(case.record)
     for erasure in case.record.all(Erasure):
         yield from erasure.pending
-        yield from (f"{trace} is left" for trace in interrupted.without(excused, erasure.traces))
+        yield from (f"{trace} is left" for trace in erasure.traces)
 
 
 @promise
@@ -537,7 +536,6 @@ def chances(case: Case) -> dict[str, int]:
         "guests who asked for pileups": sum(all(case.needs_pileups(asked)) for asked in of_guests),
         "most bytes of spare runs in a term": max((sent.get("spare_run", 0) for sent in moved), default=0),
         "most stand-ins of a cohort": max((dataset.get("stand_ins", 0) for dataset in datasets), default=0),
-        "interrupted parts that stay in a trash": len(interrupted.excused(case.record)),
         "restores": len(case.record.restorations),
         "expired outputs": sum(len(expiry.outputs) for expiry in case.expiries),
         "longest recovery in seconds": round(max((one.end - one.start for one in case.record.all(Recovery)), default=0)),

@@ -16,10 +16,10 @@ from random import Random
 from .. import faults, hardware
 from ..judge import ENDS
 from ..lab import Lab
-from ..record import Disks, Erasure, Record, Setup, read_events
+from ..record import Disks, Erasure, Setup
 from ..recorder import RACKS, collect, leader
 from ..stories import DOOMED_RACK
-from . import interrupted, truth
+from . import truth
 from .clients import GUEST, SAMPLE_NAME, Cohort, Step, datasets, fetch, pending_erasures, read_all
 from .mornings import MorningCohort
 from .old_cohort import OldCohort
@@ -152,7 +152,6 @@ def lose_a_rack(lab: Lab, cohorts: list[Cohort]) -> None:
         cohort.adopt_again(list(cohort.own_copies()))
     # Three copies are in two racks at least. The count for a data set is no use, since some of its files are adopted.
     await_copies(lab, "the last fault", lacks_copies)
-    interrupted.note_trashed_parts(lab)
     lab.fault("destroy", "rack-1")
     read_all(lab, cohorts)
     lab.fault("restart", "rack-1")
@@ -195,7 +194,7 @@ def erase(lab: Lab, cohorts: list[Cohort], random: Random) -> None:
         samples = withdrawn()
 
         def left() -> list[str]:
-            return interrupted.without(orphans, traces(lab, samples, blobs, in_files))
+            return traces(lab, samples, blobs, in_files)
 
         before, away = len(left()), random.choice(lab.workers)
         lab.fault("kill", away)
@@ -217,9 +216,6 @@ def erase(lab: Lab, cohorts: list[Cohort], random: Random) -> None:
             time.sleep(2)
         lab.note(Erasure(sorted(withdrawn()), traces(lab, samples, blobs, in_files), pending(), before))
 
-    interrupted.note_trashed_parts(lab)
-    interrupted.note_elections(lab)
-    orphans = interrupted.excused(Record(read_events(lab.folder)))
     hers: set[str] = set()
     for one in with_mornings(cohorts):
         for sample in one.last_to_withdraw(random):

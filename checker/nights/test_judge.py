@@ -9,18 +9,14 @@ from ..pileup import REFERENCE
 from ..record import (
     Call,
     Delivery,
-    Election,
     Erasure,
     Expiry,
-    Fault,
     Holding,
     LookUp,
     Night,
     Record,
     Recovery,
     Restoration,
-    Setup,
-    TrashedPart,
     Withdrawal,
 )
 from . import judge
@@ -63,22 +59,6 @@ def withdrawal(outputs, removes_them=False, files=("2", "3")):
 
 def version(job):
     return Call(["status", str(job)], 45, 46, 0, False, {"job": job, "state": "committed", "is_version": True}, "")
-
-
-def fault(time, *words):
-    return Fault(list(words), time, True)
-
-
-def part_in_the_trash(*events, written=99, leader_lost=100, **joined):
-    """A part with her name stays with the holder. The other worker never had it."""
-    return [
-        Setup(1, 3, 1, 0, 0, [], {"holder": "rack-0", "other": "rack-1"}),
-        fault(leader_lost, "kill", "scheduler-0"),
-        Election(102, {"holder": 102.1, "other": 102.1} | joined),
-        TrashedPart("7", "holder", written, 120),
-        *events,
-        Erasure(["al"], ["holder/trash/7-1 al"], [], 3),
-    ]
 
 
 SITES, SITES_1, SITES_3 = Question("sites"), table([], al="a"), table([], bo="b", cy="cd")
@@ -136,12 +116,6 @@ SEQUELS = [
     [RESTORE, delivery(6, 82, None, status=1), Recovery("a loss", 82, 90, [])],
     [Expiry(["job-3"], [], 70, 10), delivery(3, 72, None, status=1)],
     [night(8, 72), delivery(8, 74, changes("job-3", "")), RESTORE, night(None, 82, error="give --since none")],
-    # The known issue of interrupted parts.
-    part_in_the_trash(fault(100, "kill", "holder")),
-    part_in_the_trash(fault(100, "kill", "rack-0")),
-    part_in_the_trash(fault(100, "wipe", "other")),
-    part_in_the_trash(holder=106),
-    part_in_the_trash(night(8, 98, tells_changes=False, end=103, error="cancelled"), Call(["cancel", "8"], 99, 102, 0, False, {}, "")),
 ]
 FORGERIES = {
     judge.all_that_a_job_delivers_is_of_the_cohort_as_it_was_when_it_was_accepted: [
@@ -296,17 +270,6 @@ FORGERIES = {
     judge.a_withdrawn_sample_is_erased_once_no_output_has_her: [
         [Erasure(["al"], ["worker-1/trash/7 al"], [], 3)],
         [Erasure(["al"], [], ["store 1 has files_to_erase: 1"], 3)],
-        # The leader is lost alone, or with a worker that never had the part, or long before or after its holder.
-        part_in_the_trash(),
-        part_in_the_trash(fault(100, "kill", "other"), other=106),
-        part_in_the_trash(fault(100, "kill", "other"), fault(121, "destroy", "rack-1"), TrashedPart("7", "holder", 99, 130)),
-        part_in_the_trash(fault(110, "kill", "holder")),
-        part_in_the_trash(fault(80, "kill", "holder")),
-        part_in_the_trash(fault(100, "kill", "holder"), leader_lost=80),
-        # Both are lost, but the part is far older, or something else is left too.
-        part_in_the_trash(fault(100, "kill", "holder"), written=70),
-        part_in_the_trash(fault(100, "kill", "holder"), Erasure(["al"], ["holder/trash/8-1 al"], [], 3)),
-        part_in_the_trash(fault(100, "kill", "holder"), Erasure(["al"], ["other/blobs/7 al"], [], 3)),
     ],
 }
 

@@ -14,3 +14,5 @@ and to hold the erasure up for as long as a holder of that trash is away. The ot
 **Test.** `an_expired_version_outlasts_the_erasure_of_somebody_who_was_only_in_its_batch`. `a_dropped_file_stays_in_the_trash_when_somebody_of_its_batch_withdraws` is expected to fail.
 
 **Cost.** One more rewrite of such a batch.
+
+**Since.** [Labels on blobs](../blob-labels.md) have closed what was open here.

@@ -15,3 +15,5 @@ For other names, `a_withdrawal_erases_the_expired_outputs_that_have_pooled_or_re
 `a_withdrawal_erases_an_expired_output_that_has_no_record_of_its_files` is expected to fail.
 
 **Cost.** Up to a million numbers in the metadata for each data set.
+
+**Since.** [Labels on blobs](../blob-labels.md) have closed what was open here.

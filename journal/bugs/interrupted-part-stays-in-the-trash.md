@@ -1,6 +1,6 @@
 # An interrupted part stays in the trash
 
-**Found by** the independent check of nights, in one of 25 runs. It is open.
+**Found by** the independent check of nights, in one of 25 runs.
 
 **How it showed.** The leader was killed under a job without a cohort store. The job committed under the next, and its output was later removed. One worker's trash still had a part that names every sample.
 
@@ -14,10 +14,12 @@ which a backup then needs from the trash. So that fix was not made.
 
 **Test.** `a_part_that_is_interrupted_with_its_worker_and_its_leader_goes_with_the_output` and `a_job_that_is_cancelled_before_its_workers_join_a_new_leader_leaves_no_part` are expected to fail.
 
-The check's search for withdrawn samples [passes over](../../checker/nights/interrupted.py) such a part if it is only in a trash before the last erasures begin, was written within 20 s before or 5 s after a scheduler's fault,
+The check's search for withdrawn samples passed over such a part if it is only in a trash before the last erasures begin, was written within 20 s before or 5 s after a scheduler's fault,
 and one of these holds for the next election:
 
 - A worker that has the part, or has lost a disk since, had a fault between 7 s before the writing and the election's end, or joined the new leader late.
 - A job without changes was running then, and was cancelled or failed.
 
 The judge's tests have forged records in which the leader is lost alone, or with a worker that never had the part. The excuse should go with this bug.
+
+**Since.** [Labels on blobs](../blob-labels.md) have closed what was open here.

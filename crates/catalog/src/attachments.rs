@@ -45,7 +45,7 @@ impl MetaState {
                 && !self.attachments_of_jobs().contains_key(name.as_str())
                 && let Some(dataset) = self.datasets.get(&name).map(|it| it.dataset.clone())
             {
-                self.note_removed(&dataset.files);
+                self.blobs.remove_files(&dataset.files);
             }
         }
     }

@@ -5,10 +5,9 @@
 //! change that was confirmed before the request. [`Change::Restore`](crate::Change::Restore) starts
 //! new schedulers from one.
 
-use crate::{MetaState, blocks};
+use crate::MetaState;
 use sluice_protocol::encoding::{Version, Versions, encode_versioned};
 use sluice_protocol::{BackupPiece, ContentHash, Refusal};
-use std::collections::BTreeSet;
 use std::io::{self, ErrorKind};
 
 const MAGIC: &[u8] = b"sluice backup\n";
@@ -46,19 +45,11 @@ impl MetaState {
     /// Whether this state has come of an `earlier` one by changes that were all meant. That cannot be
     /// known across a cold start, after which the schedulers' disks may be older ones.
     pub fn continues(&self, earlier: &MetaState) -> bool {
-        let blobs = |meta: &MetaState| {
-            let blocks = meta.datasets.values().flat_map(|entry| blocks(&entry.dataset.files));
-            let of_stores = meta.stores.values().flat_map(|store| {
-                let batches = store.batches().iter().flat_map(|batch| &batch.blobs);
-                batches.chain(store.kept_versions().flat_map(|version| &version.summaries))
-            });
-            let blobs = blocks.map(|(_, block)| block.blob);
-            BTreeSet::from_iter(blobs.chain(of_stores.map(|part| part.blob)))
-        };
         (self.cluster, self.id_offset) == (earlier.cluster, earlier.id_offset)
             && self.last_job >= earlier.last_job
-            && blobs(earlier)
-                .difference(&blobs(self))
+            && earlier
+                .blobs_in_use()
+                .difference(&self.blobs_in_use())
                 .all(|blob| self.was_removed(*blob) || self.has_expired(*blob))
     }
 

@@ -413,6 +413,7 @@ impl MetaState {
             let removed = removed.iter().map(|(_, file)| file.name.as_str());
             persons.edit(removed, &Vec::from_iter(added), numbering)
         });
+        self.blobs.commit_files(added);
         self.edit_stores(name);
         self.forget_old_versions(name);
     }
@@ -444,7 +445,7 @@ impl MetaState {
         }
         self.note_removed_adoptions(name, &files);
         files.retain(|file| first_blob(file).is_some_and(|blob| unused.contains(&blob)));
-        self.note_removed(&files);
+        self.blobs.remove_files(&files);
     }
 }
 

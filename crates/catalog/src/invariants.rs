@@ -17,6 +17,7 @@ impl MetaState {
     pub fn check_invariants(&self) -> Result<(), String> {
         self.check_job_invariants()?;
         self.check_dataset_invariants()?;
+        self.check_blob_invariants()?;
         self.check_hash_invariants()?;
         self.stores.values().try_for_each(|store| self.check_store_invariants(store))
     }

@@ -6,14 +6,13 @@
 
 #![allow(missing_docs, reason = "only the coordinator reads these tables, by their plain names")]
 
-mod abandoned;
 pub mod access;
 pub mod attachments;
 mod audit;
 pub mod backup;
 pub mod baseline;
 pub mod bases;
-mod blob_ranges;
+pub mod blobs;
 pub mod checkpoint;
 pub mod cohort;
 mod consent;
@@ -32,7 +31,6 @@ mod missed_copies;
 pub mod persons;
 mod profiles;
 mod receipts;
-mod removed_hashes;
 pub mod request_hashes;
 mod rereads;
 mod stand_ins;
@@ -59,8 +57,8 @@ pub use stand_ins::{StandIn, StandInBlobs, StandIns};
 
 use crate::access::{AccessLists, output_entry};
 use crate::audit::AuditLog;
-use crate::blob_ranges::BlobRanges;
-use crate::cohort::{Fate, NewVersion, Store, StoreChange, StoreId};
+use crate::blobs::{BlobChange, Departure};
+use crate::cohort::{NewVersion, Store, StoreChange, StoreId};
 use crate::limits::InputSize;
 use rand::Rng;
 use rustc_hash::FxHashMap;
@@ -84,9 +82,7 @@ pub struct MetaState {
     pub id_offset: u64,
     /// The offsets that it had before.
     earlier_epochs: BTreeSet<u64>,
-    /// The blobs that users have removed, and those that have left the catalog by no user's wish.
-    removed_blobs: BlobRanges,
-    expired_blobs: BlobRanges,
+    blobs: blobs::Blobs,
     pub jobs: BTreeMap<JobId, JobRecord>,
     pub datasets: BTreeMap<String, Entry>,
     pub slots: Option<u32>,
@@ -122,12 +118,6 @@ pub struct MetaState {
     pub stand_ins: StandIns,
     pub stand_in_blobs: StandInBlobs,
     fills: cohort::Fills,
-    /// Those of the removed blobs that were removed since the latest [`Change::ColdStart`].
-    lately_removed_blobs: BlobRanges,
-    /// Those that no history can confirm again, since they are a store's or were never committed.
-    erased_blobs: BlobRanges,
-    abandoned: abandoned::Abandoned,
-    removed_hashes: removed_hashes::RemovedHashes,
     numbering: persons::Numbering,
 }
 
@@ -250,7 +240,11 @@ pub struct PendingUpload {
 
 impl PendingUpload {
     pub fn blobs(&self) -> impl Iterator<Item = BlobId> + use<> {
-        (self.first.0..self.first.0 + self.blocks).map(BlobId)
+        self.ids().map(BlobId)
+    }
+
+    pub fn ids(&self) -> std::ops::Range<u64> {
+        self.first.0..self.first.0 + self.blocks
     }
 }
 
@@ -337,6 +331,8 @@ pub enum Change {
     Delivered(JobId),
     /// Changes the roster of workers.
     Roster(RosterChange),
+    /// Labels blobs that are about to be made, or lets go of hidden outputs.
+    Blobs(BlobChange),
     /// Changes a cohort store.
     Store(StoreId, Arc<StoreChange>),
     /// Brings a job's checkpoint up to date, unless the job has ended.
@@ -506,6 +502,7 @@ impl MetaState {
     /// have been done or called off since.
     fn restore(&mut self, backup: &MetaState) {
         *self = MetaState { cold_start_term: None, uploads: Vec::new(), ..backup.clone() };
+        self.blobs.follow_restore();
         self.restore_stores();
         // The time to keep outputs may have been raised since.
         self.keep_outputs = Some(None);
@@ -514,9 +511,7 @@ impl MetaState {
             self.end(job, &Ending::Failed(reason.into()), &JobReport::default(), 0, &None);
         }
         self.settle_stores();
-        // Another history may have had these blobs added again. What is left of them is set aside.
-        (self.removed_hashes, self.expired_blobs) = Default::default();
-        self.removed_blobs = self.erased_blobs.clone();
+        self.blobs.follow_restore();
         self.stand_in_blobs.given_up.clear();
     }
 
@@ -539,7 +534,7 @@ impl MetaState {
             _ => return,
         };
         let blobs = BTreeSet::from_iter(blocks(files).map(|(_, Block { blob, .. })| blob.0));
-        self.uploads.retain(|it| blobs.range(it.first.0..it.first.0 + it.blocks).next().is_none());
+        self.end_uploads(|ids| blobs.range(ids).next().is_some());
     }
 
     fn apply_if_allowed(&mut self, change: &Change) {
@@ -592,6 +587,7 @@ impl MetaState {
             Change::Edit(edit) if edit.consent.is_some() => self.edit_with_receipt(edit),
             Change::Edit(edit) => self.edit(edit),
             Change::Adoption(step) => self.take_step(step),
+            Change::Blobs(change) => self.change_blobs(change),
             Change::Store(store, change) => self.change_store(*store, change),
             Change::StandIns { added, dropped } => self.change_stand_ins(added, dropped),
             Change::StandInsServe { dataset, blobs } => self.note_use_of_stand_ins(dataset, blobs),
@@ -603,11 +599,12 @@ impl MetaState {
                 let age = |job| self.output_ages.get(&job).map(|age| age.saturating_add(*span));
                 let ages = self.outputs().map(|(job, _)| (job, age(job).unwrap_or_default()));
                 self.output_ages = ages.collect();
+                self.age_hidden_outputs(*span);
             }
             Change::Revoke(all, holder) => self.revoke(all, holder),
             Change::Recall(held) => {
                 self.recall_claims(held);
-                self.reprieve_readmitted(held);
+                self.spare_readmitted(held);
                 self.repeat_lost_withdrawals(change);
                 self.recall(held)
             }
@@ -639,9 +636,8 @@ impl MetaState {
                 self.skipped_to = JobId(self.last_job);
                 // Their parts may have been committed in the history that is lost.
                 self.jobs.values_mut().for_each(|record| record.checkpoint = Default::default());
-                self.spare_unfinished_work();
+                self.blobs.follow_cold_start();
                 self.keep_old_originals();
-                self.lately_removed_blobs = BlobRanges::default();
                 // A cluster that is only being founded has no offset, and nothing to forget.
                 if *id_offset != 0 {
                     self.memos.doubt.get_or_insert(Doubt::ColdStart);
@@ -650,7 +646,7 @@ impl MetaState {
                 self.seen_draining.values_mut().for_each(|it| it.has_nothing_aside = false);
             }
             Change::BeginUpload(pending) => self.uploads.push(pending.clone()),
-            Change::EndUpload(first) => self.end_upload(*first),
+            Change::EndUpload(first) => self.end_uploads(|ids| ids.start == first.0),
             Change::RegisterWorker(worker) => {
                 self.seek_on_newcomer(worker);
                 self.change_service(worker, |meta| meta.workers.register(worker))
@@ -692,6 +688,9 @@ impl MetaState {
             }
         }
         self.settle_stores();
+        if change.may_free_lanes() {
+            self.settle_erasures();
+        }
     }
 
     /// Why [`MetaState::apply`] would refuse a change. A repeat of one that was made is not
@@ -699,6 +698,7 @@ impl MetaState {
     pub fn check(&self, change: &Change) -> Result<(), Refusal> {
         match change {
             Change::Submit { spec, .. } if self.repeated_job(spec)?.is_none() => {
+                self.check_room_for_blobs()?;
                 self.check_countable(None, spec)?;
                 self.input_size(spec)?;
                 self.reads_of(spec)?;
@@ -830,6 +830,9 @@ impl MetaState {
             self.remove(&entry.dataset.name);
         }
         let name = entry.dataset.name.clone();
+        if !self.datasets.contains_key(&name) {
+            self.blobs.commit_files(&entry.dataset.files);
+        }
         self.datasets.entry(name.clone()).or_insert(entry);
         self.record_files(&name);
     }
@@ -1033,6 +1036,7 @@ impl MetaState {
             });
             let entry = Entry::new(dataset, &spec.user, Origin::Job { program, committed_unix_ms });
             self.audit.append(output_entry(job, &entry.owner, Action::Write, committed_unix_ms));
+            self.blobs.commit_files(parts);
             let owner = entry.owner.clone();
             let entry = Entry { sources: self.sources_of(&inputs), ..entry };
             self.datasets.insert(
@@ -1052,30 +1056,39 @@ impl MetaState {
             }
             self.review_readers(name);
             self.forget_old_versions(name);
-            self.end_in_stores(name, job, state);
+            self.prune_originals(name);
         }
+        self.blobs.end_job(job, state);
     }
 
     fn remove(&mut self, name: &str) {
-        let Some(entry) = self.take_out(name, Fate::Removed) else { return };
-        self.note_removed(&entry.dataset.files);
+        if let Resource::Job(job) = Resource::in_catalog(name) {
+            self.blobs.end_output(job, Departure::Removed);
+        }
+        let Some(entry) = self.take_out(name, Departure::Removed) else { return };
+        self.blobs.remove_files(&entry.dataset.files);
         self.note_removed_adoptions(name, &entry.dataset.files);
         self.end_uses_by(&entry);
     }
 
     fn expire(&mut self, name: &str) {
-        if let Some(entry) = self.take_out(name, Fate::Expired) {
-            self.expired_blobs.note(&entry.dataset.files);
+        if let Resource::Job(job) = Resource::in_catalog(name)
+            && let Some(output) = self.datasets.get(name).cloned()
+            && self.hide(job, &output) == Departure::Removed
+        {
+            self.remove_with_attachments(name);
+        } else if let Some(entry) = self.take_out(name, Departure::Expired) {
+            self.blobs.give_up_files(&entry.dataset.files);
         }
     }
 
     /// Returns the entry, unless its blobs are a store's.
-    fn take_out(&mut self, name: &str, fate: Fate) -> Option<Entry> {
+    fn take_out(&mut self, name: &str, why: Departure) -> Option<Entry> {
         let entry = self.datasets.remove(name)?;
         self.access.forget(&Resource::Dataset(name.into()));
         self.receipts.note_removed(&entry);
         self.receipts.retire_token(&entry);
-        (!self.take_out_of_stores(name, fate)).then_some(entry)
+        (!self.take_out_of_stores(name, why)).then_some(entry)
     }
 
     /// The outputs in the catalog, with their jobs.
@@ -1084,42 +1097,6 @@ impl MetaState {
             Resource::Job(job) if matches!(entry.origin, Origin::Job { .. }) => Some((job, entry)),
             _ => None,
         })
-    }
-
-    fn note_removed(&mut self, files: &[DataFile]) {
-        self.removed_blobs.note(files);
-        self.lately_removed_blobs.note(files);
-        self.removed_hashes.note(files);
-    }
-
-    fn note_removed_runs(&mut self, runs: Vec<std::ops::Range<u64>>) {
-        self.removed_blobs.note_runs(runs.clone());
-        self.erased_blobs.note_runs(runs);
-    }
-
-    /// The content of a blob that a user has removed, if that is remembered.
-    pub fn removed_hash(&self, blob: BlobId) -> Option<ContentHash> {
-        self.removed_hashes.get(blob)
-    }
-
-    /// Whether a user is known to have removed the blob.
-    pub fn was_removed(&self, blob: BlobId) -> bool {
-        self.removed_blobs.contains(blob)
-    }
-
-    /// Whether no history that is lost can have confirmed it again after that.
-    pub fn was_removed_for_good(&self, blob: BlobId) -> bool {
-        self.lately_removed_blobs.contains(blob) || self.erased_blobs.contains(blob)
-    }
-
-    /// The ids of removed blobs, the latest to be removed first.
-    pub fn removed_runs(&self) -> impl Iterator<Item = std::ops::Range<BlobId>> {
-        self.removed_blobs.latest()
-    }
-
-    /// Whether it is known to have left the catalog by a [`Change::Expire`].
-    pub fn has_expired(&self, blob: BlobId) -> bool {
-        self.expired_blobs.contains(blob)
     }
 
     /// Whether this has ever been the [`MetaState::id_offset`] in this history.

@@ -256,6 +256,7 @@ impl MetaState {
                     self.follow_lost_history();
                     self.note_begun(job)
                 }
+                Fact::Erased(lanes) => self.recall_erasure(&lanes),
                 Fact::Version => self.follow_lost_history(),
                 Fact::Consent { .. } if self.memos.doubt.is_some() => {
                     self.memos.waiting.push(memo.clone())

@@ -353,16 +353,15 @@ impl MetaState {
         if self.has_had(name, &edit.token, edit.request) != Ok(false) {
             return;
         }
+        let withdrawn = edit.consent.as_ref().map(|_| self.withdrawn_lanes());
         let marking = edit.consent.as_ref().map(|consent| self.take_consent(edit, consent));
         if let Ok(sparing) = self.sparing_uploads(marking.as_ref().unwrap_or(edit)) {
             self.edit(&sparing);
             self.discard_withdrawn_uploads(edit);
-            self.erase_abandoned_uploads(edit);
             self.receipts.note_edit(edit);
         }
-        let withdrawn = edit.consent.as_ref().map(|consent| consent.withdrawn_labels());
-        if let Some(labels) = withdrawn.filter(|labels| !labels.is_empty()) {
-            self.end_reprieves(name, &labels);
+        if let Some((consent, before)) = edit.consent.as_ref().zip(withdrawn) {
+            self.erase_for_consent(name, consent, &before);
         }
     }
 

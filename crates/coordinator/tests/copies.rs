@@ -1,5 +1,6 @@
 //! What the leader deletes, and when it gives a copy up, under one leader after another.
 
+use sluice_catalog::blobs::{BlobChange, Maker};
 use sluice_coordinator::{
     Change, Command, Ending, Event, Leader, LeaderInit, MetaState, SessionId, Settings,
 };
@@ -22,6 +23,7 @@ struct Rig {
     /// What the holder has on its disk.
     blobs: Vec<BlobId>,
     trash: Vec<BlobId>,
+    labels: Vec<LabelledIds>,
     epochs: Vec<u64>,
     /// The leader is about to die, and does not get the end of an upload committed.
     loses_ends: bool,
@@ -65,8 +67,20 @@ impl Rig {
         let leader = leader(&meta, 1, Time(0), Duration::ZERO);
         let (sent, blobs, trash, epochs) = (Vec::new(), PARTS.into(), Vec::new(), Vec::new());
         let (term, now, loses_ends, amid_upload) = (1, Time(0), false, None);
-        let mut rig =
-            Rig { meta, leader, term, now, sent, blobs, trash, epochs, loses_ends, amid_upload };
+        let labels = Vec::new();
+        let mut rig = Rig {
+            meta,
+            leader,
+            term,
+            now,
+            sent,
+            blobs,
+            trash,
+            labels,
+            epochs,
+            loses_ends,
+            amid_upload,
+        };
         rig.join(HOLDER, PARTS.into());
         rig
     }
@@ -92,6 +106,7 @@ impl Rig {
     /// Commits a data set of such a blob.
     fn upload(&mut self, name: &str) -> BlobId {
         let blob = self.store();
+        self.labels.push(LabelledIds { ids: blob.0..blob.0 + 1, label: label_of(name) });
         self.commit(name, blob);
         blob
     }
@@ -102,9 +117,12 @@ impl Rig {
         let files = vec![DataFile::new(name.into(), 9, None, Location::Blocks(vec![block]))];
         let dataset = Dataset { name: name.into(), files, copies: Copies::Exactly(2) }.into();
         let (owner, token, absences) = Default::default();
-        let change = Change::Add { dataset, owner, token, absences };
-        self.meta.apply(&change);
-        self.happen(Event::Applied(change));
+        let (ids, label) = (blob.0..blob.0 + 1, label_of(name));
+        let begin = Change::Blobs(BlobChange::Begin { ids, label, maker: Maker::Upload });
+        for change in [begin, Change::Add { dataset, owner, token, absences }] {
+            self.meta.apply(&change);
+            self.happen(Event::Applied(change));
+        }
     }
 
     /// The same, on the side of a cut that then loses. A scheduler that is cloned while it runs gives
@@ -118,7 +136,7 @@ impl Rig {
     /// What workers were told to delete for good.
     fn deleted(&self) -> Vec<BlobId> {
         let blobs = self.sent.iter().filter_map(|(_, order)| match order {
-            FromLeader::Delete(blobs) => Some(blobs.iter().map(|(blob, _)| *blob)),
+            FromLeader::Delete(_, blobs) => Some(blobs.iter().map(|(blob, _)| *blob)),
             _ => None,
         });
         blobs.flatten().collect()
@@ -155,12 +173,13 @@ impl Rig {
 
     fn join(&mut self, session: SessionId, blobs: Vec<BlobId>) {
         let name = format!("w{}", session.0);
-        let (trash, epochs) = match session {
-            HOLDER => (self.trash.clone(), self.epochs.clone()),
-            _ => Default::default(),
-        };
-        let worker =
-            Some(Inventory { blobs, trash, epochs, free_bytes: 1 << 40, ..Inventory::default() });
+        let mut inventory = Inventory { blobs, free_bytes: 1 << 40, ..Inventory::default() };
+        if session == HOLDER {
+            inventory.trash = self.trash.clone();
+            inventory.epochs = self.epochs.clone();
+            inventory.labels = self.labels.clone();
+        }
+        let worker = Some(inventory);
         let hello = Hello { machine: name.clone(), name, cluster: None, clock: self.now, worker };
         self.happen(Event::Opened(session, hello, Role::Worker));
     }
@@ -266,8 +285,13 @@ impl Rig {
 
     /// Whether any copy was given up, for good or not.
     fn has_deleted(&self) -> bool {
-        self.sent.iter().any(|(_, it)| matches!(it, FromLeader::Delete(_) | FromLeader::Trash(_)))
+        self.sent.iter().any(|(_, it)| matches!(it, FromLeader::Delete(..) | FromLeader::Trash(_)))
     }
+}
+
+/// That of the upload of a data set.
+fn label_of(name: &str) -> Arc<BlobLabel> {
+    Arc::new(BlobLabel { owner: OwnerId(name_hash(name).into()), lanes: None })
 }
 
 fn leader(meta: &MetaState, term: Term, now: Time, wall_clock: Duration) -> Leader {
@@ -400,23 +424,24 @@ fn a_copy_that_looks_surplus_waits_in_the_trash_until_its_blob_lacks_copies() {
 
 /// The worker then keeps a blob with that id and another hash.
 #[test]
-fn a_removal_names_its_blob_by_the_hash_since_a_clone_may_have_used_the_id() {
+fn a_removal_names_its_blob_by_the_hash_in_case_a_clones_has_lost_its_label() {
     for is_cold in [false, true] {
         let mut rig = Rig::new(None);
         let (confirmed, _) = rig.upload_with_a_clone();
         rig.leader = leader(&rig.meta, rig.term, rig.now, Duration::ZERO);
         rig.commit("rival", confirmed);
+        rig.labels.clear();
         is_cold.then(|| rig.start_cold());
         rig.elect(Duration::ZERO);
         rig.ask_as_operator(Request::Remove("rival".into()));
         rig.wait(100, Duration::from_secs(1));
-        let named = FromLeader::Delete(vec![(confirmed, Some(ContentHash::of(b"rival")))]);
+        let named = FromLeader::Delete(None, vec![(confirmed, Some(ContentHash::of(b"rival")))]);
         assert!(rig.sent.contains(&(HOLDER, named)) && rig.deleted() == [confirmed]);
     }
 }
 
 #[test]
-fn a_blob_whose_removal_is_forgotten_goes_to_the_trash() {
+fn no_removal_is_forgotten_however_many_follow_it() {
     let mut rig = Rig::new(None);
     let forgotten = rig.upload("forgotten");
     let part = |number: u64| {
@@ -433,7 +458,7 @@ fn a_blob_whose_removal_is_forgotten_goes_to_the_trash() {
     }
     rig.elect(Duration::ZERO);
     rig.wait(100, Duration::from_secs(1));
-    assert_eq!((rig.deleted(), rig.trashed()), (PARTS.into(), vec![forgotten]));
+    assert_eq!((rig.deleted(), rig.trashed()), ([&PARTS[..], &[forgotten]].concat(), vec![]));
 }
 
 /// The leader cannot tell which of four copies is the clone's, so it may delete none of them.
@@ -467,7 +492,7 @@ fn two_blobs_with_one_id_are_still_kept_after_a_cold_start() {
 
 /// The holder has a clone's blob. The winner gives that id to a blob on another worker, and removes it.
 /// If the holder `has_met` that leader, the order does not reach it. Returns whether the next leader
-/// tells it to delete the id without naming the removed blob's hash.
+/// tells it to delete that id.
 fn deletes_a_clones_blob(has_met: bool, is_cold: bool, later_removals: u64) -> bool {
     let mut rig = Rig::new(None);
     let (confirmed, _) = rig.upload_with_a_clone();
@@ -498,11 +523,7 @@ fn deletes_a_clones_blob(has_met: bool, is_cold: bool, later_removals: u64) -> b
     rig.sent.clear();
     rig.elect(Duration::ZERO);
     rig.wait(100, Duration::from_secs(1));
-    let removed = Some(ContentHash::of(b"rival"));
-    rig.sent.iter().any(|sent| {
-        matches!(sent, (HOLDER, FromLeader::Delete(blobs))
-            if blobs.iter().any(|(blob, hash)| *blob == confirmed && *hash != removed))
-    })
+    rig.deleted().contains(&confirmed)
 }
 
 #[test]
@@ -517,9 +538,7 @@ fn a_clones_blob_is_kept_if_another_with_its_id_was_removed_before_its_holder_ca
     assert_eq!(deleted, [false; 2], "a confirmed blob is deleted");
 }
 
-/// This is expected to fail: see the known issues.
 #[test]
-#[should_panic = "a confirmed blob is deleted"]
 fn a_clones_blob_is_kept_however_much_is_removed_before_its_holder_comes() {
     assert!(!deletes_a_clones_blob(false, false, 20_000), "a confirmed blob is deleted");
 }
@@ -895,4 +914,13 @@ fn an_upload_that_is_made_again_after_its_removal_outlasts_a_restore_from_in_bet
         ![rig.deleted(), rig.trashed()].concat().contains(&confirmed),
         "a confirmed upload is deleted"
     );
+}
+
+#[test]
+fn an_expired_output_is_hidden_for_as_long_as_the_trash_keeps_it() {
+    let mut rig = Rig::new(Some(DAY));
+    rig.wait(750, DAY / 100);
+    assert_eq!((rig.meta.outputs().count(), rig.meta.hidden_outputs().count()), (0, 1));
+    rig.wait(100, DAY / 100);
+    assert_eq!(rig.meta.hidden_outputs().count(), 0);
 }

@@ -68,7 +68,7 @@ impl Scheduler {
             Policy::Pull | Policy::Dynamic => || Box::new(Unslotted { into_port: 5 }),
             Policy::Flood => || Box::new(Unslotted { into_port: u32::MAX }),
         };
-        let policies = Policies { admission, strategy: strategy_of };
+        let policies = Policies { admission, strategy: strategy_of, ..Policies::default() };
         sluice_server::serve(self.config, policies).map(|()| ExitCode::SUCCESS)
     }
 }

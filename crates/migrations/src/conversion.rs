@@ -64,7 +64,7 @@ pub fn catalog(old: &v7::MetaState) -> Result<MetaState> {
     let files = files::Files::new(old);
     let persons = persons::Persons::new(old);
     let stores = stores::Stores::new(old, &persons);
-    let blobs = blobs::Blobs::new(old, &persons);
+    let blobs = blobs::Blobs::new(old);
     let jobs = jobs::Jobs::new(old);
     let links = links::Links::new(old);
     Conversion(&[&files, &persons, &stores, &blobs, &jobs, &links]).catalog(old)

@@ -206,10 +206,23 @@ pub struct Preview {
     /// The members that the dropped and the kept files have in each delivered version whose output is kept. The next
     /// changes need their labels, also if that output is removed.
     pub members: BTreeMap<JobId, BTreeSet<MemberId>>,
+    /// The outputs that have expired in the last seven days, and that hold any of its labels or may.
+    pub expired_outputs: Vec<ExpiredOutput>,
     /// How many lanes a relabel gives to other labels.
     pub moved: u64,
     /// The first of those.
     pub moves: Vec<Move>,
+}
+
+/// An output that has expired, and whose blobs may still be in the trash.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct ExpiredOutput {
+    /// Its job.
+    pub job: JobId,
+    /// That job's user.
+    pub user: String,
+    /// The labels for which the withdrawal removes it. If there are none, it stays, and has counted other input.
+    pub holds: BTreeSet<String>,
 }
 
 /// Reads that change hands.

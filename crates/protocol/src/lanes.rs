@@ -14,6 +14,20 @@ number_set! {
     Lanes of LaneId as u64, "Vec<Range<u64>>", LaneId, number_of
 }
 
+/// Facts are sorted, and one of them has lanes.
+impl Ord for Lanes {
+    fn cmp(&self, other: &Lanes) -> std::cmp::Ordering {
+        let ends = |range: &Range<u64>| (range.start, range.end);
+        self.0.iter().map(ends).cmp(other.0.iter().map(ends))
+    }
+}
+
+impl PartialOrd for Lanes {
+    fn partial_cmp(&self, other: &Lanes) -> Option<std::cmp::Ordering> {
+        Some(self.cmp(other))
+    }
+}
+
 fn number_of(lane: LaneId) -> u64 {
     lane.0
 }

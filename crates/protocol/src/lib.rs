@@ -12,6 +12,7 @@
 
 mod access;
 mod account;
+mod blob_label;
 mod cautions;
 mod cohort;
 mod data;
@@ -24,6 +25,7 @@ mod fingerprint;
 mod folder_rules;
 mod hash;
 mod histogram;
+mod id_map;
 mod ids;
 mod job;
 mod kept;
@@ -58,6 +60,7 @@ mod weighed;
 
 pub use access::*;
 pub use account::*;
+pub use blob_label::{BlobLabel, LabelledIds, OwnerId};
 pub use cautions::*;
 pub use cohort::*;
 pub use data::*;
@@ -69,6 +72,7 @@ pub use fingerprint::*;
 pub use folder_rules::{FileKind, INDEX_EXTENSIONS, Subfolders, has_extension};
 pub use hash::*;
 pub use histogram::Histogram;
+pub use id_map::{IdMap, id_ranges};
 pub use ids::*;
 pub use job::*;
 pub use kept::*;

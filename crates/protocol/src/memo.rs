@@ -95,6 +95,8 @@ pub enum Fact {
     Retired(String),
     /// The data set with this id has been relabelled.
     Relabel(String),
+    /// These lanes are withdrawn, and have left every cohort store.
+    Erased(crate::Lanes),
 }
 
 /// The reads of one file that are withdrawn with a label.

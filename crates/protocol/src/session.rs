@@ -78,6 +78,8 @@ pub struct Inventory {
     pub trash: Vec<BlobId>,
     /// The epochs of the latest leaders that have [welcomed](FromLeader::Welcome) it.
     pub epochs: Vec<u64>,
+    /// The labels of its blobs, also of those that are damaged or in its trash.
+    pub labels: Vec<LabelledIds>,
 }
 
 /// From a node to the leader.
@@ -231,8 +233,8 @@ pub enum FromLeader {
     Reduce(JobId, ReduceTask),
     /// The job has ended: stop its tasks and drop all that is held for it, except finished blobs.
     Close(JobId),
-    /// Delete these blobs for good, from the trash too. Keep one that has another hash than the given one.
-    Delete(Vec<(BlobId, Option<ContentHash>)>),
+    /// Delete these blobs for good, from the trash too. Keep one that has another owner or hash than those given.
+    Delete(Option<OwnerId>, Vec<(BlobId, Option<ContentHash>)>),
     /// List and hash the files below a folder. The fourth field is as [`Program::folders`], and the last
     /// says whose listing it is.
     List(u64, String, AdoptOptions, Option<Vec<String>>, String),
@@ -300,6 +302,8 @@ pub enum FromLeader {
     StoreMemos(u64),
     /// A client's request waits, for this reason.
     Waiting(String),
+    /// Comes before an order that may leave a blob with one of these ids on the worker.
+    Label(LabelledIds),
 }
 
 /// Whom a message concerns. Whoever has a say in some messages could test guesses at others by

@@ -194,7 +194,11 @@ impl FromLeader {
                 send(FromLeader::Reply(number, Err(Refusal::too_large(why))))
             }
             FromLeader::Waiting(_) => send(FromLeader::Waiting(too_large_to_send("the reason"))),
-            FromLeader::Delete(blobs) => halves(blobs, FromLeader::Delete),
+            FromLeader::Delete(owner, blobs) => {
+                halves(blobs, |half| FromLeader::Delete(owner, half))
+            }
+            // The blobs then cannot say whose they are.
+            FromLeader::Label(_) => Instead::Send(Vec::new()),
             FromLeader::AbandonAll(all) => halves(all, FromLeader::AbandonAll),
             FromLeader::DropDamaged(blobs) => halves(blobs, FromLeader::DropDamaged),
             FromLeader::ReadBlobs((number, all)) => {

@@ -84,6 +84,8 @@ pub struct StoreStatus {
     pub lacking_files: u64,
     /// How many files it keeps only for earlier versions, or for jobs that are running.
     pub former_files: u64,
+    /// How many it keeps only for versions that have expired in the last seven days.
+    pub expired_files: u64,
     /// How many it is about to erase.
     pub files_to_erase: u64,
     /// Whether some summary has yet to lose a withdrawn sample or her name.

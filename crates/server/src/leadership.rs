@@ -91,7 +91,7 @@ impl Leadership {
             term: leader_term.term(),
             meta,
             settings: self.settings.clone(),
-            policies: self.policies,
+            policies: sluice_coordinator::Policies { entropy: from_kernel, ..self.policies },
             seed: rand::random(),
             now: sluice_wire::now(),
             unix_ms: unix_ms(),
@@ -207,4 +207,9 @@ async fn next_term_with_cluster_id(
         }
         return Ok((leader_term, meta));
     }
+}
+
+/// A clone of this process shares the state of its generators, but not what the kernel gives it.
+fn from_kernel() -> u128 {
+    rand::Rng::random(&mut rand::TryRngCore::unwrap_err(rand::rngs::OsRng))
 }

@@ -59,7 +59,7 @@ pub async fn withdraw(
     let mut done = client.withdraw_as(name, request, registry).await?;
     let mut left = Vec::new();
     let mut is_outage = false;
-    for holder in done.outputs.iter_mut().filter(|_| removes_outputs) {
+    for holder in done.outputs.iter_mut().filter(|holder| removes_outputs && !holder.expired) {
         let output = format!("job-{}", holder.job);
         if holder.running {
             left.push(format!("{output} (it is still running; wait for it or cancel it)"));
@@ -127,7 +127,8 @@ fn describe(
             None => format!("job-{job} of {user} holds {samples}"),
         });
     }
-    let has = |is_doubtful| done.outputs.iter().any(|holder| holder.doubt.is_some() == is_doubtful);
+    let listed = done.outputs.iter().filter(|holder| !holder.expired);
+    let has = |is_doubtful| listed.clone().any(|holder| holder.doubt.is_some() == is_doubtful);
     lines.extend(
         (has(false) && !has_removed)
             .then(|| "to remove those that hold any, repeat this with --outputs".into()),

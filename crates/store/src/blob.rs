@@ -3,7 +3,7 @@
 use crate::volume::TEMPORARY_PREFIX;
 use crate::{Store, Volume, checked};
 use rustix::io::Errno;
-use sluice_protocol::{BlobId, ContentHash, Failure};
+use sluice_protocol::{BlobId, ContentHash, Failure, LabelledIds};
 use std::fs::File;
 use std::io;
 use std::os::unix::fs::MetadataExt;
@@ -19,6 +19,7 @@ pub const CHECK_ROOM_EVERY_BYTES: u64 = 4 << 20;
 pub struct Draft {
     volume: Volume,
     id: BlobId,
+    label: Option<LabelledIds>,
     file: NamedTempFile,
     drafting: Arc<()>,
 }
@@ -39,6 +40,7 @@ impl Draft {
         Ok(Draft {
             volume: volume.clone(),
             id,
+            label: store.label_for(id),
             file: file.map_err(|error| volume.failing(error))?,
             drafting,
         })
@@ -67,9 +69,13 @@ impl Draft {
     }
 
     fn commit_in_steps(self, halfway: impl FnOnce()) -> Result<(), Failure> {
-        let Draft { volume, id, file, drafting: _drafting } = self;
+        let Draft { volume, id, label, file, drafting: _drafting } = self;
         let (file, path) = file.into_parts();
-        file.sync_data().map_err(|error| volume.failing(error))?;
+        let synced = match &label {
+            Some(label) => volume.label_while(id, label, || file.sync_data()).map(Some),
+            None => file.sync_data().map(|()| None),
+        };
+        let _label_in_use = synced.map_err(|error| volume.failing(error))?;
         halfway();
         volume.publish(id, path).map_err(|error| volume.failing(error))
     }
@@ -118,7 +124,7 @@ impl BlobWriter {
 
     /// Makes visible a blob that is only to be sent on, and so need not outlast a crash.
     pub fn publish_unsynced(self) -> Result<(u64, ContentHash), Failure> {
-        self.finish(|Draft { volume, id, file, drafting: _drafting }| {
+        self.finish(|Draft { volume, id, file, drafting: _drafting, .. }| {
             volume
                 .publish_unsynced(id, file.into_temp_path())
                 .map_err(|error| volume.failing(error))

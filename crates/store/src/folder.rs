@@ -35,6 +35,7 @@ const OWN_NAMES: &[&str] = &[
     "sluice-doubts.new",
     "sluice-epochs",
     "sluice-epochs.new",
+    crate::labels::FOLDER,
     "sluice-schedulers",
     "sluice-schedulers.new",
     // Version 5 wrote these two.

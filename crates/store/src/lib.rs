@@ -11,6 +11,7 @@
 //! DIR/damaged/<id>.part the best that has been joined of several such copies
 //! DIR/mismatched/       intact blobs whose hash is not the catalog's, kept for an operator
 //! DIR/trash/<id>-*      a blob that the leader gave up, and may want back
+//! DIR/sluice-labels/<n> who has made the blobs with some ids, and of whose reads
 //! DIR/scratch/          never synced; the worker empties it after every start
 //! ```
 //!
@@ -24,6 +25,7 @@ mod damaged;
 mod folder;
 mod health;
 mod join;
+mod labels;
 mod scrub;
 mod spot_check;
 mod store;

@@ -5,9 +5,10 @@
 //! disks in turn. The last sound disk is never given up, so a store of one is just that volume.
 
 use crate::health::Measure;
+use crate::labels::Expected;
 use crate::volume::lock;
 use crate::{Health, Volume};
-use sluice_protocol::{BlobId, ContentHash, Failure};
+use sluice_protocol::{BlobId, ContentHash, Failure, IdMap, LabelledIds, OwnerId};
 use std::collections::BTreeSet;
 use std::io;
 use std::path::{Path, PathBuf};
@@ -28,6 +29,7 @@ struct Volumes {
     turns: [AtomicUsize; 2],
     /// How often a disk has failed or returned. Held while one does.
     changes: Mutex<u64>,
+    expected: Mutex<Expected>,
 }
 
 /// What a new file is for. Each kind goes round the disks by itself.
@@ -96,6 +98,7 @@ impl Store {
             unopened,
             turns: Default::default(),
             changes: Mutex::new(0),
+            expected: Mutex::default(),
         }))
     }
 
@@ -280,6 +283,24 @@ impl Store {
         self.union(Volume::trashed)
     }
 
+    /// Has every blob with one of these ids get this label, when it is stored.
+    pub fn expect(&self, labelled: LabelledIds) {
+        lock(&self.0.expected).note(labelled);
+    }
+
+    pub(crate) fn label_for(&self, id: BlobId) -> Option<LabelledIds> {
+        lock(&self.0.expected).of(id)
+    }
+
+    /// The [labels](Volume::labels) on all disks.
+    pub fn labels(&self) -> Vec<LabelledIds> {
+        let mut all = IdMap::default();
+        for LabelledIds { ids, label } in self.volumes().iter().flat_map(Volume::labels) {
+            all.set(ids, label);
+        }
+        all.iter().map(|(ids, label)| LabelledIds { ids, label: label.clone() }).collect()
+    }
+
     fn union(&self, list: fn(&Volume) -> Vec<BlobId>) -> Vec<BlobId> {
         let mut all = Vec::from_iter(self.volumes().iter().flat_map(list));
         all.sort();
@@ -317,9 +338,10 @@ impl Store {
     #[must_use = "the files stay until this is called"]
     pub fn delete(
         &self,
+        owner: Option<OwnerId>,
         blobs: Vec<(BlobId, Option<ContentHash>)>,
     ) -> impl FnOnce() + Send + use<> {
-        in_a_row(self.answering().map(|volume| volume.delete(blobs.clone())).collect())
+        in_a_row(self.answering().map(|volume| volume.delete(owner, blobs.clone())).collect())
     }
 
     /// See [`Volume::trash`].

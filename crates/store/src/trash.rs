@@ -9,11 +9,12 @@
 use crate::checked::Reader;
 use crate::damaged::verify;
 use crate::volume::{TEMPORARY_PREFIX, Volume, lock};
-use sluice_protocol::{BlobId, ContentHash, KEEP_TRASH};
+use sluice_protocol::{BlobId, ContentHash, KEEP_TRASH, OwnerId};
 use std::collections::{BTreeMap, VecDeque};
 use std::fs::{self, File};
 use std::io::ErrorKind::{QuotaExceeded, StorageFull};
 use std::io::{self, ErrorKind};
+use std::ops::Range;
 use std::os::unix::fs::{DirBuilderExt, MetadataExt};
 use std::path::{Path, PathBuf};
 use std::sync::Mutex;
@@ -34,7 +35,21 @@ pub(crate) struct Trash {
     /// What the leader has ordered and the disk has yet to do, which must be done in this order.
     chores: Mutex<VecDeque<Chore>>,
     /// Held by whoever adds a file to the trash, reads one or removes one.
-    busy: Mutex<()>,
+    pub busy: Mutex<()>,
+}
+
+impl Trash {
+    pub fn has_chores(&self) -> bool {
+        !lock(&self.chores).is_empty()
+    }
+
+    pub fn has_any_of(&self, ids: Range<BlobId>) -> bool {
+        lock(&self.contents).files.range(ids).next().is_some()
+    }
+
+    pub fn all_among(&self, ids: Range<BlobId>) -> Vec<BlobId> {
+        lock(&self.contents).files.range(ids).map(|(id, _)| *id).collect()
+    }
 }
 
 #[derive(Default)]
@@ -83,13 +98,15 @@ impl Contents {
 
 impl Volume {
     /// Forgets blobs at once, and returns the slow half of the work: a call that unlinks them, from the
-    /// trash too. It skips any that have been stored again in the meantime. A blob that has the id but
-    /// not the given hash is another, and is kept with those that a read has found so.
+    /// trash too. It skips any that have been stored again in the meantime. A blob whose label names
+    /// another owner stays. One that has the id but not the given hash is kept with those that a read has found so.
     #[must_use = "the files stay until this is called"]
     pub fn delete(
         &self,
-        blobs: Vec<(BlobId, Option<ContentHash>)>,
+        owner: Option<OwnerId>,
+        mut blobs: Vec<(BlobId, Option<ContentHash>)>,
     ) -> impl FnOnce() + Send + use<> {
+        blobs.retain(|(id, _)| owner.is_none_or(|owner| !self.is_anothers(*id, owner)));
         let mut index = lock(&self.0.index);
         blobs.iter().for_each(|(id, _)| _ = index.remove(id));
         drop(index);
@@ -145,6 +162,24 @@ impl Volume {
                 }
             }
         })
+    }
+
+    /// Keeps for an operator all files with this id, which another owner is about to use.
+    pub(crate) fn move_rival_to_mismatched(&self, id: BlobId) -> io::Result<()> {
+        let _busy = lock(&self.0.trash.busy);
+        let _publishing = lock(&self.0.publishing);
+        let trashed = lock(&self.0.trash.contents).of(id);
+        let paths = trashed.iter().map(|file| self.trash_path(file));
+        for path in paths.chain([self.path(id), self.damaged_path(id)]) {
+            if path.exists() {
+                tracing::error!(blob = %id, "two owners have made a blob with this id");
+                self.keep_mismatched(&path, id, hash_of(&path, id).unwrap_or_default())?;
+            }
+        }
+        lock(&self.0.index).remove(&id);
+        self.forget_damaged(id);
+        trashed.into_iter().for_each(|file| self.unlink_trashed(file));
+        Ok(())
     }
 
     /// The blobs in the trash, ascending.

@@ -62,7 +62,7 @@ fn an_unlink_that_fails_is_repeated_unless_the_blob_is_stored_again() {
         let (folder, aside) = (volume.folder(), root.path().join("aside"));
         fs::rename(folder, &aside).unwrap();
         std::os::unix::fs::symlink(folder, folder).unwrap();
-        volume.delete(vec![(id, None)])();
+        volume.delete(None, vec![(id, None)])();
         assert!(volume.repeat_unlinks() && volume.0.refuses_unlinks.load(Relaxed));
         fs::remove_file(folder).and_then(|()| fs::rename(&aside, folder)).unwrap();
         lock(&volume.0.index).extend(is_stored_again.then_some(id));

@@ -2,6 +2,7 @@
 
 use crate::folder::{Folder, sync_folder};
 use crate::health::{Health, Measure};
+use crate::labels::Labels;
 use crate::trash::Trash;
 use crate::unlinks::OwedUnlink;
 use sluice_protocol::{BlobId, ContentHash, Failure};
@@ -26,6 +27,7 @@ type MakeRoom = dyn Fn(&Volume, u64) -> bool + Send + Sync;
 pub(crate) struct Shared {
     pub folder: Folder,
     pub trash: Trash,
+    pub labels: Mutex<Labels>,
     pub owed_unlinks: Mutex<Vec<OwedUnlink>>,
     pub refuses_unlinks: AtomicBool,
     pub health: Mutex<Health>,
@@ -82,6 +84,7 @@ impl Volume {
             on_change: OnceLock::new(),
             folder,
             trash: Trash::default(),
+            labels: Mutex::default(),
             owed_unlinks: Mutex::default(),
             refuses_unlinks: AtomicBool::new(false),
             health: Mutex::new(Health::Sound),
@@ -98,6 +101,7 @@ impl Volume {
         }));
         volume.list_damaged()?;
         volume.list_trash()?;
+        volume.list_labels()?;
         Ok(volume)
     }
 
@@ -159,6 +163,7 @@ impl Volume {
     /// Makes the folder of blobs again, which someone has removed, and stops listing what was in it.
     pub fn begin_anew(&self) -> io::Result<()> {
         self.blobs().into_iter().for_each(|id| _ = self.note_damaged(id, None));
+        self.doubt_labels();
         // Before, in case it fails halfway, and after, in case another thread has synced meanwhile.
         self.0.layouts.fetch_add(1, Ordering::SeqCst);
         self.0.folder.lay_out()?;

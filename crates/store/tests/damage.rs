@@ -197,7 +197,7 @@ fn a_crash_leaves_whole_blobs_and_nothing_else() {
 fn the_end_of_an_old_copy_spares_the_new_one() {
     let disk = Disk::new();
     disk.put(ID, b"bytes");
-    let free_room = disk.store.delete(vec![(ID, None)]);
+    let free_room = disk.store.delete(None, vec![(ID, None)]);
     assert_eq!(disk.get(ID), Err(Failure::LostBlob(ID)));
     disk.put(ID, b"bytes");
     free_room();
@@ -206,7 +206,7 @@ fn the_end_of_an_old_copy_spares_the_new_one() {
     disk.put(ID, b"bytes");
     assert!(matches!(damaged.read_exact_at(0, &mut [0]), Err(Failure::Disk(_))));
     assert_eq!(disk.get(ID).unwrap(), b"bytes");
-    disk.store.delete(vec![(ID, None)])();
+    disk.store.delete(None, vec![(ID, None)])();
     assert_eq!(disk.files(), 0);
 }
 
@@ -245,7 +245,7 @@ fn a_copy_that_fails_a_read_is_kept_and_counts_again_once_it_reads_well() {
 
     let ends: [fn(&Disk); 3] = [
         |disk| disk.store.drop_damaged(&[ID]),
-        |disk| disk.store.delete(vec![(ID, None)])(),
+        |disk| disk.store.delete(None, vec![(ID, None)])(),
         |disk| disk.put(ID, b"bytes"),
     ];
     for end in ends {
@@ -422,7 +422,7 @@ fn a_removal_reaches_the_trash_and_spares_another_blob_with_its_id() {
         disk.store.trash(vec![ID])();
         disk.put(ID, b"another");
         is_trashed.then(|| disk.store.trash(vec![ID])());
-        disk.store.delete(vec![(ID, Some(removed))])();
+        disk.store.delete(None, vec![(ID, Some(removed))])();
         assert_eq!(["blobs", "trash", "mismatched"].map(|name| disk.files_in(name)), [0, 0, 1]);
         assert_eq!((disk.store.trashed(), disk.store.trash_bytes()), (vec![], 0));
     }

@@ -30,11 +30,15 @@ fn describe(store: &StoreStatus) -> String {
     let StoreStatus { id, kind, files, lacking_files, former_files, batches, ranges, .. } = store;
     let versions = Vec::from_iter(store.versions.iter().rev().map(|job| format!("job-{job}")));
     let pending = Vec::from_iter(pending(store));
+    let expired = match store.expired_files {
+        0 => String::new(),
+        files => format!(", {files} for expired ones"),
+    };
     let lines = [
         (
             "files",
             format!(
-                "{files} held, {lacking_files} lacking, {former_files} kept for earlier versions"
+                "{files} held, {lacking_files} lacking, {former_files} kept for earlier versions{expired}"
             ),
         ),
         ("batches", format!("{batches}, in {}", count(*ranges, "range"))),

@@ -261,6 +261,7 @@ fn mutants_of_an_opening_never_panic_or_balloon() {
     let blobs = vec![BlobId(1), BlobId(300)];
     let worker = Some(Inventory {
         failed_disks: 0,
+        labels: Vec::new(),
         rack: None,
         port_rate: None,
         unfinished: Vec::new(),

@@ -199,9 +199,9 @@ impl Worker {
                 }
                 Effect::Stop(key) => self.pool.stop(key),
                 Effect::Drop(garbage) => _ = self.runtime.spawn_blocking(move || drop(garbage)),
-                Effect::DeleteBlobs(blobs) => {
+                Effect::DeleteBlobs(owner, blobs) => {
                     blobs.iter().for_each(|(blob, _)| self.selections.forget(*blob));
-                    self.runtime.spawn_blocking(self.store.delete(blobs));
+                    self.runtime.spawn_blocking(self.store.delete(owner, blobs));
                 }
                 Effect::TrashBlobs(blobs) => {
                     self.runtime.spawn_blocking(self.store.trash(blobs));

@@ -118,14 +118,8 @@ impl Store {
         self.carvings.carved = self.carvings.carved.union(members);
         let carved = FxHashMap::from_iter(keys.iter().copied().zip(members.iter()));
         let mut originals = std::mem::take(&mut self.carvings.originals);
-        let lacking = self.files.lacking_keys();
-        for (listed, original) in &mut originals {
+        for original in originals.values_mut() {
             if let Some((key, marks)) = original.next.take_if(|(key, _)| carved.contains_key(key)) {
-                self.inherit_names(carved[&key], original.member, &marks);
-                // It is for an earlier night alone, and has somebody who has withdrawn since.
-                if key == *listed && !lacking.contains(&key) && !self.files.has_member_for(&key) {
-                    self.doom(carved[&key]);
-                }
                 (original.member, original.withdrawn) = (carved[&key], marks);
             }
         }
@@ -142,9 +136,6 @@ impl Store {
         inherit(&mut self.blank);
         inherit(&mut self.to_renew);
         inherit(&mut self.carvings.carved);
-        for (copy, original) in copies.iter().zip(originals.iter()) {
-            self.inherit_names(copy, original, &BTreeSet::new());
-        }
     }
 
     /// Lets go of the originals whose files have a member, or have left the data set and are not `awaited`.

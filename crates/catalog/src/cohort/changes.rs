@@ -3,17 +3,17 @@
 
 use super::lifetime::Release;
 use super::{
-    Batch, BatchId, Fate, MAX_STORES, MemberKey, Names, Placement, Source, Store, StoreId, Version,
-    cohort_of, dataset_of,
+    Batch, BatchId, MAX_STORES, MemberKey, Placement, Store, StoreId, Version, cohort_of,
+    dataset_of,
 };
-use crate::{Change, Ending, MetaState, output_name};
+use crate::blobs::Departure;
+use crate::{Change, Ending, MetaState};
 use rustc_hash::FxHashSet;
 use serde::{Deserialize, Serialize};
 use sluice_protocol::{
     BasePart, BatchLabel, Block, DataFile, JobId, JobSpec, Legend, Location, MemberId, Members,
     Partition, Refusal,
 };
-use std::ops::Range;
 use std::sync::Arc;
 
 /// What a [`Change::Store`] does.
@@ -21,16 +21,8 @@ use std::sync::Arc;
 pub enum StoreChange {
     /// Makes the store that this job can use. If it exists, this only renews [`Store::spec`].
     Open(Arc<JobSpec>),
-    /// Reserves ids for the blobs of a job, which will have these members. They may be new ones.
-    Begin { ids: Range<u64>, members: Members, sources: Vec<Source> },
     /// Adds a batch. Its members supersede any that their files had.
-    Append {
-        first: MemberId,
-        files: Vec<MemberKey>,
-        blank: Members,
-        blobs: Vec<BasePart>,
-        names: Vec<Names>,
-    },
+    Append { first: MemberId, files: Vec<MemberKey>, blank: Members, blobs: Vec<BasePart> },
     /// Replaces some batches by one, or by none if no member is left. Their other members leave the store.
     Merge { replaced: Vec<BatchId>, members: Members, blobs: Vec<BasePart> },
     /// Makes a new version the head.
@@ -125,7 +117,6 @@ impl Store {
         files: Vec<MemberKey>,
         blobs: &[BasePart],
     ) -> Arc<Batch> {
-        self.traces.commit(blobs, members);
         let bytes = blobs.iter().map(|blob| blob.bytes).fold(0, u64::saturating_add);
         Arc::new(Batch { members: members.clone(), blobs: blobs.to_vec(), bytes, files })
     }
@@ -136,28 +127,15 @@ impl Store {
         self.batches.push(batch);
     }
 
-    fn reserve(&mut self, members: &Members) {
+    pub(super) fn reserve(&mut self, members: &Members) {
         let new = members.difference(&Members::from(0..self.next_member));
         self.next_member = new.iter().last().map_or(self.next_member, |last| last + 1);
     }
 
-    /// Returns the runs of a batch that it no longer has, and what becomes of them.
-    pub(super) fn give_up(&mut self, batch: &Batch) -> (Vec<Range<u64>>, Fate) {
-        let fate =
-            if self.has_erased_records(&batch.blobs) { Fate::Removed } else { Fate::Expired };
-        (self.traces.give_up(&batch.blobs, fate), fate)
-    }
-
-    /// Returns the runs of blobs that leave the catalog, and what becomes of them.
-    fn merge(
-        &mut self,
-        replaced: &[BatchId],
-        members: &Members,
-        blobs: &[BasePart],
-    ) -> Vec<(Vec<Range<u64>>, Fate)> {
+    fn merge(&mut self, replaced: &[BatchId], members: &Members, blobs: &[BasePart]) {
         let is_replaced = |batch: &Arc<Batch>| replaced.contains(&batch.id());
         let place = self.batches.iter().position(is_replaced).unwrap_or(0);
-        let (mut files, mut leaving) = (Vec::new(), Vec::new());
+        let mut files = Vec::new();
         for batch in Vec::from_iter(self.batches.extract_if(.., |batch| is_replaced(batch))) {
             for (member, key) in batch.files() {
                 match members.contains(member) {
@@ -167,11 +145,6 @@ impl Store {
             }
             let left = batch.members.difference(members);
             self.held = self.held.difference(&left);
-            for (member, key) in batch.files().filter(|(member, _)| left.contains(*member)) {
-                self.spare(member, *key);
-            }
-            leaving.push((self.erase_spared(), Fate::Removed));
-            leaving.push(self.give_up(&batch));
         }
         if !members.is_empty() {
             files.sort_unstable();
@@ -179,7 +152,6 @@ impl Store {
                 self.new_batch(members, files.into_iter().map(|(_, key)| key).collect(), blobs);
             self.batches.insert(place, batch);
         }
-        leaving
     }
 }
 
@@ -283,10 +255,8 @@ impl MetaState {
 
     fn check_new_blobs(&self, store: &Store, blobs: &[BasePart]) -> Result<(), Refusal> {
         require(blobs.len() == store.range_count() as usize, "each range needs one blob")?;
-        let is_old = |&BasePart { blob, .. }: &BasePart| {
-            store.traces.was_committed(blob) || self.was_removed(blob) || self.has_expired(blob)
-        };
-        require(!blobs.iter().any(is_old), "these blobs were committed before, or are erased")
+        let are_new = blobs.iter().all(|part| self.may_commit(part.blob));
+        require(are_new, "these blobs were committed before, or are erased")
     }
 
     fn check_version(&self, store: &Store, version: &Version) -> Result<(), Refusal> {
@@ -297,6 +267,25 @@ impl MetaState {
 
     /// Makes a change that has passed its check.
     pub(crate) fn change_store(&mut self, id: StoreId, change: &StoreChange) {
+        let store = self.stores.get(&id);
+        let batches = store.map(|store| store.batches.clone()).unwrap_or_default();
+        let held = store.map(|store| store.held.clone()).unwrap_or_default();
+        if let StoreChange::Append { first, files, .. }
+        | StoreChange::Rename { first, files, .. }
+        | StoreChange::Carve { first, files, .. } = change
+        {
+            self.record_member_lanes(id, &numbered(*first, files), files);
+        }
+        self.edit_store(id, change);
+        if let StoreChange::Found { members, .. } = change {
+            let found = members.difference(&held);
+            let keys = Vec::from_iter(self.stores[&id].keys(&found).into_values());
+            self.record_member_lanes(id, &found, &keys);
+        }
+        self.follow_batches(id, &batches, &held);
+    }
+
+    fn edit_store(&mut self, id: StoreId, change: &StoreChange) {
         let last_job = self.last_job;
         let twin = if let StoreChange::Head(version) = change { version.twin } else { None };
         let twin = twin.filter(|job| !self.is_outdated(*job));
@@ -311,28 +300,6 @@ impl MetaState {
         };
         match change {
             StoreChange::Open(spec) => store.spec = template(spec),
-            StoreChange::Begin { ids, members, sources } => {
-                let as_listed = |source: &Source| match source {
-                    Source::File(key) => Source::File(store.listed_key(*key)),
-                    other => *other,
-                };
-                let sources = Vec::from_iter(sources.iter().map(as_listed));
-                store.traces.begin(ids, members, &sources);
-                let entry = self.datasets.get(&store.dataset).filter(|_| store.is_attached);
-                let retired = entry.into_iter().flat_map(|entry| entry.retired_files());
-                let retired = FxHashSet::from_iter(retired.filter_map(MemberKey::of));
-                store.traces.withdraw(|source| match source {
-                    Source::File(key) => entry.is_none() || retired.contains(key),
-                    Source::Output(job) => !self.datasets.contains_key(&output_name(*job)),
-                    Source::Night(_) => false,
-                });
-                if let [Source::Night(job)] = sources[..]
-                    && self.jobs.get(&job).is_none_or(|record| record.end.is_some())
-                {
-                    store.traces.end_night(job);
-                }
-                store.reserve(members);
-            }
             StoreChange::Append { first, files, blobs, .. }
             | StoreChange::Rename { first, files, blobs, .. }
             | StoreChange::Carve { first, files, blobs } => {
@@ -341,8 +308,7 @@ impl MetaState {
                 store.appends.extend([(*first, batch.id().0)]);
                 store.add_batch(batch);
                 match change {
-                    StoreChange::Append { blank, names, .. } => {
-                        store.note_names(&members, names);
+                    StoreChange::Append { blank, .. } => {
                         store.blank = store.blank.union(&blank.intersection(&members))
                     }
                     StoreChange::Rename { originals, .. } => {
@@ -360,22 +326,12 @@ impl MetaState {
                 self.prune_originals(&name);
             }
             StoreChange::Merge { replaced, members, blobs } => {
-                // A store of version 6 has yet to hear of the withdrawals from its data set.
-                let entry = self.datasets.get(&store.dataset);
-                if let Some(entry) = entry.filter(|_| store.is_attached) {
-                    store.follow_withdrawals(entry);
-                }
-                for (runs, fate) in store.merge(replaced, members, blobs) {
-                    self.dispose(runs, fate);
-                }
+                store.merge(replaced, members, blobs)
             }
-            StoreChange::Found { members, label, blobs } => {
-                for (runs, fate) in store.take_found(members, label, blobs) {
-                    self.dispose(runs, fate);
-                }
-            }
+            StoreChange::Found { members, label, blobs } => store.take_found(members, label, blobs),
             StoreChange::Head(version) => {
-                store.traces.commit(&version.summaries, &version.members);
+                self.blobs
+                    .commit_to_store(id, version.blobs(), || store.lanes_of(&version.members));
                 // The next night tells its changes since that job, whose output may be gone.
                 let alike = store.head.as_ref().filter(|head| {
                     (&head.members, head.remarks) == (&version.members, version.remarks)
@@ -386,13 +342,10 @@ impl MetaState {
                 let head = Version { job, twin, ..Version::clone(version) };
                 store.set_head(last_job, Some(head.into()));
             }
-            StoreChange::Strike(members) => {
-                let runs = store.strike(members);
-                self.dispose(runs, Fate::Removed);
-            }
+            StoreChange::Strike(members) => store.strike(members),
             StoreChange::DropHead => store.set_head(last_job, None),
             StoreChange::Retire(members) => {
-                store.purge(members);
+                store.finds.forgotten = store.forgotten().difference(members);
                 if let Some(entry) = self.datasets.get(&store.dataset).filter(|_| store.is_attached)
                 {
                     let left = store.files.retire(members, &entry.dataset.files);
@@ -409,7 +362,7 @@ impl MetaState {
                     }
                 }
             }
-            StoreChange::Remove => self.remove_store(id, Fate::Removed),
+            StoreChange::Remove => self.remove_store(id, Departure::Removed),
         }
     }
 
@@ -434,7 +387,6 @@ impl MetaState {
             versions: Default::default(),
             readers: Default::default(),
             released: Default::default(),
-            traces: Default::default(),
             erasures: Default::default(),
             appends: Default::default(),
             carvings: Default::default(),
@@ -456,7 +408,7 @@ impl MetaState {
         let spec = &self.jobs[&job].spec;
         let store = self.stores.get_mut(store).filter(|store| store.serves(spec));
         let store = store.ok_or_else(|| Refusal::conflict("that cohort store is not the job's"))?;
-        store.traces.commit(&version.summaries, &version.members);
+        self.blobs.commit_to_store(store.id, version.blobs(), || store.lanes_of(&version.members));
         store.versions.insert(job, version.clone());
         if *moves_head {
             store.spec = template(spec);

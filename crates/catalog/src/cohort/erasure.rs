@@ -1,69 +1,40 @@
-//! Which members are erased when they leave a store, and which are only *spared*, in the trash.
+//! Whose records a store's blobs have, and which of them a user wants gone.
 //!
-//! A member leaves when nothing needs her any more, and that is often nobody's wish. This is the one place that
-//! decides whether a user has asked for her blobs to be unlinked:
-//!
-//! | her file | she is |
-//! |---|---|
-//! | was out of the data set at a withdrawal of consent, and is not [known](Names) to be others' | erased |
-//! | is still in the data set, as after a recount | spared |
-//! | has been taken out, and she is in an output that no user has removed | spared |
-//! | has been taken out, and so have all her outputs | erased |
-//!
-//! A spared member is remembered, and is erased as soon as that table says so. One who was being added at a cold start
-//! is spared too, since she may be in an output of a history that is lost.
+//! The lanes of a file that is dropped, replaced or withdrawn are *leaving*. They are erased once its members have left the
+//! store, which waits for every version that has them, listed or hidden. Every blob of the store that
+//! [names one](crate::blobs) is then unlinked. A member that leaves for any other reason, as after a recount, only goes
+//! to the trash.
 
-use super::{Fate, MemberKey, Source, Store, Version};
-use crate::{Entry, MetaState};
-use rustc_hash::FxHashSet;
+use super::{Batch, MemberKey, Store, StoreId};
+use crate::MetaState;
+use crate::blobs::Departure;
+use crate::invariants::require;
+use rustc_hash::{FxHashMap, FxHashSet};
 use serde::{Deserialize, Serialize};
-use sluice_protocol::{
-    BasePart, DataFile, Fact, JobId, JobState, MemberId, Members, Memo, name_hash,
-};
-use std::collections::{BTreeMap, BTreeSet};
-use std::ops::Range;
+use sluice_protocol::{BasePart, IdMap, JobId, Lanes, MemberId, Members, id_ranges};
+use std::collections::BTreeMap;
+use std::sync::Arc;
 
 /// A restored store leaves so many numbers to the members that it has forgotten.
 const MEMBERS_SKIPPED: MemberId = 1 << 20;
 
-/// The hashes of a member's labels, of those that her file declares, and of its name. It is empty if she may be anybody's.
+/// A store's part of that.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
-pub struct Names(Box<[u64]>);
-
-impl Names {
-    pub fn of(file: &DataFile, labels: &BTreeSet<String>) -> Names {
-        let own = Vec::from_iter(
-            file.labels
-                .header
-                .parts(&file.name)
-                .into_iter()
-                .filter(|part| !part.is_presumed)
-                .filter_map(|part| part.sample),
-        );
-        let all = own.iter().copied().chain(labels.iter().chain([&file.name]).map(String::as_str));
-        let all = all.map(name_hash).filter(|_| !own.is_empty());
-        let counted = BTreeSet::from_iter(all.filter(|name| !file.labels.withdrawn.contains(name)));
-        Names(counted.into_iter().collect())
-    }
-}
-
-#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
-pub(super) struct Erasures {
-    /// Those of the members that are held or spared.
-    names: BTreeMap<MemberId, Names>,
-    spared: BTreeMap<MemberId, MemberKey>,
-    /// The members of outputs that have expired, or that a restore may have forgotten.
-    in_backups: Members,
-    /// Those who may be a withdrawn person's, or were purged.
-    doomed: Members,
-    /// The doomed whom a lost history may have kept in an output. They are spared until a user withdraws them again.
-    reprieved: Members,
-    /// Those who were being added at a cold start, until the jobs that were accepted up to this one have ended.
-    awaited: Option<(JobId, Members)>,
-    /// The withdrawals that it has followed: the hash of each label, and how many files she had.
-    withdrawals: BTreeSet<(u64, usize)>,
-    /// The first summary of the head, if that was an output which has expired.
-    expired_head: Option<BasePart>,
+pub struct Erasures {
+    /// Those of each member that it holds, unless they are unknown. Such a member may be anybody.
+    lanes: BTreeMap<MemberId, Lanes>,
+    /// The members whose records each blob of a batch has. Some may no longer be read from it.
+    written: IdMap<Members>,
+    /// The members of the versions that are [hidden](crate::blobs::Hidden).
+    hidden: BTreeMap<JobId, Members>,
+    /// The lanes of the members that steps have begun to make.
+    coming: Lanes,
+    leaving: Lanes,
+    erased: Lanes,
+    /// Those that an output of a lost history may hold. Only a user's withdrawal erases them.
+    spared: Lanes,
+    /// Whether a member has left whose lanes are unknown.
+    has_erased_anybody: bool,
 }
 
 impl Store {
@@ -72,180 +43,190 @@ impl Store {
         self.head_is_stale() || !self.unneeded().is_empty() || self.to_carve().next().is_some()
     }
 
-    /// The members of outputs that no user has removed, but for those who are erased in any case.
+    /// The lanes of these members, unless those of some are unknown.
+    pub fn lanes_of(&self, members: &Members) -> Option<Lanes> {
+        let all: Option<Vec<_>> =
+            members.iter().map(|member| self.erasures.lanes.get(&member)).collect();
+        Some(all?.into_iter().flat_map(Lanes::iter).collect())
+    }
+
+    /// Whether a blob of these lanes is to be erased. One that cannot say whose it is goes at the first erasure.
+    pub fn erases(&self, lanes: Option<&Lanes>) -> bool {
+        let Erasures { erased, has_erased_anybody, .. } = &self.erasures;
+        lanes.map_or(*has_erased_anybody || !erased.is_empty(), |lanes| erased.intersects(lanes))
+    }
+
+    /// The unneeded members that an output of a lost history may have.
     pub fn in_backups(&self) -> Members {
-        let Erasures { in_backups, doomed, reprieved, .. } = &self.erasures;
-        in_backups.difference(&doomed.difference(reprieved))
+        let Erasures { lanes, spared, leaving, .. } = &self.erasures;
+        let is_spared = |own: &Lanes| own.intersects(spared) && !own.intersects(leaving);
+        self.unneeded().iter().filter(|member| lanes.get(member).is_some_and(is_spared)).collect()
     }
 
-    pub(super) fn note_names(&mut self, members: &Members, names: &[Names]) {
-        let all = members.iter().zip(names.iter().cloned());
-        self.erasures.names.extend(all.filter(|(_, names)| !names.0.is_empty()));
+    /// Whether a batch's blobs have the records of somebody who has left the store.
+    pub fn has_erased_records(&self, blobs: &[BasePart]) -> bool {
+        !self.erased_members_in(blobs).is_empty()
     }
 
-    /// Has those of these members erased who are forgotten.
-    pub(super) fn purge(&mut self, members: &Members) {
-        let purged = self.forgotten().intersection(members);
-        self.erasures.doomed = self.erasures.doomed.union(&purged);
-        self.finds.forgotten = self.forgotten().difference(members);
+    /// The members that have left the store, and whose records a batch's blobs still have.
+    pub fn erased_members_in(&self, blobs: &[BasePart]) -> Members {
+        let written = self.erasures.written.get(blobs[0].blob);
+        written.map(|members| members.difference(&self.held)).unwrap_or_default()
     }
 
-    pub(super) fn doom(&mut self, member: MemberId) {
-        self.erasures.doomed = self.erasures.doomed.union(&Members::from_iter([member]));
+    /// The hidden versions, the oldest first, with their members.
+    pub fn hidden_versions(&self) -> &BTreeMap<JobId, Members> {
+        &self.erasures.hidden
     }
 
-    /// Notes that a member is no longer held.
-    pub(super) fn spare(&mut self, member: MemberId, key: MemberKey) {
-        self.erasures.spared.insert(member, key);
+    /// The lanes of the members that it still holds, though no file of the data set has them.
+    pub(crate) fn lanes_of_former_members(&self) -> Lanes {
+        self.known_lanes_of(&self.held.difference(self.current()))
     }
 
-    /// Notes that a history is lost for certain. Its outputs may need what this one has begun, or is about to let go of.
-    pub(crate) fn spare_for_lost_history(&mut self) {
-        self.traces.outlive_nights();
-        let leaving = self.held.difference(self.current()).union(&self.never_added());
-        self.erasures.in_backups = self.erasures.in_backups.union(&leaving);
+    pub(super) fn hide(&mut self, job: JobId, members: &Members) {
+        self.erasures.hidden.insert(job, members.clone());
     }
 
-    fn reprieve(&mut self, members: &Members) {
-        let Erasures { reprieved, in_backups, .. } = &mut self.erasures;
-        (*reprieved, *in_backups) = (reprieved.union(members), in_backups.union(members));
+    pub(crate) fn end_hiding(&mut self, job: JobId) {
+        self.erasures.hidden.remove(&job);
     }
 
-    /// Lets these members leave without a rewrite of their batches. Returns the runs that are erased with them.
-    pub(super) fn strike(&mut self, members: &Members) -> Vec<Range<u64>> {
+    pub(crate) fn begin_step(&mut self, members: &Members, lanes: &Option<Lanes>) {
+        if let Some(lanes) = lanes.as_ref().filter(|_| !members.difference(&self.used).is_empty()) {
+            self.erasures.coming = self.erasures.coming.union(lanes);
+        }
+        self.reserve(members);
+    }
+
+    /// Notes whose records these blobs have, or that they are out of use.
+    pub fn note_written(&mut self, blobs: &[BasePart], members: Option<&Members>) {
+        for ids in id_ranges(blobs.iter().map(|part| part.blob)) {
+            self.erasures.written.update(ids, |_| members.cloned());
+        }
+    }
+
+    /// Forgets members that it no longer holds. Returns whether any may have been anybody.
+    fn forget_members(&mut self, members: &Members) -> bool {
+        let unknown = members.iter().filter(|member| self.erasures.lanes.remove(member).is_none());
+        let has_unknown = unknown.count() > 0;
+        self.erasures.has_erased_anybody |= has_unknown;
+        has_unknown
+    }
+
+    /// Lets these members leave without a rewrite of their batches.
+    pub(super) fn strike(&mut self, members: &Members) {
         for (member, key) in self.keys(members) {
             self.files.erase(member, &key);
-            self.spare(member, key);
         }
         self.held = self.held.difference(members);
         for batch in self.batches.iter_mut().filter(|batch| batch.members.intersects(members)) {
             *batch = batch.without(members);
         }
-        self.erase_spared()
     }
 
-    /// The spared members who have been in no batch of this history.
-    fn never_added(&self) -> Members {
-        Members::from_iter(self.erasures.spared.keys().copied()).difference(&self.used)
+    /// Follows files of these lanes out of the data set, which had these members.
+    pub(super) fn drop_lanes(&mut self, lanes: &Lanes, members: &Members) {
+        let dropped = self.known_lanes_of(members).union(lanes).difference(&self.erasures.spared);
+        self.erasures.leaving = self.erasures.leaving.union(&dropped);
     }
 
-    /// Notes that a member whom it does not hold is in a batch that was found, and returns her key.
-    pub(super) fn find_again(&mut self, member: MemberId) -> MemberKey {
-        let key = self.erasures.spared.remove(&member);
-        if key.is_none() && self.used.contains(member) {
-            self.erasures.doomed = self.erasures.doomed.union(&Members::from_iter([member]));
-        }
-        key.filter(|_| self.used.contains(member)).unwrap_or(MemberKey::FORGOTTEN)
+    pub(super) fn known_lanes_of(&self, members: &Members) -> Lanes {
+        let known = members.iter().filter_map(|member| self.erasures.lanes.get(&member));
+        known.flat_map(Lanes::iter).collect()
     }
 
-    /// Erases the spared members for whom that is due, and returns the runs of all their blobs.
-    pub(super) fn erase_spared(&mut self) -> Vec<Range<u64>> {
-        let Erasures { spared, in_backups, doomed, reprieved, awaited, names, .. } =
-            &mut self.erasures;
-        if spared.is_empty() {
-            return Vec::new();
-        }
-        let is_listed = self.files.lister();
-        let backed_up = spared.iter().filter(|(member, _)| in_backups.contains(**member));
-        let backed_up = FxHashSet::from_iter(backed_up.map(|(_, key)| *key));
-        let is_due = |member: &MemberId, key: &mut MemberKey| {
-            let is_wanted = is_listed(key)
-                || self.files.has_member_for(key)
-                || !self.used.contains(*member) && backed_up.contains(key)
-                || awaited.as_ref().is_some_and(|(_, members)| members.contains(*member));
-            doomed.contains(*member) && !reprieved.contains(*member)
-                || !(is_wanted || in_backups.contains(*member) || *key == MemberKey::FORGOTTEN)
-        };
-        let erased = Members::from_iter(spared.extract_if(.., is_due).map(|(member, _)| member));
-        let (runs, traced) = (self.traces.erase(&erased), self.traces.members());
-        let untraced = spared.extract_if(.., |member, _| !traced.contains(*member));
-        erased
-            .iter()
-            .chain(untraced.map(|(member, _)| member))
-            .for_each(|it| _ = names.remove(&it));
-        runs
+    pub(crate) fn withdraw_lanes(&mut self, lanes: &Lanes) {
+        self.erasures.spared = self.erasures.spared.difference(lanes);
+        self.erasures.leaving = self.erasures.leaving.union(lanes);
     }
 
-    /// Whether a batch's blobs have the records of somebody who is erased.
-    pub fn has_erased_records(&self, blobs: &[BasePart]) -> bool {
-        !self.erased_members_in(blobs).is_empty()
+    pub(crate) fn spare_lanes(&mut self, lanes: &Lanes) {
+        self.erasures.spared = self.erasures.spared.union(lanes);
+        self.erasures.leaving = self.erasures.leaving.difference(lanes);
     }
 
-    /// The erased members whose records a batch's blobs have.
-    pub fn erased_members_in(&self, blobs: &[BasePart]) -> Members {
-        let gone = self.traces.members_of(blobs[0].blob).difference(&self.held);
-        gone.iter().filter(|member| !self.erasures.spared.contains_key(member)).collect()
+    pub(crate) fn want_lanes(&mut self, lanes: &Lanes) {
+        self.erasures.leaving = self.erasures.leaving.difference(lanes);
+        self.erasures.erased = self.erasures.erased.difference(lanes);
     }
 
-    /// Notes any withdrawal from its data set since the last call.
-    pub(super) fn follow_withdrawals(&mut self, entry: &Entry) {
-        let current =
-            BTreeSet::from_iter(entry.persons().withdrawn_names().iter().map(|label| (*label, 0)));
-        let new = current.difference(&self.erasures.withdrawals).map(|(label, _)| *label);
-        let theirs = self.former_members_of(entry, &Vec::from_iter(new));
-        self.erasures.doomed = self.erasures.doomed.union(&theirs);
-        self.erasures.withdrawals = current;
+    /// Spares what it has begun to take in or is about to let go of, unless that is `withdrawn`.
+    pub(crate) fn spare_for_lost_history(&mut self, withdrawn: &Lanes) {
+        let lanes = self.erasures.leaving.union(&self.erasures.coming);
+        self.spare_lanes(&lanes.difference(withdrawn));
     }
 
-    /// The members whose files are out of the data set, and who may have one of these withdrawn labels.
-    fn former_members_of(&self, _entry: &Entry, labels: &[u64]) -> Members {
-        if labels.is_empty() {
-            return Members::default();
-        }
-        let (is_listed, Erasures { spared, names, .. }) = (self.files.lister(), &self.erasures);
-        let held = self.batches.iter().flat_map(|batch| batch.files());
-        let mut out = Vec::from_iter(held.chain(spared.iter().map(|(member, key)| (*member, key))));
-        out.retain(|(_, key)| !is_listed(key) && **key != MemberKey::FORGOTTEN);
-        let theirs = FxHashSet::from_iter(labels);
-        let may_be_theirs = out.iter().filter(|(member, _)| {
-            names.get(member).is_none_or(|names| names.0.iter().any(|name| theirs.contains(name)))
-        });
-        // Another sheet may have given the same file other labels.
-        let keys = FxHashSet::from_iter(may_be_theirs.map(|(_, key)| key));
-        out.iter().filter(|(_, key)| keys.contains(key)).map(|(member, _)| *member).collect()
+    pub(crate) fn leaving_lanes(&self) -> &Lanes {
+        &self.erasures.leaving
     }
 
-    /// A carved member goes by the names of her original, but for those that she lacks.
-    pub(super) fn inherit_names(
-        &mut self,
-        member: MemberId,
-        original: MemberId,
-        marks: &BTreeSet<u64>,
-    ) {
-        if let Some(Names(names)) = self.erasures.names.get(&original) {
-            let names = names.iter().copied().filter(|name| !marks.contains(name)).collect();
-            self.erasures.names.insert(member, Names(names));
-        }
-    }
-
-    pub(super) fn note_expiry(&mut self, version: &Version) {
-        self.erasures.in_backups = self.erasures.in_backups.union(&version.members);
-        if self.head.as_ref().is_some_and(|head| head.is(version)) {
-            self.erasures.expired_head = version.summaries.first().copied();
-        }
-    }
-
-    /// What becomes of the summaries of a head that is replaced, unless they are an output's.
-    pub(super) fn fate_of_head(&self, head: &Version) -> Fate {
-        // No later erasure would look for a name among its changes.
-        match head.names_withdrawn && self.erasures.expired_head.as_ref() != head.summaries.first()
-        {
-            true => Fate::Removed,
-            false => Fate::Expired,
-        }
+    pub(crate) fn erase_lanes(&mut self, lanes: &Lanes) {
+        self.erasures.leaving = self.erasures.leaving.difference(lanes);
+        self.erasures.coming = self.erasures.coming.difference(lanes);
+        self.erasures.erased = self.erasures.erased.union(lanes);
     }
 }
 
 impl MetaState {
-    /// Follows a cold start. What an unfinished job was making may be committed in the history that is lost.
-    pub(crate) fn spare_unfinished_work(&mut self) {
-        let is_read = |store: &&Store| self.first_reader(&store.dataset).is_some();
-        for id in Vec::from_iter(self.stores.values().filter(is_read).map(|store| store.id)) {
-            if let Some(store) = self.stores.get_mut(&id) {
-                store.erasures.spared.extend(store.traces.doubt());
-                store.erasures.awaited = Some((JobId(self.last_job), store.never_added()));
+    /// The lanes of a batch that is made for the files with these keys, unless those of some are unknown.
+    pub fn lanes_of_keys(&self, store: StoreId, keys: &[MemberKey]) -> Option<Lanes> {
+        let all: Option<Vec<_>> = self.lanes_by_key(store, keys).into_iter().collect();
+        Some(all?.iter().flat_map(Lanes::iter).collect())
+    }
+
+    /// Goes over all files of the data set only if some of these have a member already.
+    fn lanes_by_key(&self, store: StoreId, keys: &[MemberKey]) -> Vec<Option<Lanes>> {
+        let mut found = vec![None; keys.len()];
+        let Some(store) = self.stores.get(&store).filter(|store| store.is_attached) else {
+            return found;
+        };
+        let Some(entry) = self.datasets.get(&store.dataset) else { return found };
+        let listed = keys.iter().map(|key| store.listed_key(*key));
+        let mut sought = FxHashMap::from_iter(listed.zip(0..));
+        let lacking =
+            store.files.lacking_places().filter_map(|place| entry.dataset.files.get(place));
+        for file in lacking.chain(entry.retired_files()).chain(&entry.dataset.files) {
+            if sought.is_empty() {
+                break;
+            }
+            if let Some(place) = MemberKey::of(file).and_then(|key| sought.remove(&key)) {
+                found[place] = Some(entry.persons().counted_lanes_of_file(file));
             }
         }
+        found
+    }
+
+    /// Records the lanes of those members that have files with these keys in the data set.
+    pub fn record_member_lanes(&mut self, id: StoreId, members: &Members, keys: &[MemberKey]) {
+        let lanes = members.iter().zip(self.lanes_by_key(id, keys));
+        let Some(store) = self.stores.get_mut(&id) else { return };
+        store.erasures.lanes.extend(lanes.filter_map(|(member, lanes)| Some((member, lanes?))));
+        store.erasures.coming = store.erasures.coming.difference(&store.known_lanes_of(members));
+    }
+
+    /// Follows a change to a store that had these batches and held these members before.
+    pub(super) fn follow_batches(&mut self, id: StoreId, before: &[Arc<Batch>], held: &Members) {
+        let Some(store) = self.stores.get_mut(&id) else { return };
+        let new = batches_not_in(&store.batches, before);
+        let old = batches_not_in(before, &store.batches);
+        let mut unused = FxHashMap::default();
+        unused.extend(old.iter().flat_map(|batch| &batch.blobs).map(|part| (part.blob, *part)));
+        for batch in new {
+            let mut fresh = batch.blobs.clone();
+            fresh.retain(|part| unused.remove(&part.blob).is_none());
+            let lanes = || store.lanes_of(&batch.members);
+            self.blobs.commit_to_store(id, fresh.iter().map(|part| part.blob), lanes);
+            store.note_written(&fresh, Some(&batch.members));
+        }
+        store.note_written(&Vec::from_iter(unused.values().copied()), None);
+        let left = held.difference(&store.held);
+        if !left.is_empty() {
+            self.blobs.note_members_left();
+        }
+        // No lane tells when such a member is to be erased. But only a removal or a purge lets it leave early.
+        let why = if store.forget_members(&left) { Departure::Removed } else { Departure::Expired };
+        self.blobs.leave_store(unused.into_keys(), why);
     }
 
     /// Follows a cold start, which an upgrade is too.
@@ -257,82 +238,27 @@ impl MetaState {
         }
     }
 
-    /// Comes before and after a withdrawal that is made again because the log has lost it. Those who are in no output here would be
-    /// erased at once, though they may be in one of the lost history that nobody has removed.
-    pub(crate) fn reprieve_recalled(&mut self, name: &str) {
-        for store in self.stores.values_mut().filter(|store| store.dataset == name) {
-            let leaving = store.without_kept(&store.held).union(&store.never_added());
-            store.reprieve(&leaving);
-        }
-    }
-
-    /// Follows the readmissions among a worker's memos that the log has lost. She stays withdrawn here, but a later
-    /// output of that history may have her old members.
-    pub(crate) fn reprieve_readmitted(&mut self, held: &[Memo]) {
-        for memo in self.memos.forgotten(held) {
-            let Fact::Consent { owner, dataset, label, files: None, .. } = memo.fact else {
-                continue;
-            };
-            let is_absent = |entry: &&Entry| {
-                entry.owner == owner && entry.persons().withdrawn_names().contains(&label)
-            };
-            let Some(entry) = self.datasets.get(&dataset).filter(is_absent) else { continue };
-            for store in self.stores.values_mut().filter(|store| store.dataset == dataset) {
-                let hers = store.former_members_of(entry, &[label]);
-                store.reprieve(&hers.intersection(&store.held));
-            }
-        }
-    }
-
-    /// Follows a user's own withdrawal of these labels.
-    pub(crate) fn end_reprieves(&mut self, name: &str, labels: &[u64]) {
-        let Some(entry) = self.datasets.get(name) else { return };
-        for store in self.stores.values_mut().filter(|store| store.dataset == name) {
-            let theirs = store.former_members_of(entry, labels);
-            store.erasures.reprieved = store.erasures.reprieved.difference(&theirs);
-        }
-        self.erase_for(name);
-    }
-
-    /// Follows the end of a job over a data set.
-    pub(crate) fn end_in_stores(&mut self, name: &str, job: JobId, state: JobState) {
-        let reader = self.first_reader(name);
-        for store in self.stores.values_mut().filter(|store| store.dataset == name) {
-            match state {
-                JobState::Committed => store.traces.end_night(job),
-                _ => store.traces.withdraw(|source| *source == Source::Night(job)),
-            }
-            store.erasures.awaited.take_if(|(last, _)| reader.is_none_or(|job| job > *last));
-        }
-        self.erase_for(name);
-    }
-
-    /// Prepares a backup's stores to carry on, before its unfinished jobs are ended. Those may have committed in
-    /// the history that is lost, with members and batches that this one is about to let go of.
+    /// Prepares a backup's stores to carry on, before its unfinished jobs are ended.
     pub(crate) fn restore_stores(&mut self) {
-        self.spare_unfinished_work();
         for store in self.stores.values_mut().filter(|store| store.is_attached) {
-            if let Some(entry) = self.datasets.get(&store.dataset) {
-                store.follow_withdrawals(entry);
-                store.next_member = store.next_member.saturating_add(MEMBERS_SKIPPED);
-            }
+            store.next_member = store.next_member.saturating_add(MEMBERS_SKIPPED);
         }
         self.follow_lost_history();
     }
 
-    /// Has the stores spare what the outputs of a history may need that is lost for certain.
-    pub(crate) fn follow_lost_history(&mut self) {
-        for id in Vec::from_iter(self.stores.keys().copied()) {
-            let reader = self.first_reader(&self.stores[&id].dataset);
-            let Some(store) = self.stores.get_mut(&id) else { continue };
-            store.spare_for_lost_history();
-            let Some(entry) = self.datasets.get(&store.dataset).filter(|_| store.is_attached)
-            else {
-                continue;
-            };
-            if reader.is_some_and(|job| entry.last_job_before_consent < Some(job)) {
-                store.traces.reprieve();
-            }
+    pub(crate) fn check_erasure_invariants(&self, store: &Store) -> Result<(), String> {
+        for (job, members) in store.hidden_versions() {
+            let is_whole = members.difference(&store.held).is_empty();
+            require(is_whole, "each member of a hidden version is in a batch")?;
+            let is_hidden = self.hidden_outputs().any(|(hidden, _)| hidden == *job);
+            require(is_hidden, "each hidden version is a hidden output")?;
         }
+        let is_held = store.erasures.lanes.keys().all(|member| store.held.contains(*member));
+        require(is_held, "a store has the lanes of no other members than it holds")
     }
+}
+
+fn batches_not_in(batches: &[Arc<Batch>], others: &[Arc<Batch>]) -> Vec<Arc<Batch>> {
+    let others = FxHashSet::from_iter(others.iter().map(Arc::as_ptr));
+    batches.iter().filter(|batch| !others.contains(&Arc::as_ptr(batch))).cloned().collect()
 }

@@ -68,13 +68,8 @@ impl Files {
         self.lacking.iter().filter_map(|(_, key)| *key).collect()
     }
 
-    /// Tells whether the data set has the file of a key.
-    pub fn lister(&self) -> impl Fn(&MemberKey) -> bool {
-        let lacking = self.lacking_keys();
-        move |key| {
-            lacking.contains(key)
-                || self.members.get(key).is_some_and(|member| self.current.contains(*member))
-        }
+    pub fn lacking_places(&self) -> impl Iterator<Item = usize> {
+        self.lacking.iter().map(|(place, _)| *place)
     }
 
     /// Goes over all files of the data set.

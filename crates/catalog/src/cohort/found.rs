@@ -13,13 +13,12 @@
 //! A member that was [carved](Store::to_carve) there has taken the place of her original, which is erased. She is
 //! taken in by her file's key, once the withdrawal has been made again.
 
-use super::{Batch, Fate, MemberKey, Store};
+use super::{Batch, MemberKey, Store};
 use crate::hash_of;
 use rustc_hash::FxHashSet;
 use serde::{Deserialize, Serialize};
 use sluice_protocol::{BasePart, BatchLabel, MemberId, Members};
 use std::collections::BTreeMap;
-use std::ops::Range;
 use std::sync::Arc;
 
 impl MemberKey {
@@ -92,7 +91,8 @@ impl Store {
         keys.map(|(member, key)| (member, mark(member, key))).collect()
     }
 
-    pub(super) fn keys(&self, members: &Members) -> BTreeMap<MemberId, MemberKey> {
+    /// The files of those of these members that it holds.
+    pub fn keys(&self, members: &Members) -> BTreeMap<MemberId, MemberKey> {
         let files = self.batches_of(members).flat_map(|batch| batch.files());
         let files = files.filter(|(member, _)| members.contains(*member));
         files.map(|(member, key)| (member, *key)).collect()
@@ -107,16 +107,10 @@ impl Store {
             && members.iter().zip(marks).all(agrees)
     }
 
-    /// Has these members read from this batch from now on. Returns the runs of the batches that are left without any.
-    pub(super) fn take_found(
-        &mut self,
-        members: &Members,
-        label: &BatchLabel,
-        blobs: &[BasePart],
-    ) -> Vec<(Vec<Range<u64>>, Fate)> {
-        let (mut known, mut runs) = (self.keys(members), Vec::new());
+    /// Has these members read from this batch from now on.
+    pub(super) fn take_found(&mut self, members: &Members, label: &BatchLabel, blobs: &[BasePart]) {
+        let mut known = self.keys(members);
         let carved = self.wanted_carved(label);
-        carved.keys().for_each(|member| _ = self.find_again(*member));
         known.extend(&carved);
         let (new, finds) = (members.difference(&self.used), &mut self.finds);
         let forgotten = new.difference(&carved.keys().copied().collect());
@@ -124,19 +118,12 @@ impl Store {
         finds.marks.extend(marks.filter(|(member, _)| !known.contains_key(member)));
         finds.carved.extend(label.carved.iter().copied().filter(|it| forgotten.contains(it.0)));
         finds.forgotten = finds.forgotten.union(&forgotten);
-        let key = |member| known.get(&member).copied().unwrap_or_else(|| self.find_again(member));
+        let key = |member| known.get(&member).copied().unwrap_or(MemberKey::FORGOTTEN);
         let files = members.iter().map(key).collect();
-        for old in std::mem::take(&mut self.batches) {
-            match old.without(members) {
-                left if left.members.is_empty() => runs.push(self.give_up(&old)),
-                left => self.batches.push(left),
-            }
+        for old in self.batches.iter_mut().filter(|old| old.members.intersects(members)) {
+            *old = old.without(members);
         }
-        let mut ids = Vec::from_iter(blobs.iter().map(|part| part.blob.0));
-        ids.sort_unstable();
-        for run in ids.chunk_by(|id, next| id + 1 == *next) {
-            self.traces.begin(&(run[0]..run[0] + run.len() as u64), members, &[]);
-        }
+        self.batches.retain(|old| !old.members.is_empty());
         let batch = self.new_batch(members, files, blobs);
         self.add_batch(batch);
         let (carved, keys) =
@@ -144,7 +131,6 @@ impl Store {
         self.note_carved(&carved, &keys);
         self.files.append(&carved, &keys);
         self.prune_originals(&Default::default());
-        runs
     }
 }
 

@@ -4,12 +4,12 @@
 //! *released*. They stay so while any job over the data set that was accepted before is unfinished. A
 //! store whose data set is removed loses its head, and lives for as long as its versions do.
 
-use super::{Fate, MemberKey, Source, Store, StoreId, Version};
+use super::{Store, StoreId, Version};
 use crate::MetaState;
+use crate::blobs::Departure;
 use rustc_hash::FxHashSet;
 use serde::{Deserialize, Serialize};
-use sluice_protocol::{BlobId, JobId, Members, Resource};
-use std::ops::Range;
+use sluice_protocol::{DataFile, JobId, Lanes, Members, Resource};
 use std::sync::Arc;
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -22,7 +22,7 @@ pub(super) struct Released {
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub(super) enum Release {
     Members(Members),
-    Version(Arc<Version>, Fate),
+    Version(Arc<Version>, Departure),
 }
 
 impl Released {
@@ -47,8 +47,9 @@ impl Store {
 
     pub(super) fn set_head(&mut self, last_job: u64, head: Option<Arc<Version>>) {
         if let Some(old) = std::mem::replace(&mut self.head, head) {
-            let fate = self.fate_of_head(&old);
-            self.release(last_job, Release::Version(old, fate));
+            // No later erasure would look for a name among its changes.
+            let why = if old.names_withdrawn { Departure::Removed } else { Departure::Expired };
+            self.release(last_job, Release::Version(old, why));
         }
     }
 }
@@ -58,36 +59,33 @@ impl MetaState {
     pub(crate) fn edit_stores(&mut self, name: &str) {
         let Some(entry) = self.datasets.get(name) else { return };
         let Some((removed, added)) = entry.latest_edit() else { return };
-        let source = |file| MemberKey::of(file).map(Source::File);
-        let mut dropped = FxHashSet::from_iter(removed.iter().filter_map(|(_, file)| source(file)));
-        for again in entry.dataset.files.iter().rev().take(added).filter_map(source) {
-            dropped.remove(&again);
-        }
+        let added = &entry.dataset.files[entry.dataset.files.len() - added..];
+        let staying = FxHashSet::from_iter(added.iter().map(|file| file.hash));
+        let dropped = removed.iter().map(|(_, file)| file);
+        // A withdrawal decides by itself whether the files that it drops are erased.
+        let is_withdrawn = |file: &DataFile| {
+            let lanes = entry.persons().counted_lanes_of_file(file);
+            lanes.intersects(entry.persons().withdrawn_lanes())
+        };
+        let dropped = Vec::from_iter(
+            dropped.filter(|file| !staying.contains(&file.hash) && !is_withdrawn(file)),
+        );
+        let lanes_of =
+            |file: &DataFile| Vec::from_iter(entry.persons().counted_lanes_of_file(file).iter());
+        let dropped_lanes = Lanes::from_iter(dropped.iter().copied().flat_map(lanes_of));
+        let mut wanted = Lanes::from_iter(added.iter().flat_map(lanes_of));
         let is_its = |store: &&mut Store| store.is_attached && store.dataset == name;
         for store in self.stores.values_mut().filter(is_its) {
-            let left = store.files.edit(removed, added, &entry.dataset.files);
-            store.traces.withdraw(|source| dropped.contains(source));
+            let members = dropped.iter().filter_map(|file| store.member_of(file)).collect();
+            store.drop_lanes(&dropped_lanes, &members);
+            let left = store.files.edit(removed, added.len(), &entry.dataset.files);
             store.release(self.last_job, Release::Members(left));
-            let files = &entry.dataset.files;
-            store.keep_originals(removed, &files[files.len() - added..]);
+            store.keep_originals(removed, added);
+            let back = added.iter().filter_map(|file| store.member_of(file)).collect();
+            wanted = wanted.union(&store.known_lanes_of(&back));
         }
-        self.erase_for(name);
-    }
-
-    /// Erases what a change to a data set's files has made due.
-    pub(super) fn erase_for(&mut self, name: &str) {
-        let mut runs = Vec::new();
-        let awaited = self.awaited_carvings(name);
-        for store in self.stores.values_mut().filter(|store| store.dataset == name) {
-            if let Some(entry) = self.datasets.get(name).filter(|_| store.is_attached) {
-                store.follow_withdrawals(entry);
-            }
-            store.prune_originals(&awaited);
-            runs.extend(store.erase_spared());
-        }
-        if !runs.is_empty() {
-            self.dispose(runs, Fate::Removed);
-        }
+        self.want_lanes(&wanted.difference(entry.persons().withdrawn_lanes()));
+        self.prune_originals(name);
     }
 
     /// Follows any other change to its files.
@@ -99,44 +97,39 @@ impl MetaState {
             store.release(self.last_job, Release::Members(left));
             if files.is_none() {
                 store.is_attached = false;
-                store.traces.withdraw(|_| true);
+                store.drop_lanes(&Lanes::default(), &store.held.clone());
                 store.set_head(self.last_job, None);
             }
         }
-        self.erase_for(name);
+        self.prune_originals(name);
     }
 
     /// Follows the removal of a data set or an output. Returns whether it was a version, whose blobs are
     /// its store's to dispose of.
-    pub(crate) fn take_out_of_stores(&mut self, name: &str, fate: Fate) -> bool {
+    pub(crate) fn take_out_of_stores(&mut self, name: &str, why: Departure) -> bool {
         self.survey_stores(name);
         self.forget_fill(name);
-        let (mut was_version, is_expiry) = (false, fate == Fate::Expired);
+        let mut was_version = false;
         for store in self.stores.values_mut() {
             let Resource::Job(job) = Resource::in_catalog(name) else { break };
-            store.traces.withdraw(|source| match source {
-                Source::Output(of) => *of == job,
-                Source::Night(of) => *of == job && fate == Fate::Removed,
-                Source::File(_) => false,
-            });
             if let Some(version) = store.versions.remove(&job) {
-                if is_expiry {
-                    store.note_expiry(&version);
+                if why == Departure::Expired {
+                    store.hide(job, &version.members);
                 }
-                store.release(self.last_job, Release::Version(version, fate));
+                store.release(self.last_job, Release::Version(version, why));
                 store.readers.remove(&job);
                 was_version = true;
             }
         }
         let is_over = |store: &&Store| !store.is_attached && store.versions.is_empty();
         let over = Vec::from_iter(self.stores.values().filter(is_over).map(|store| store.id));
-        over.into_iter().for_each(|id| self.remove_store(id, fate));
+        over.into_iter().for_each(|id| self.remove_store(id, why));
         was_version
     }
 
-    pub(super) fn remove_store(&mut self, id: StoreId, fate: Fate) {
-        if let Some(store) = self.stores.remove(&id) {
-            self.dispose(store.traces.into_runs(), fate);
+    pub(super) fn remove_store(&mut self, id: StoreId, why: Departure) {
+        if self.stores.remove(&id).is_some() {
+            self.blobs.remove_store(id, why);
         }
     }
 
@@ -151,31 +144,14 @@ impl MetaState {
             while let Some(store) = self.stores.get_mut(&id)
                 && let Some(released) = store.released.pop_front_if(is_unseen)
             {
-                if let Release::Version(version, fate) = released.what
+                if let Release::Version(version, why) = released.what
                     && !store.kept_versions().any(|kept| kept.is(&version))
                 {
-                    let runs = store.traces.give_up(&version.summaries, fate);
-                    self.dispose(runs, fate);
+                    let is_hidden = version.blobs().next().is_some_and(|blob| self.is_hidden(blob));
+                    let why = if is_hidden { Departure::Expired } else { why };
+                    self.blobs.leave_store(version.blobs(), why);
                 }
             }
-        }
-    }
-
-    /// The ids of the blobs that jobs on stores may have made of something that has been removed since, and
-    /// have not committed.
-    pub fn withdrawn_scratch(&self) -> impl Iterator<Item = Range<BlobId>> {
-        self.stores.values().flat_map(|store| store.traces.withdrawn())
-    }
-
-    /// Whether this is one of those.
-    pub fn is_withdrawn_scratch(&self, blob: BlobId) -> bool {
-        self.stores.values().any(|store| store.traces.is_withdrawn(blob))
-    }
-
-    pub(super) fn dispose(&mut self, runs: Vec<Range<u64>>, fate: Fate) {
-        match fate {
-            Fate::Removed => self.note_removed_runs(runs),
-            Fate::Expired => self.expired_blobs.note_runs(runs),
         }
     }
 }

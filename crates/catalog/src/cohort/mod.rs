@@ -3,10 +3,10 @@
 //! Whatever changes are proposed, and in whatever order, these hold:
 //!
 //! - Each member is in one batch at most, and its number is never used again.
-//! - Every member of a kept version, of the head, and of a file of the data set is in a batch.
+//! - Every member of a kept or a hidden version, of the head, and of a file of the data set is in a batch.
 //! - What a store lets go of stays until the jobs over its data set that were accepted before have
 //!   ended. So a job may rely on any member or summary that it has seen, without pinning it.
-//! - When a member is erased, which takes a user's wish, every blob that was ever made of her counts as removed by a user.
+//! - When a file is erased, which takes a user's wish, every blob that was ever made of it is [unlinked](crate::blobs).
 
 mod carving;
 mod changes;
@@ -18,14 +18,11 @@ mod lifetime;
 mod remade;
 #[cfg(test)]
 mod tests;
-mod traces;
 
 pub use changes::{NewVersion, StoreChange};
-pub use erasure::Names;
+pub use erasure::Erasures;
 pub use files::{Coverage, MemberKey};
 pub(crate) use fills::Fills;
-pub(crate) use traces::Fate;
-pub use traces::Source;
 
 use crate::MetaState;
 use serde::{Deserialize, Serialize};
@@ -133,7 +130,6 @@ pub struct Store {
     /// The user of each of those that is neither the owner's nor an operator's.
     readers: BTreeMap<JobId, String>,
     released: VecDeque<lifetime::Released>,
-    traces: traces::Traces,
     erasures: erasure::Erasures,
     /// The first blob of each append since version 7, by its first member.
     appends: BTreeMap<MemberId, BlobId>,
@@ -236,9 +232,17 @@ impl Store {
         self.released.iter().any(|released| !self.without_kept(released.members()).is_empty())
     }
 
-    /// How many files it remembers: its members, and those of the appends that were never committed.
-    pub fn remembered_files(&self) -> usize {
-        self.held.len() + self.traces.sources()
+    /// The blobs of its batches and its kept versions.
+    pub fn parts(&self) -> impl Iterator<Item = &BasePart> {
+        let summaries = self.kept_versions().flat_map(|version| &version.summaries);
+        self.batches.iter().flat_map(|batch| &batch.blobs).chain(summaries)
+    }
+
+    /// The members that it holds only for hidden versions.
+    pub fn expired_members(&self) -> Members {
+        let hidden = self.hidden_versions().values();
+        let members = hidden.fold(Members::default(), |all, members| all.union(members));
+        self.without_listed(&members)
     }
 
     /// Whether only the head keeps somebody, or her name, from being erased.
@@ -249,8 +253,13 @@ impl Store {
         })
     }
 
-    /// Those of some members that neither the data set nor an output has.
+    /// Those of some members that neither the data set nor an output has, not even a hidden one.
     fn without_kept(&self, members: &Members) -> Members {
+        let hidden = self.hidden_versions().values();
+        hidden.fold(self.without_listed(members), |left, members| left.difference(members))
+    }
+
+    fn without_listed(&self, members: &Members) -> Members {
         let left = members.difference(self.current());
         self.versions.values().fold(left, |left, version| left.difference(&version.members))
     }
@@ -284,6 +293,10 @@ impl Store {
 }
 
 impl Version {
+    fn blobs(&self) -> impl Iterator<Item = BlobId> {
+        self.summaries.iter().map(|part| part.blob)
+    }
+
     /// Whether the two are one. No blob is in two versions.
     pub fn is(&self, other: &Version) -> bool {
         self.summaries.first() == other.summaries.first()

@@ -1,13 +1,14 @@
 //! Random edits and jobs, whose changes are made long before they are applied, and often twice.
 
-use super::{MemberKey, NewVersion, Source, Store, StoreChange, StoreId, Version};
+use super::{MemberKey, NewVersion, Store, StoreChange, StoreId, Version};
+use crate::blobs::{BlobChange, Fate, Issued, Maker, Sighting};
 use crate::limits::{check_job, needs_store};
 use crate::{Change, DatasetEdit, Ending, MetaState, output_name};
 use rand::seq::{IndexedRandom, IteratorRandom};
 use rand::{Rng, SeedableRng, rngs::StdRng};
 use sluice_protocol::{
-    BasePart, BlobId, CohortSpec, CohortUse, ContentHash, Copies, DataFile, Dataset, Edit, Fact,
-    Input, JobId, JobSpec, JobState, Location, Members, Memo, Program,
+    BasePart, BlobId, BlobLabel, CohortSpec, CohortUse, ContentHash, Copies, DataFile, Dataset,
+    Edit, Fact, Input, JobId, JobSpec, JobState, Location, Members, Memo, OwnerId, Program,
 };
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -66,7 +67,8 @@ impl World {
         let names = (0..8).choose_multiple(&mut self.random, count);
         let files = names.into_iter().map(|name: u64| {
             let content = u8::from(self.random.random_bool(0.2));
-            let (hash, location) = (ContentHash::of(&[content]), Location::Adopted(Vec::new()));
+            let (hash, location) =
+                (ContentHash::of(&[name as u8, content]), Location::Adopted(Vec::new()));
             DataFile::new(name.to_string(), 1 << name, Some(hash), location)
         });
         Dataset { name: NAME.into(), files: files.collect(), copies: Copies::Default }
@@ -119,8 +121,7 @@ impl World {
                 let lacking = meta.coverage(store?, job).lacking.into_iter().take(3);
                 let files = lacking.filter_map(MemberKey::of).collect();
                 let (blank, blobs) = (Members::default(), self.blobs());
-                StoreChange::Append { first: number, files, blank, blobs, names: Vec::new() }
-                    .of(store?.id)
+                StoreChange::Append { first: number, files, blank, blobs }.of(store?.id)
             }
             22..27 => {
                 let (version, moves_head) = (version(self, Some(job?))?, self.random.random());
@@ -146,6 +147,7 @@ impl World {
 
     fn check(&mut self) {
         let meta = &self.meta;
+        meta.check_blob_invariants().unwrap();
         let has_failed =
             meta.jobs.values().any(|job| matches!(job.end, Some((JobState::Failed, ..))));
         assert!(!has_failed, "a job has lost a member that it had seen");
@@ -191,7 +193,8 @@ impl World {
                 files.iter().any(|file| !wanted.contains(file))
             };
             if store.is_none_or(has_one_that_is_gone) {
-                assert!(meta.was_removed(*blob), "an erased member may be in a trash");
+                let trashed = Sighting { blob: *blob, is_in_trash: true, ..Sighting::default() };
+                assert_eq!(meta.fate(&trashed), Fate::Unlink, "an erased member may be in a trash");
             } else if store.into_iter().flat_map(layers).all(|(kept, _)| kept != *blob) {
                 assert!(meta.was_removed(*blob) || meta.has_expired(*blob));
             }
@@ -330,14 +333,7 @@ fn a_job_over_a_million_files_learns_which_are_new() {
             |id: u32| BasePart { blob: BlobId(id.into()), bytes: 1, hash: ContentHash::default() };
         let (files, blobs) = (files.to_vec(), vec![part(first), part(first + 1)]);
         meta.apply(
-            &StoreChange::Append {
-                first,
-                files,
-                blank: Members::default(),
-                blobs,
-                names: Vec::new(),
-            }
-            .of(store),
+            &StoreChange::Append { first, files, blank: Members::default(), blobs }.of(store),
         );
     }
     let filled = began.elapsed();
@@ -356,15 +352,17 @@ fn empty_version(job: JobId, summaries: Vec<BasePart>) -> Version {
     Version { job, twin, members, summary_key, remarks, summaries, names_withdrawn, fresh }
 }
 
-/// Job 1 has an output. Job 2 has begun blob 10, of this source.
-fn in_mid_night(source: impl Fn(&MetaState) -> Source) -> MetaState {
+/// Job 1 has an output. Job 2 has begun blob 10 of the first file, as part of a version if it is the `night`.
+fn in_mid_night(night: Option<JobId>) -> MetaState {
     let mut meta = with_files(2, 1);
     meta.apply(&StoreChange::Open(spec(0)).of(StoreId(1)));
     meta.apply(&Change::Submit { spec: spec(1), unix_ms: 0 });
     meta.apply(&end(JobId(1), Ending::Committed(Vec::new())));
     meta.apply(&Change::Submit { spec: spec(2), unix_ms: 0 });
-    let (members, sources) = (Members::from(0..1), vec![source(&meta)]);
-    meta.apply(&StoreChange::Begin { ids: 10..20, members, sources }.of(StoreId(1)));
+    let first = Vec::from_iter(MemberKey::of(&meta.datasets[NAME].dataset.files[0]));
+    let label = BlobLabel { owner: OwnerId(1), lanes: meta.lanes_of_keys(StoreId(1), &first) };
+    let maker = Maker::Step { store: StoreId(1), members: Members::from(0..1), night };
+    meta.apply(&Change::Blobs(BlobChange::Begin { ids: 10..20, label: label.into(), maker }));
     meta
 }
 
@@ -387,19 +385,21 @@ fn rolled_back(mut meta: MetaState) -> MetaState {
 
 #[test]
 fn what_a_rolled_back_night_has_made_outlasts_its_failure() {
-    let mut meta = rolled_back(in_mid_night(|_| Source::Night(JobId(2))));
+    let mut meta = rolled_back(in_mid_night(Some(JobId(2))));
     meta.apply(&end(JobId(2), Ending::Failed("you may have its changes".into())));
     assert!(!is_unlinked(&meta));
 }
 
 fn is_unlinked(meta: &MetaState) -> bool {
-    meta.is_withdrawn_scratch(BlobId(10)) || meta.was_removed(BlobId(10))
+    let issued =
+        if meta.id_offset == 0 { Issued::ByEarlierLeader } else { Issued::BeforeColdStart };
+    meta.fate(&Sighting { blob: BlobId(10), issued, ..Sighting::default() }) == Fate::Unlink
 }
 
 #[test]
 fn a_try_that_names_the_withdrawn_goes_with_its_night_or_after_a_cold_start_with_its_output() {
     for is_cold in [false, true] {
-        let mut meta = in_mid_night(|_| Source::Night(JobId(2)));
+        let mut meta = in_mid_night(Some(JobId(2)));
         if is_cold {
             meta.apply(&COLD_START);
         }
@@ -419,8 +419,8 @@ fn a_try_that_names_the_withdrawn_goes_with_its_night_or_after_a_cold_start_with
 
 #[test]
 fn a_version_that_a_backup_has_only_begun_does_not_go_with_its_baseline() {
-    for source in [Source::Night(JobId(2)), Source::Output(JobId(1))] {
-        let mut meta = restored(in_mid_night(|_| source));
+    for night in [Some(JobId(2)), None] {
+        let mut meta = restored(in_mid_night(night));
         meta.apply(&Change::Remove(output_name(JobId(1))));
         assert!(!is_unlinked(&meta));
     }
@@ -429,7 +429,7 @@ fn a_version_that_a_backup_has_only_begun_does_not_go_with_its_baseline() {
 #[test]
 fn a_batch_that_a_lost_history_may_have_committed_does_not_go_with_a_dropped_file() {
     let first = |meta: &MetaState| meta.datasets[NAME].dataset.files[0].clone();
-    let begun = in_mid_night(|meta| Source::File(MemberKey::of(&first(meta)).unwrap()));
+    let begun = in_mid_night(None);
     let without_it = |mut meta: MetaState| {
         let (owner, token, request, absences, consent) = Default::default();
         let added = Dataset { name: NAME.into(), files: Vec::new(), copies: Copies::Default };
@@ -438,7 +438,9 @@ fn a_batch_that_a_lost_history_may_have_committed_does_not_go_with_a_dropped_fil
         meta.apply(&Change::Edit(edit.into()));
         meta
     };
-    assert!(is_unlinked(&without_it(begun.clone())));
+    let mut meta = without_it(begun.clone());
+    meta.apply(&end(JobId(2), Ending::Cancelled));
+    assert!(is_unlinked(&meta));
     assert!(!is_unlinked(&without_it(restored(begun.clone()))));
     assert!(!is_unlinked(&rolled_back(without_it(begun.clone()))));
 
@@ -456,11 +458,12 @@ fn a_batch_that_a_lost_history_may_have_committed_does_not_go_with_a_dropped_fil
 
 #[test]
 fn a_restore_does_not_forget_what_a_store_has_erased() {
-    let mut meta = in_mid_night(|_| Source::Night(JobId(2)));
+    let mut meta = in_mid_night(Some(JobId(2)));
     meta.apply(&end(JobId(2), Ending::Cancelled));
     meta.apply(&StoreChange::Remove.of(StoreId(1)));
     let meta = restored(meta);
-    assert!(meta.was_removed(BlobId(10)) && meta.was_removed_for_good(BlobId(10)));
+    let strayed = Sighting { blob: BlobId(10), has_strayed: true, ..Sighting::default() };
+    assert_eq!(meta.fate(&strayed), Fate::Unlink);
 }
 
 #[test]
@@ -469,8 +472,8 @@ fn an_upgrade_keeps_the_member_of_a_file_that_version_6_has_marked() {
     meta.apply(&StoreChange::Open(spec(0)).of(store));
     let files = Vec::from_iter(MemberKey::of(&meta.datasets[NAME].dataset.files[0]));
     let part = |id| BasePart { blob: BlobId(id), bytes: 1, hash: ContentHash::default() };
-    let (blobs, (blank, names)) = (vec![part(1), part(2)], Default::default());
-    meta.apply(&StoreChange::Append { first: 0, files, blank, blobs, names }.of(store));
+    let (blobs, blank) = (vec![part(1), part(2)], Default::default());
+    meta.apply(&StoreChange::Append { first: 0, files, blank, blobs }.of(store));
     let entry = meta.datasets.get_mut(NAME).unwrap();
     Arc::make_mut(&mut entry.dataset).files[0].labels.withdrawn = [7].into();
     meta.survey_stores(NAME);
@@ -483,7 +486,7 @@ fn an_upgrade_keeps_the_member_of_a_file_that_version_6_has_marked() {
 
 #[test]
 fn a_rolled_back_night_that_was_never_delivered_outlasts_its_cancellation() {
-    let mut meta = in_mid_night(|_| Source::Night(JobId(2)));
+    let mut meta = in_mid_night(Some(JobId(2)));
     let mut lost = meta.clone();
     let part = |id| BasePart { blob: BlobId(id), bytes: 1, hash: ContentHash::default() };
     let version = empty_version(JobId(2), vec![part(10), part(11)]).into();

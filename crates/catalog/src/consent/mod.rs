@@ -11,13 +11,14 @@ mod recording;
 pub use recording::Reads;
 
 use crate::cohort::MemberKey;
-use crate::persons::Ruling;
+use crate::persons::{Held, Persons, Ruling};
 use crate::{DatasetEdit, Entry, MetaState};
 use serde::{Deserialize, Serialize};
 use sluice_protocol::{
-    Consent, ContentHash, DataFile, DeclaredGroup, Header, JobId, LabelRules, MemberId, Memo,
-    NamedBy, Preview, Program, Refusal, Relabel, Sheet, Withdraw, name_hash,
+    Consent, ContentHash, DataFile, DeclaredGroup, ExpiredOutput, Header, JobId, LabelRules, Lanes,
+    MemberId, Memo, NamedBy, Preview, Program, Refusal, Relabel, Sheet, Withdraw, name_hash,
 };
+use std::cell::LazyCell;
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
@@ -64,6 +65,14 @@ impl Entry {
     pub fn state(&self) -> ContentHash {
         let files = (self.identity, self.dataset.files.len(), self.history.made.back());
         crate::hash_of(&(files, self.persons.revision()))
+    }
+
+    /// Leaves out the lanes that are only presumed to have reads, which no erasure should go by.
+    fn withdrawn_lanes_of(&self, names: &BTreeSet<u64>) -> Lanes {
+        let held = self.persons.lanes_of(names).into_values();
+        let lanes =
+            held.fold(Lanes::default(), |all, held| all.union(&held.own).union(&held.undivided));
+        lanes.intersection(self.persons.withdrawn_lanes())
     }
 
     fn check_state(&self, state: Option<ContentHash>) -> Result<(), Refusal> {
@@ -136,6 +145,7 @@ impl MetaState {
         }
         let (ruling, mut preview) =
             entry.persons.plan_withdrawal(&entry.dataset.files, &request)?;
+        preview.expired_outputs = self.expired_outputs(entry, &ruling, &request.labels);
         let files = &preview.dropped_files | &preview.kept_files;
         let taken = Vec::from_iter(entry.files_named(&files).into_values());
         // Only by its hash is a file known when it comes again.
@@ -144,6 +154,34 @@ impl MetaState {
         }
         preview.members = self.delivered_members(&entry.dataset.name, &taken);
         Ok((Step::Withdraw { ruling, files, members: request.members }, preview))
+    }
+
+    /// The hidden outputs that a withdrawal would remove, and those of the data set's owner that it cannot judge.
+    fn expired_outputs(
+        &self,
+        entry: &Entry,
+        ruling: &Ruling,
+        labels: &BTreeSet<String>,
+    ) -> Vec<ExpiredOutput> {
+        let held = LazyCell::new(|| {
+            let mut after = Persons::clone(&entry.persons);
+            after.withdraw(ruling, &mut { self.numbering });
+            let withdrawn =
+                |held: Held| held.own.union(&held.undivided).intersection(after.withdrawn_lanes());
+            let held = after.lanes_of(ruling.names()).into_iter();
+            BTreeMap::from_iter(held.map(|(name, held)| (name, withdrawn(held))))
+        });
+        let mut expired = Vec::new();
+        for (job, hidden) in self.hidden_outputs() {
+            let is_held = |label: &&String| {
+                held.get(&name_hash(label)).is_some_and(|lanes| lanes.intersects(&hidden.lanes))
+            };
+            let holds = BTreeSet::from_iter(labels.iter().filter(is_held).cloned());
+            if !holds.is_empty() || hidden.has_other_samples && hidden.user == entry.owner {
+                expired.push(ExpiredOutput { job, user: hidden.user.clone(), holds });
+            }
+        }
+        expired
     }
 
     /// Refuses a job by which these names may stand for other reads than a withdrawal would take.
@@ -288,6 +326,20 @@ impl MetaState {
         rules.into()
     }
 
+    /// Has all erased that a user's own request has withdrawn, besides the lanes that were withdrawn `before`. A repeat
+    /// also erases those of its names.
+    pub(crate) fn erase_for_consent(&mut self, name: &str, change: &ConsentChange, before: &Lanes) {
+        let Some(entry) = self.datasets.get(name).filter(|_| change.step != Step::Follow) else {
+            return;
+        };
+        let names = BTreeSet::from_iter(change.withdrawn_labels());
+        let new = entry.withdrawn_lanes_of(entry.persons.withdrawn_names()).difference(before);
+        let lanes = entry.withdrawn_lanes_of(&names).union(&new);
+        if !names.is_empty() || !lanes.is_empty() {
+            self.erase_withdrawn(&lanes);
+        }
+    }
+
     /// Has the blocks deleted of the uploads that an edit has left out.
     pub(crate) fn discard_withdrawn_uploads(&mut self, DatasetEdit { added, .. }: &DatasetEdit) {
         let has_withdrawals = |entry: &&Entry| !entry.persons.withdrawn_names().is_empty();
@@ -297,6 +349,6 @@ impl MetaState {
             .files
             .iter()
             .filter(|file| present.get(&file.name).is_none_or(|other| other.hash != file.hash));
-        self.note_removed(&Vec::from_iter(left_out.cloned()));
+        self.blobs.remove_files(&Vec::from_iter(left_out.cloned()));
     }
 }

@@ -7,7 +7,7 @@
 use super::{ConsentChange, Step};
 use crate::persons::NameHash;
 use crate::{Change, DatasetEdit, Entry, MetaState, dataset_names};
-use sluice_protocol::{Dataset, Edit, Fact, JobId, JobSpec, Refusal, WithheldFile};
+use sluice_protocol::{Dataset, Edit, Fact, JobId, JobSpec, Memo, Refusal, WithheldFile};
 use std::collections::{BTreeMap, BTreeSet};
 
 /// The files of each withdrawn name.
@@ -81,9 +81,22 @@ impl MetaState {
             self.datasets
                 .entry(name.clone())
                 .and_modify(|entry| entry.last_job_before_consent = last_job);
-            self.reprieve_recalled(&name);
             self.follow_withdrawals(&name);
-            self.reprieve_recalled(&name);
+        }
+    }
+
+    /// Follows the readmissions among a worker's memos that the log has lost. Those persons stay withdrawn here, but a
+    /// later output of that history may have their old pileups.
+    pub(crate) fn spare_readmitted(&mut self, held: &[Memo]) {
+        for memo in self.memos.forgotten(held) {
+            if let Fact::Consent { owner, dataset, label, files: None } = memo.fact
+                && let Some(entry) =
+                    self.datasets.get(&dataset).filter(|entry| entry.owner == owner)
+            {
+                let lanes = entry.withdrawn_lanes_of(&[label].into());
+                self.want_lanes(&lanes);
+                self.spare_lanes(&lanes);
+            }
         }
     }
 

@@ -129,9 +129,16 @@ impl MetaState {
             return;
         };
         self.numbering.offset = self.id_offset;
+        let before = entry.persons.withdrawn_lanes().clone();
         let mut persons = std::mem::take(&mut entry.persons);
         let news = change(Arc::make_mut(&mut persons), entry, &mut self.numbering);
+        let after = persons.withdrawn_lanes().clone();
         entry.persons = persons;
+        if after != before {
+            self.want_lanes(&before.difference(&after));
+            // Only a user's own request goes on to erase them.
+            self.spare_lanes(&after.difference(&before));
+        }
         self.remember_consents(name, &news);
     }
 

@@ -10,7 +10,8 @@ use crate::{Client, own_token};
 use serde::Serialize;
 use sluice_mapreduce::{OutputLabels, Registry};
 use sluice_protocol::{
-    Consent, Descendant, Descendants, JobId, NamedBy, Preview, Refusal, Request, Withdraw,
+    Consent, Descendant, Descendants, ExpiredOutput, JobId, NamedBy, Preview, Refusal, Request,
+    Withdraw,
 };
 use std::collections::{BTreeMap, BTreeSet, HashSet};
 
@@ -50,6 +51,8 @@ pub struct Holder {
     pub lost: bool,
     /// Whether its output has been removed since.
     pub removed: bool,
+    /// Whether its output had expired, and was only in the trash.
+    pub expired: bool,
 }
 
 impl Holder {
@@ -62,7 +65,27 @@ impl Holder {
             running: !job.is_committed,
             lost: job.is_lost,
             removed: false,
+            expired: false,
         })
+    }
+
+    /// An output that has expired, after the withdrawal of these labels.
+    fn expired(
+        ExpiredOutput { job, user, holds }: ExpiredOutput,
+        labels: &BTreeSet<String>,
+    ) -> Holder {
+        let removed = !holds.is_empty();
+        let doubt = "it has counted other input, and has expired; `sluice admin purge` takes it out of the trash";
+        Holder {
+            job,
+            user,
+            samples: if removed { &holds } else { labels }.iter().cloned().collect(),
+            doubt: (!removed).then(|| doubt.into()),
+            running: false,
+            lost: false,
+            removed,
+            expired: true,
+        }
     }
 }
 
@@ -167,6 +190,7 @@ impl Client {
             ungrouped_files,
             unknown_files,
             renamed_files,
+            expired_outputs,
             ..
         } = preview;
         let done = Withdrawal {
@@ -175,6 +199,10 @@ impl Client {
             ungrouped_files,
             unknown_files,
             renamed_files,
+            outputs: expired_outputs
+                .into_iter()
+                .map(|output| Holder::expired(output, &labels))
+                .collect(),
             ..Withdrawal::default()
         };
         // Other kinds of error say that nothing has changed.

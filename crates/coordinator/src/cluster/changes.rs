@@ -170,7 +170,11 @@ impl Cluster {
     pub fn apply(&mut self, change: &Change) -> (Option<RequestId>, Result<(), Refusal>) {
         let request_id = self.log.pop();
         let verdict = self.meta.judge(change);
-        let removals = self.removals();
+        let removals = self.meta.removals();
+        let tries = match change.parts() {
+            [Change::End { job, .. }] => self.meta.ids_of_job(*job).to_vec(),
+            _ => Vec::new(),
+        };
         let seen = self.meta.memos.seen.clone();
         let withdraws_again = matches!(change, Change::RightsChecked(()))
             && !self.meta.lost_withdrawals(change).is_empty();
@@ -188,7 +192,10 @@ impl Cluster {
         };
         if withdraws_again || change.parts().iter().any(concerns_stores) {
             self.follow_stores();
-            self.suspect_removed_since(removals);
+        }
+        tries.into_iter().for_each(|ids| self.suspect_among(ids));
+        if self.meta.removals() != removals {
+            self.suspect_all();
         }
         self.send_memos(
             !matches!(change, Change::NoteOnRoster(_) | Change::Place(_))

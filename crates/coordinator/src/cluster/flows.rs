@@ -42,6 +42,7 @@ impl Cluster {
         self.open_jobs.retain(|job, _| Flow::Job(*job) != flow);
         self.table.close(self.now, flow);
         self.replicas.release(flow);
+        self.labels.end_flow(flow);
         self.end_store_job(flow);
     }
 

@@ -1,31 +1,17 @@
-//! What becomes of a blob that nothing owns, and how one that is missed comes back.
+//! Carries out the [fate](sluice_catalog::MetaState::fate) of each blob that nothing owns, and brings back from the trash
+//! one that is missed.
 //!
-//! | the blob | is |
-//! |---|---|
-//! | is one that a user has removed | deleted, from the workers' trash too |
-//! | was made for a job that this leader ran, and was not committed | deleted |
-//! | was made for a cohort store of a file or an output that has been removed, and was not committed | deleted, even after a cold start |
-//! | is a selection that an export has made for a client, under whichever leader | deleted |
-//! | is a [stand-in](super::stand_ins) that the catalog does not have | set aside, until its own review has judged it |
-//! | dates from before the latest cold start, and this log never had it | *set aside* |
-//! | is any other: expired, surplus, or left by an earlier leader | moved to the trash |
-//!
-//! A blob that is set aside may belong to a data set that a rolled-back catalog has forgotten. It stays
-//! where it is, unused, until an operator purges it or a newer catalog is restored. One in a trash
-//! stays for [`KEEP_TRASH`], or until room is short, and is taken out if the catalog has it and it lacks
-//! copies.
-//!
-//! A worker has *strayed* if it has served a leader in an epoch that this log lacks. That leader may
-//! have confirmed a blob again which this log had removed before, so an earlier removal does not
-//! name that worker's copy. It does name one that this leader was sending there at the time.
+//! A blob stays in a trash for [`KEEP_TRASH`], or until room is short. Two kinds of blob have no label. A selection that an
+//! export has made is deleted, and [stand-ins](super::stand_ins) have a review of their own.
 
 use super::Cluster;
-use super::replicas::{Forgotten, Owner};
 use crate::tuning::DISK_TIMEOUT;
 use rustc_hash::FxHashMap;
+use sluice_catalog::blobs::{BlobChange, Fate, Issued, Sighting};
 use sluice_catalog::cohort::StoreChange;
+use sluice_catalog::{Change, StandIn};
 use sluice_protocol::{BlobId, FromLeader, Inventory, Item, KEEP_TRASH, Time};
-use sluice_slots::{Flow, NodeId};
+use sluice_slots::NodeId;
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 
@@ -37,19 +23,12 @@ const SELECTIONS: Range<u64> = 9 << 60..10 << 60;
 #[derive(Default)]
 pub(super) struct Trash {
     copies: BTreeMap<BlobId, BTreeMap<NodeId, Trashed>>,
-    /// The workers that have strayed, each with the blobs that were removed on their way to it.
+    /// The workers that have [strayed](Sighting::has_strayed), each with the blobs that were removed on their way to it.
     strayed: FxHashMap<NodeId, BTreeSet<BlobId>>,
     /// When each worker last listed its trash. That replaces all that was believed of it before.
     listed: FxHashMap<NodeId, Time>,
     /// When the copies that must be gone by now were last forgotten.
     pruned: Time,
-}
-
-/// How far the catalog had come in naming blobs for deletion.
-pub(super) struct Removals {
-    last_run: Option<Range<BlobId>>,
-    /// The first ids of the runs of withdrawn scratch.
-    scratch: BTreeSet<BlobId>,
 }
 
 struct Trashed {
@@ -78,10 +57,11 @@ impl Cluster {
             true => self.trash.strayed.remove(&worker),
             false => self.trash.strayed.insert(worker, BTreeSet::new()),
         };
+        self.labels.note_inventory(worker, &inventory.labels);
         self.trash.listed.insert(worker, self.now);
         for &blob in &inventory.trash {
             self.trash.note(blob, worker, self.now);
-            if self.meta.was_removed(blob) || self.meta.is_withdrawn_scratch(blob) {
+            if self.fate(blob, worker, true) == Fate::Unlink {
                 self.replicas.suspect(blob);
             }
         }
@@ -128,28 +108,23 @@ impl Cluster {
 
     /// Deletes the stand-ins of files that users have removed, from the trash too.
     pub(super) fn delete_for_good(&mut self, stand_ins: BTreeSet<BlobId>) {
-        self.discard(stand_ins, |_, _, _, _| true);
+        self.discard(stand_ins, |_, _, _, _| Fate::Unlink);
     }
 
-    pub(super) fn removals(&self) -> Removals {
-        let scratch = self.meta.withdrawn_scratch().map(|run| run.start).collect();
-        Removals { last_run: self.meta.removed_runs().next(), scratch }
+    /// Has the next sweep look at the blobs with these ids that lie in a trash.
+    pub(super) fn suspect_among(&mut self, ids: Range<u64>) {
+        let ids = BlobId(ids.start)..BlobId(ids.end);
+        for (&blob, copies) in self.trash.copies.range(ids) {
+            if copies.keys().any(|worker| self.fate(blob, *worker, true) == Fate::Unlink) {
+                self.replicas.suspect(blob);
+            }
+        }
     }
 
-    /// An erasure from a cohort store also names blobs in the trash or set aside. This has the next
-    /// sweep look at those that were not named `before`.
-    pub(super) fn suspect_removed_since(&mut self, before: Removals) {
-        let removed =
-            self.meta.removed_runs().take_while(|run| Some(run) != before.last_run.as_ref());
-        let scratch =
-            self.meta.withdrawn_scratch().filter(|run| !before.scratch.contains(&run.start));
-        let mut runs = removed.chain(scratch).peekable();
-        if runs.peek().is_some() {
-            self.replicas.suspect_set_aside();
-        }
-        for run in runs {
-            self.trash.copies.range(run).for_each(|(blob, _)| self.replicas.suspect(*blob));
-        }
+    /// The same for all ids and for what is set aside, after a removal or an erasure.
+    pub(super) fn suspect_all(&mut self) {
+        self.suspect_among(0..u64::MAX);
+        self.replicas.suspect_set_aside();
     }
 
     pub(super) fn recover(&mut self, blobs: Vec<BlobId>) {
@@ -188,14 +163,19 @@ impl Cluster {
                 self.replicas.suspect(part.blob);
             }
         }
-        garbage.retain(|id| self.is_unowned(*id) && self.is_accounted_for(*id));
-        self.discard(garbage, Cluster::is_for_good);
+        garbage.retain(|id| self.is_unowned(*id) && !StandIn::has_id(*id));
+        self.discard(garbage, Cluster::fate);
         let now = self.now;
         if now - self.trash.pruned > KEEP_TRASH {
             self.trash.pruned = now;
             self.trash.copies.retain(|_, copies| {
                 copies.retain(|_, trashed| now - trashed.since <= 2 * KEEP_TRASH);
                 !copies.is_empty()
+            });
+            self.labels.prune(|ids| {
+                let first = BlobId(ids.start);
+                (self.meta.was_removed(first) || self.meta.has_expired(first))
+                    && self.trash.copies.range(first..BlobId(ids.end)).next().is_none()
             });
         }
     }
@@ -207,7 +187,8 @@ impl Cluster {
             |id: &BlobId| self.is_unowned(*id) && self.replicas.holders(*id).is_empty();
         let trashed = self.trash.copies.keys().copied().filter(is_garbage);
         let blobs = self.workers.ids().flat_map(all_on).chain(trashed).collect();
-        self.discard(self.without_stand_ins_of_files(blobs), |_, _, _, _| true);
+        self.discard(self.without_stand_ins_of_files(blobs), |_, _, _, _| Fate::Unlink);
+        self.propose(Change::Blobs(BlobChange::Purge), None);
         self.purge_unknown_workers();
         let stores = self.meta.stores.values().filter(|store| !store.forgotten().is_empty());
         let retire =
@@ -218,84 +199,104 @@ impl Cluster {
     /// The blobs that are set aside on this worker.
     pub fn set_aside(&self, worker: NodeId) -> impl Iterator<Item = BlobId> {
         let held = self.replicas.plain_on(worker).map(|(id, _)| id);
-        held.filter(|id| self.is_unowned(*id) && !self.is_accounted_for(*id))
+        held.filter(move |id| self.is_set_aside(*id, worker, false))
     }
 
     /// The blobs that a lost history has moved to a trash, by worker.
     pub(super) fn unknown_in_trashes(&self) -> BTreeMap<NodeId, Vec<BlobId>> {
         let mut unknown = BTreeMap::<_, Vec<_>>::new();
         for &id in self.trash.copies.keys() {
-            if self.is_unowned(id) && !self.is_accounted_for(id) {
-                self.trashes_with(id)
-                    .for_each(|worker| unknown.entry(worker).or_default().push(id));
+            for worker in
+                self.trashes_with(id).filter(|worker| self.is_set_aside(id, *worker, true))
+            {
+                unknown.entry(worker).or_default().push(id);
             }
         }
         unknown
     }
 
+    /// How many of those have owners that this log never knew. It may not know their lanes either.
+    pub(super) fn trash_of_lost_histories(&self) -> usize {
+        let is_unknown =
+            |blob: &BlobId| !StandIn::has_id(*blob) && self.meta.owner_of(*blob).is_none();
+        self.unknown_in_trashes().into_values().flatten().filter(is_unknown).count()
+    }
+
     /// The blobs that are set aside, and of which a worker has only a damaged copy.
     pub(super) fn damaged_set_aside(&self, worker: NodeId) -> impl Iterator<Item = BlobId> {
         let damaged = self.replicas.damaged_on(worker);
-        damaged.filter(|id| self.is_unowned(*id) && !self.is_accounted_for(*id))
+        damaged.filter(move |id| self.is_set_aside(*id, worker, false))
     }
 
     fn is_unowned(&self, id: BlobId) -> bool {
         self.replicas.owned_item(id).is_none() && self.uploads.containing(id).is_none()
     }
 
-    /// Whether this log knows what the blob was for.
-    fn is_accounted_for(&self, id: BlobId) -> bool {
-        self.was_issued_since_cold_start(id)
-            || self.meta.was_removed(id)
-            || self.meta.has_expired(id)
-            || SELECTIONS.contains(&id.0)
-            || self.meta.is_withdrawn_scratch(id)
+    fn is_set_aside(&self, id: BlobId, worker: NodeId, is_in_trash: bool) -> bool {
+        self.is_unowned(id) && self.fate(id, worker, is_in_trash) == Fate::SetAside
     }
 
     pub(super) fn was_issued_since_cold_start(&self, id: BlobId) -> bool {
         (self.meta.id_offset..=self.term.last_id()).contains(&id.0)
     }
 
-    /// Whether a worker's copy is a job's own scratch, or the very blob that a user has removed.
-    fn is_for_good(&self, id: BlobId, last_owner: Option<Owner>, worker: NodeId) -> bool {
-        match last_owner {
-            Some(Owner::Catalog) => self.meta.was_removed(id),
-            Some(Owner::Flow(Flow::Job(_))) => self.was_issued_since_cold_start(id),
-            _ if self.replicas.scratch.names(id, worker) => true,
-            _ if SELECTIONS.contains(&id.0) || self.meta.is_withdrawn_scratch(id) => true,
-            _ => {
-                self.meta.was_removed(id)
-                    && (self.meta.was_removed_for_good(id)
-                        || self.trash.strayed.get(&worker).is_none_or(|sent| sent.contains(&id)))
-            }
+    /// What becomes of a worker's copy of a blob, if nothing owns that.
+    fn fate(&self, blob: BlobId, worker: NodeId, is_in_trash: bool) -> Fate {
+        if SELECTIONS.contains(&blob.0) {
+            return Fate::Unlink;
+        } else if StandIn::has_id(blob) {
+            return Fate::SetAside;
         }
+        let issued = if !self.was_issued_since_cold_start(blob) {
+            Issued::BeforeColdStart
+        } else if blob.0 < self.term.first_id() {
+            Issued::ByEarlierLeader
+        } else {
+            Issued::ByThisLeader
+        };
+        let label = self.labels.of(blob, worker).map(|label| &**label);
+        let has_strayed = self.trash.strayed.get(&worker).is_some_and(|sent| !sent.contains(&blob));
+        self.meta.fate(&Sighting { blob, label, issued, is_in_trash, has_strayed })
     }
 
+    /// Has each copy of these blobs meet its fate, which is told by its blob, its worker and whether it is in the trash.
     fn discard(
         &mut self,
         blobs: BTreeSet<BlobId>,
-        is_for_good: fn(&Cluster, BlobId, Option<Owner>, NodeId) -> bool,
+        fate: fn(&Cluster, BlobId, NodeId, bool) -> Fate,
     ) {
-        let mut deleted = BTreeMap::<NodeId, Vec<_>>::new();
+        let mut deleted = BTreeMap::<_, Vec<_>>::new();
         let mut trashed = BTreeMap::<NodeId, Vec<_>>::new();
         for id in blobs {
-            let Forgotten { holders, last_owner, hash, receiver } = self.replicas.forget(id);
-            let hash = hash.or(self.meta.removed_hash(id)).or(self.replicas.scratch.hash(id));
-            if let Some(receiver) = receiver.filter(|to| is_for_good(self, id, last_owner, *to)) {
-                self.trash.strayed.entry(receiver).and_modify(|sent| _ = sent.insert(id));
-            }
+            let hash = self.replicas.former_hash(id);
+            let holders = BTreeSet::from_iter(self.replicas.all_with(id));
             let mut in_trash = self.trash.copies.remove(&id).unwrap_or_default();
             for worker in BTreeSet::from_iter(holders.iter().chain(in_trash.keys()).copied()) {
-                if is_for_good(self, id, last_owner, worker) {
-                    in_trash.remove(&worker);
-                    deleted.entry(worker).or_default().push((id, hash));
-                } else if holders.contains(&worker) {
-                    trashed.entry(worker).or_default().push(id);
+                let is_held = holders.contains(&worker);
+                match fate(self, id, worker, !is_held) {
+                    Fate::SetAside => continue,
+                    Fate::Trash => trashed.entry(worker).or_default().extend(is_held.then_some(id)),
+                    Fate::Unlink => {
+                        in_trash.remove(&worker);
+                        let owner = self.labels.of(id, worker).map(|label| label.owner);
+                        deleted.entry((worker, owner)).or_default().push((id, hash));
+                    }
                 }
+                self.replicas.forget_copy_on(id, worker);
             }
             self.trash.copies.extend((!in_trash.is_empty()).then_some((id, in_trash)));
+            if self.replicas.all_with(id).next().is_none()
+                && let Some(receiver) = self.replicas.forget(id)
+                && self.meta.was_removed(id)
+            {
+                self.trash.strayed.entry(receiver).and_modify(|sent| _ = sent.insert(id));
+            }
         }
-        deleted.into_iter().for_each(|(worker, all)| self.send(worker, FromLeader::Delete(all)));
-        trashed.into_iter().for_each(|(worker, all)| self.move_to_trash(worker, all));
+        for ((worker, owner), blobs) in deleted {
+            self.send(worker, FromLeader::Delete(owner, blobs));
+        }
+        for (worker, blobs) in trashed.into_iter().filter(|(_, blobs)| !blobs.is_empty()) {
+            self.move_to_trash(worker, blobs);
+        }
     }
 }

@@ -47,6 +47,7 @@ mod holdings;
 mod homes;
 mod joins;
 pub(crate) mod kept;
+mod labels;
 mod lapses;
 mod links;
 mod making_room;
@@ -64,7 +65,6 @@ mod repair;
 mod repair_queue;
 pub(crate) mod replicas;
 mod roster;
-mod scratch;
 mod session_table;
 mod sessions;
 pub(crate) mod spare_runs;
@@ -124,11 +124,13 @@ pub struct Policies {
     pub admission: fn() -> Box<dyn Admission>,
     /// Picks the way in which a job's input is shared out.
     pub strategy: fn(&JobSpec) -> &'static dyn Strategy,
+    /// Draws bits that even a clone of the running process would not. A simulation needs none.
+    pub entropy: fn() -> u128,
 }
 
 impl Default for Policies {
     fn default() -> Policies {
-        Policies { admission: || Box::new(Slotted), strategy: |_| &Installments }
+        Policies { admission: || Box::new(Slotted), strategy: |_| &Installments, entropy: || 0 }
     }
 }
 
@@ -160,6 +162,7 @@ pub(crate) struct Cluster {
     memo_quorum: memo_quorum::MemoQuorum,
     replicas: Replicas,
     trash: garbage::Trash,
+    labels: labels::Labels,
     repair: Repair,
     drains: drains::Drains,
     joins: joins::Joins,
@@ -232,6 +235,7 @@ impl Cluster {
             lapses: Default::default(),
             replicas,
             trash: Default::default(),
+            labels: Default::default(),
             repair: Repair::default(),
             drains: Default::default(),
             joins: Default::default(),

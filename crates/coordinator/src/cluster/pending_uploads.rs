@@ -3,8 +3,9 @@
 
 use crate::cluster::{Cluster, RequestId};
 use crate::tuning::*;
+use sluice_catalog::blobs::Maker;
 use sluice_catalog::{Asker, Change, PendingUpload};
-use sluice_protocol::{BlobId, ContentHash, Time};
+use sluice_protocol::{BlobId, ContentHash, Lanes, Time};
 use std::collections::BTreeMap;
 
 /// The uploads that are in the metadata or proposed for it, by their first blobs.
@@ -44,6 +45,7 @@ impl Cluster {
         owner: &str,
         request: ContentHash,
         blocks: u64,
+        lanes: Option<Lanes>,
     ) -> (PendingUpload, bool) {
         let open = self.uploads.0.values().filter(|tracked| tracked.last_active.is_some());
         let mut open = open.map(|tracked| &tracked.upload);
@@ -52,7 +54,7 @@ impl Cluster {
             self.continue_upload(begun.first);
             return (begun, true);
         }
-        let first = BlobId(self.term.fresh_ids(blocks));
+        let first = BlobId(self.begin_blobs(blocks, lanes, Maker::Upload).start);
         let upload = PendingUpload { owner: owner.into(), request, first, blocks };
         let tracked =
             Tracked { upload: upload.clone(), last_active: Some(self.now), command: None };

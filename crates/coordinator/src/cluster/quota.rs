@@ -303,7 +303,7 @@ impl Footprint {
             // Each range has a blob in each batch and in the head, and its homes.
             let blobs = (store.batches().len() as u64 + 2) * u64::from(store.range_count());
             footprint.bytes += ENTRY_BYTES + size_of(&store.spec);
-            footprint.bytes += ITEM_BYTES * (blobs + store.remembered_files() as u64);
+            footprint.bytes += ITEM_BYTES * (blobs + store.held().len() as u64);
         }
         footprint
     }

@@ -278,7 +278,6 @@ impl Cluster {
                 return Some((node, message));
             }
             ToLeader::Reduced(_, ref part) if is_worker => {
-                self.replicas.scratch.reduced(part.blob, part.hash);
                 self.replicas.add(part.blob, node);
                 return Some((node, message));
             }
@@ -289,6 +288,7 @@ impl Cluster {
 
     /// Sends to a node, if it has a session.
     pub fn send(&mut self, node: NodeId, message: FromLeader) {
+        self.tell_labels(node, &message);
         if let Some(session) = self.sessions.send(node, &message, self.now) {
             self.commands.push_back(Command::Send(session, message));
         }

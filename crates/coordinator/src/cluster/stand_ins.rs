@@ -169,9 +169,11 @@ impl Cluster {
                 self.replicas.set_stand_in_aside(blob);
                 continue;
             }
-            for holder in self.replicas.forget(blob).holders {
+            for holder in BTreeSet::from_iter(self.replicas.all_with(blob)) {
+                self.replicas.forget_copy_on(blob, holder);
                 trashed.entry(holder).or_default().push(blob);
             }
+            self.replicas.forget(blob);
         }
         trashed.into_iter().for_each(|(holder, blobs)| self.move_to_trash(holder, blobs));
         for stand_in in added.iter().flat_map(|new| self.meta.stand_ins.with_hash(new.hash)) {

@@ -80,7 +80,10 @@ impl Upload {
         // An upload may be resumed from another copy of its files.
         let contents = files.iter().map(|it| (&it.name, it.bytes, it.hash, &it.block_hashes));
         let request = hash_of(&(name, token, Vec::from_iter(contents), block_bytes, copies, edit));
-        let (pending, is_resumed) = cluster.begin_upload(&dataset.owner, request, count);
+        cluster.meta().check_room_for_blobs()?;
+        // What is attached to a job has no reads.
+        let lanes = sluice_protocol::Attachment::is_dataset(name).then(Default::default);
+        let (pending, is_resumed) = cluster.begin_upload(&dataset.owner, request, count, lanes);
         let (since, is_taken_over) = cluster.take_upload(pending.first, request_id, is_resumed);
         // Every block has its id, needed or not, since another try may find other files stored.
         let mut blobs = pending.blobs();

@@ -6,12 +6,12 @@
 
 use super::commit::VerifiedOutput;
 use super::input::MapStage;
-use sluice_catalog::cohort::{BatchId, MemberKey, Names, StoreChange, StoreId, Version};
+use sluice_catalog::cohort::{BatchId, MemberKey, StoreChange, StoreId, Version};
 use sluice_catalog::{MetaState, hash_of};
 use sluice_protocol::{
-    BasePart, Baseline, BatchLabel, CohortSpec, CohortStep, CohortTask, CopyOrder, DataFile,
-    Findings, JobId, JobReport, LEDGER, Labelling, Member, MemberId, Members, Partition, Review,
-    ReviewOrder, Subset, SummaryOrder,
+    BasePart, Baseline, BatchLabel, CohortSpec, CohortStep, CohortTask, CopyOrder, Findings, JobId,
+    JobReport, LEDGER, Labelling, Member, MemberId, Members, Partition, Review, ReviewOrder,
+    Subset, SummaryOrder,
 };
 use std::sync::Arc;
 
@@ -52,7 +52,6 @@ pub(super) enum Work {
 pub(super) struct Append {
     first: MemberId,
     files: Vec<MemberKey>,
-    inputs: Vec<DataFile>,
     /// What the files were to become when the input was last complete, and a hash of that.
     members: Arc<Vec<Member>>,
     digest: u64,
@@ -223,12 +222,10 @@ impl Step {
     pub fn commit(&self, output: VerifiedOutput, input: &MapStage) -> StoreChange {
         let blobs = output.into_blobs();
         match &self.work {
-            Work::Append(Append { first, files, inputs, members, .. }) => {
-                let names = inputs.iter().zip(members.iter());
-                let names = names.map(|(file, member)| Names::of(file, &member.labels)).collect();
+            Work::Append(Append { first, files, .. }) => {
                 let blank = (0..files.len() as u32).filter(|file| !input.has_records(*file));
                 let blank = blank.map(|file| first + file).collect();
-                StoreChange::Append { first: *first, files: files.clone(), blank, blobs, names }
+                StoreChange::Append { first: *first, files: files.clone(), blank, blobs }
             }
             Work::Carve(order) => {
                 let first = order.first;
@@ -271,8 +268,8 @@ impl Step {
 }
 
 impl Append {
-    pub fn new(first: MemberId, files: Vec<MemberKey>, inputs: Vec<DataFile>) -> Append {
-        Append { first, files, inputs, members: Arc::default(), digest: 0 }
+    pub fn new(first: MemberId, files: Vec<MemberKey>) -> Append {
+        Append { first, files, members: Arc::default(), digest: 0 }
     }
 }
 

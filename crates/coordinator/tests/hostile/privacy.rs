@@ -552,7 +552,7 @@ fn a_file_that_was_taken_out_cannot_be_fetched_though_a_job_keeps_it() {
     assert_eq!(scenario.code(ADA, Request::Fetch(vec![GENOME])), Some(NotFound));
 
     let is_deleted = |scenario: &mut Scenario| {
-        let deletes = |it: &Command| matches!(it, Command::Send(_, FromLeader::Delete(_)));
+        let deletes = |it: &Command| matches!(it, Command::Send(_, FromLeader::Delete(..)));
         scenario.happen(Event::Tick).iter().any(deletes)
     };
     assert!(!is_deleted(&mut scenario));

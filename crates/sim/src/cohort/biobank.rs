@@ -208,11 +208,6 @@ fn night(token: &str, ranges: u32) -> JobSpec {
     }
 }
 
-fn begin(blobs: &[BasePart]) -> StoreChange {
-    let ids = blobs[0].blob.0..blobs[0].blob.0 + blobs.len() as u64;
-    StoreChange::Begin { ids, members: Members::default(), sources: Vec::new() }
-}
-
 impl World {
     /// A worker lists some of the new files, and takes the time to hash them if it is asked to.
     pub(crate) fn list_arrived(&mut self, node: usize, number: u64, options: &AdoptOptions) {
@@ -276,21 +271,13 @@ impl World {
             let blobs =
                 lay(Held::Batch(records.into()), count * LEDGER_BYTES, count * PILEUP_BYTES);
             let files = batch.iter().filter_map(MemberKey::of).collect();
-            changes.push(begin(&blobs));
-            changes.push(StoreChange::Append {
-                first,
-                files,
-                blank: Members::default(),
-                blobs,
-                names: Vec::new(),
-            });
+            changes.push(StoreChange::Append { first, files, blank: Members::default(), blobs });
         }
         let members = Members::from(0..files.len() as u32);
         let summary =
             Summary { members: members.clone(), sum: sum_of(&totals(mapped.iter())), fresh: None };
         let (summaries, summary_key) =
             (lay(Held::Summary(summary), LEDGER_BYTES, SUMMARY_BYTES), ContentHash::of(&[0]));
-        changes.push(begin(&summaries));
         let version = Version {
             job: Some(job),
             twin: None,

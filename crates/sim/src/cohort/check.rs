@@ -418,18 +418,20 @@ impl World {
     /// Describes what a cluster at rest should have erased or merged.
     pub(crate) fn leftover_in_stores(&self) -> Option<String> {
         let stores = &self.checker.stores;
-        let needed = self.files_needed_by(stores.kept.iter());
-        let reprieved = self.files_needed_by(stores.kept.union(&stores.expired));
+        // No run takes the seven days for which an expired version is only hidden.
+        let needed = self.files_needed_by(stores.kept.union(&stores.expired));
         for (node, worker) in
             self.nodes.iter().filter_map(|node| Some((node, node.worker.as_ref()?)))
         {
             for blob in worker.disk.blobs.iter().chain(&worker.disk.trash) {
-                let needed = if worker.disk.blobs.contains(blob) { &needed } else { &reprieved };
                 let mut files = stores.members_of(*blob).map(|(_, file)| file);
                 if let Some(file) = files.find(|file| !needed.contains(&(&file.name, file.bytes))) {
                     return Some(format!("{} still has {file:?} in blob {blob}", node.name));
                 }
             }
+        }
+        if let Err(broken) = self.quorum.meta.check_invariants() {
+            return Some(broken);
         }
         let most = self.quorum.meta.stores.values().map(|store| store.batches().len()).max()?;
         (most > 8).then(|| format!("a few dozen members are still in {most} batches"))

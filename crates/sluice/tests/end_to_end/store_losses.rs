@@ -166,27 +166,55 @@ fn an_expired_version_outlasts_the_erasure_of_somebody_who_was_only_in_its_batch
     last.reads_back(&sandbox);
 }
 
-/// This is expected to fail: see the known issues.
 #[test]
-#[should_panic = "another's erasure has emptied the trash"]
-fn a_dropped_file_stays_in_the_trash_when_somebody_of_its_batch_withdraws() {
-    let sandbox = Sandbox::with_cluster("--threads 1 --schedulers 1");
+fn an_expired_version_with_a_dropped_file_outlasts_the_erasure_of_somebody_of_its_batch() {
+    let sandbox = Sandbox::with_cluster("--threads 1");
     found(&sandbox, &["Ada", "Clementine", HER]);
     night(&sandbox);
     sandbox.ok(&format!("run {VARIANTS} --samples Clementine -o hers data:cohort"));
     withdraw(&sandbox, "Clementine");
+    sandbox.ok("admin backup backup");
     expire_all_outputs(&sandbox);
-    let with_hers = || files_with(&sandbox, "?", "Clementine.sam");
-    until("the workers have moved her to the trash", || !with_hers().contains("/blobs/"));
-    let trashed = with_hers();
-    assert!(trashed.contains("/trash/"));
+    assert_eq!(store(&sandbox).expired_files, 1);
     sandbox.ok(&format!("data withdraw cohort {HER} --outputs"));
-    until("she is erased", || files_with(&sandbox, "?", HER).is_empty());
-    let is_rewritten = with_hers().lines().any(|file| {
-        let id = file.rsplit('/').next().unwrap().split('-').next().unwrap();
-        !trashed.contains(id)
+    until("the person is erased", || files_with(&sandbox, "?", HER).is_empty());
+    let left = files_with(&sandbox, "?", "Clementine.sam");
+    assert!(left.contains("/blobs/"), "another's erasure has taken the dropped file");
+    wipe_and_restore(&sandbox, "backup");
+    until("the version has a copy", || {
+        let all = sandbox.ok("data ls")["datasets"].take();
+        all.as_array().unwrap().iter().any(|entry| entry["name"] == "job-2" && entry["copies"] != 0)
     });
-    assert!(is_rewritten, "another's erasure has emptied the trash");
+    sandbox.ok("fetch 2 -o again");
+    assert!(sandbox.vcf("again") == sandbox.vcf("hers"));
+}
+
+#[test]
+fn a_dropped_file_leaves_the_store_when_its_hidden_versions_are_purged() {
+    let sandbox = Sandbox::with_cluster("--threads 1 --schedulers 1");
+    found(&sandbox, &["Ada", HER]);
+    night(&sandbox);
+    withdraw(&sandbox, HER);
+    expire_all_outputs(&sandbox);
+    assert_eq!(store(&sandbox).expired_files, 1);
+    sandbox.ok("admin purge");
+    until("it is erased", || files_with(&sandbox, "?", HER).is_empty());
+}
+
+#[test]
+fn an_erasure_reaches_what_a_lost_history_has_put_into_the_trash() {
+    let sandbox = Sandbox::with_cluster("--threads 1");
+    found(&sandbox, &["Ada", HER]);
+    sandbox.ok("admin backup backup");
+    sandbox.ok(&format!("run {VARIANTS} --count-mates-once -o night data:cohort"));
+    sandbox.ok("admin keep-outputs 1s");
+    until("the output is in the trash", || {
+        let files = files_with(&sandbox, "?", HER);
+        files.contains("/trash/") && !files.contains("/blobs/")
+    });
+    wipe_and_restore(&sandbox, "backup");
+    sandbox.ok(&format!("data withdraw cohort {HER}"));
+    until("the person is erased", || files_with(&sandbox, "?", HER).is_empty());
 }
 
 #[test]
@@ -615,7 +643,6 @@ fn end_one_interrupted_job(end: fn(&Sandbox, [&str; 3])) {
 }
 
 #[test]
-#[should_panic = "a part is in the trash"]
 fn a_part_that_is_interrupted_with_its_worker_and_its_leader_goes_with_the_output() {
     end_an_interrupted_job(|sandbox, paused| {
         paused.iter().for_each(|node| sandbox.signal(node, Signal::KILL));
@@ -625,7 +652,6 @@ fn a_part_that_is_interrupted_with_its_worker_and_its_leader_goes_with_the_outpu
 }
 
 #[test]
-#[should_panic = "a part is in the trash"]
 fn a_job_that_is_cancelled_before_its_workers_join_a_new_leader_leaves_no_part() {
     end_an_interrupted_job(|sandbox, [leader, workers @ ..]| {
         sandbox.signal(leader, Signal::KILL);

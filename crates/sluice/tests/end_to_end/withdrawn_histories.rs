@@ -242,14 +242,32 @@ fn a_withdrawal_spares_an_expired_output_that_has_pooled_her_file_in_her_absence
     assert!(parts_in(&sandbox, "trash").contains(&without));
 }
 
-/// This is expected to fail: see the known issues.
 #[test]
-#[should_panic = "an expired output still has her"]
 fn a_withdrawal_erases_an_expired_output_that_has_no_record_of_its_files() {
     let sandbox = with_a_pair();
     let [unrecorded, plain] = ["--count-mates-once", ""].map(|how| part_of_a_job(&sandbox, how));
     expire(&sandbox);
-    sandbox.ok("data withdraw reads Wanda --outputs");
-    until("the other is erased", || !parts_in(&sandbox, "trash").contains(&plain));
-    assert!(!parts_in(&sandbox, "trash").contains(&unrecorded), "an expired output still has her");
+    let done = sandbox.ok("data withdraw reads Wanda --outputs");
+    for job in [1, 2] {
+        let listed = &done["outputs"][job - 1];
+        assert!(listed["job"] == job && listed["expired"] == true && listed["removed"] == true);
+    }
+    until("both are erased", || {
+        let trashed = parts_in(&sandbox, "trash");
+        !trashed.contains(&plain) && !trashed.contains(&unrecorded)
+    });
+}
+
+#[test]
+fn a_withdrawal_lists_an_expired_output_over_paths_and_leaves_it_to_a_purge() {
+    let sandbox = with_a_pair();
+    sandbox.ok(&format!("run {VARIANTS} -o by-path pair.sam"));
+    expire(&sandbox);
+    let done = sandbox.ok("data withdraw reads Wanda --outputs");
+    let listed = &done["outputs"][0];
+    assert!(listed["job"] == 1 && listed["removed"] == false && listed["doubt"].is_string());
+    assert!(!parts_in(&sandbox, "trash").is_empty());
+    sandbox.ok("admin purge");
+    until("it is gone", || parts_in(&sandbox, "trash").is_empty());
+    assert_eq!(sandbox.ok("data withdraw reads Wanda")["outputs"], serde_json::json!([]));
 }

@@ -275,6 +275,7 @@ impl Node {
                     memos: self.memos.held(),
                     trash: store.trashed(),
                     epochs: self.epochs.held(),
+                    labels: store.labels(),
                     ..held
                 }),
             }
@@ -358,6 +359,7 @@ impl Node {
             FromLeader::Export(order) => {
                 self.exports.start(worker.clone(), *order, session.uplink())
             }
+            FromLeader::Label(labelled) => worker.store.expect(labelled),
             FromLeader::Delivered(part) => self.exports.drop_renderings_of(part),
             FromLeader::StopExport(number) => self.exports.stop(number),
             FromLeader::Transfer(order) if worker.storage_slots.obey(&order) => {}

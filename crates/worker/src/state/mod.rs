@@ -86,8 +86,8 @@ pub enum Effect<D: Disk> {
     Stop(TaskKey),
     /// Drop these handles, which may take time, since it deletes their files.
     Drop(Garbage<D>),
-    /// Delete these blobs for good, unless they have other hashes.
-    DeleteBlobs(Vec<(BlobId, Option<ContentHash>)>),
+    /// Delete these blobs for good, unless they have another owner or other hashes.
+    DeleteBlobs(Option<OwnerId>, Vec<(BlobId, Option<ContentHash>)>),
     /// Move these blobs to the trash.
     TrashBlobs(Vec<BlobId>),
     /// Delete these kept runs.
@@ -222,9 +222,9 @@ impl<D: Disk> WorkerState<D> {
             FromLeader::Reuse(job, splits) => self.reuse(job, splits),
             FromLeader::DropKept(files, user) => self.drop_kept_files(&files, user.as_deref()),
             FromLeader::Close(job) => self.close(job),
-            FromLeader::Delete(blobs) => {
+            FromLeader::Delete(owner, blobs) => {
                 self.give_up(blobs.iter().map(|(blob, _)| *blob).collect());
-                self.effects.push_back(Effect::DeleteBlobs(blobs));
+                self.effects.push_back(Effect::DeleteBlobs(owner, blobs));
             }
             FromLeader::Trash(blobs) => {
                 self.give_up(blobs.iter().copied().collect());
@@ -408,7 +408,7 @@ impl<D: Disk> WorkerState<D> {
             Ok(Product::Part(part)) if key.makes_copy => {
                 return self.report(ToLeader::Kept(part.blob));
             }
-            Ok(Product::Part(part)) => Effect::DeleteBlobs(vec![(part.blob, None)]),
+            Ok(Product::Part(part)) => Effect::DeleteBlobs(None, vec![(part.blob, None)]),
         };
         self.effects.push_back(effect);
     }

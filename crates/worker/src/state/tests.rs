@@ -227,7 +227,7 @@ impl Driver {
                 Effect::Drop(Garbage::Job(_)) => "drop job".into(),
                 Effect::Drop(Garbage::Runs(runs)) => format!("drop {} runs", runs.len()),
                 Effect::Drop(Garbage::Output(file)) => format!("drop {file} file"),
-                Effect::DeleteBlobs(blobs) => format!("delete blob {}", blobs[0].0),
+                Effect::DeleteBlobs(_, blobs) => format!("delete blob {}", blobs[0].0),
                 Effect::TrashBlobs(blobs) => format!("trash blob {}", blobs[0]),
                 Effect::DeleteKept(runs) => {
                     format!(
@@ -413,7 +413,7 @@ fn a_part_is_made_again_only_if_its_blob_is_lost() {
 fn deleting_a_blob_stops_its_reduce_and_deletes_what_that_stores_too_late() {
     let mut worker = Driver::new();
     worker.reduce(9);
-    worker.obey(FromLeader::Delete(vec![(BlobId(9), None)]));
+    worker.obey(FromLeader::Delete(None, vec![(BlobId(9), None)]));
     worker.succeed();
     worker.expect(&["start reduce 9", "stop", "delete blob 9", "delete blob 9"]);
 }

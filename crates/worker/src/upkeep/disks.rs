@@ -113,6 +113,7 @@ fn step(worker: &Arc<Worker>, volume: &Volume, may_return: bool) -> bool {
     }
     _ = volume.mend();
     volume.tend_trash(STEP);
+    volume.drop_unused_labels();
     // The caches leave a disk that fills up, but not from under a job.
     if worker.host_for_jobs().folder == volume.scratch()
         && !worker.store.takes_turns(volume)

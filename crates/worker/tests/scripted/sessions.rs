@@ -19,7 +19,7 @@ async fn a_job_runs_from_split_to_part_and_leaves_only_the_part() {
     until("the job's folder is gone", || rig.path("dir/scratch").read_dir().unwrap().count() == 0)
         .await;
     assert_eq!(rig.blob(20), "apple\nfig\n");
-    leader.send(FromLeader::Delete(vec![(part.blob, Some(part.hash))]));
+    leader.send(FromLeader::Delete(None, vec![(part.blob, Some(part.hash))]));
     until("the part is gone", || !rig.path("dir/blobs/20").exists()).await;
 }
 
@@ -60,7 +60,7 @@ async fn a_new_leader_is_told_everything_and_a_restart_keeps_only_blobs() {
     assert_eq!(call.hello.cluster, Some(CLUSTER));
     let mut stranger = call.welcome(CLUSTER + 1).await;
     assert_eq!((&stranger.inventory.jobs, &stranger.inventory.blobs), (&vec![], &vec![BlobId(20)]));
-    stranger.send(FromLeader::Delete(vec![(BlobId(20), None)]));
+    stranger.send(FromLeader::Delete(None, vec![(BlobId(20), None)]));
     assert_eq!(stranger.hear().await, None);
     assert_eq!(rig.blob(20), "fig\n");
 }

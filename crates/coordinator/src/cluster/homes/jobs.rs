@@ -1,27 +1,20 @@
-//! The members and the blob ids of the jobs that work on stores.
-//!
-//! Such a job takes its blobs' ids from runs that are its alone. So the log can name all that it ever
-//! made in a few bytes, committed or not, and an erasure finds it. For that, no blob is made until the
-//! log has its run.
+//! The members and the blobs of the jobs that work on stores.
 
 use crate::cluster::Cluster;
 use crate::cluster::holdings::RangeId;
 use rustc_hash::FxHashMap;
-use sluice_catalog::Change;
-use sluice_catalog::cohort::{Batch, BatchId, MemberKey, Source, StoreChange, StoreId};
-use sluice_protocol::{BlobId, MemberId, Members, Partition};
+use sluice_catalog::blobs::Maker;
+use sluice_catalog::cohort::{Batch, BatchId, MemberKey, StoreId};
+use sluice_protocol::{BlobId, JobId, Lanes, MemberId, Members, Partition};
 use sluice_slots::Flow;
 use std::ops::Range;
 use std::sync::Arc;
 
-/// A run has ids for so many tries at each range.
+/// A label has ids for so many tries at each range.
 const IDS_PER_RANGE: u64 = 16;
 
 pub(super) struct StoreJob {
     store: StoreId,
-    members: Members,
-    sources: Vec<Source>,
-    unused_ids: Range<u64>,
     ranges: FxHashMap<BlobId, Partition>,
     /// The batches whose place its blobs are to take.
     replaced: Vec<Arc<Batch>>,
@@ -39,14 +32,15 @@ impl Cluster {
         let first = state.next_member.max(self.meta.stores[&store].next_member());
         let members = first..first.saturating_add(files.len() as MemberId);
         state.next_member = members.end;
-        let sources = files.iter().copied().map(Source::File).collect();
-        self.begin_store_job(flow, store, &members.clone().into(), sources);
+        let lanes = self.meta.lanes_of_keys(store, files);
+        self.begin_store_job(flow, store, &members.clone().into(), lanes, None);
         members
     }
 
     /// Notes that a flow makes one batch of these members, in place of some others.
     pub fn begin_merge(&mut self, flow: Flow, store: StoreId, members: &Members, old: &[BatchId]) {
-        self.begin_store_job(flow, store, members, Vec::new());
+        let lanes = self.meta.stores[&store].lanes_of(members);
+        self.begin_store_job(flow, store, members, lanes, None);
         self.note_replaced(flow, store, |batch| old.contains(&batch.id()));
     }
 
@@ -85,51 +79,44 @@ impl Cluster {
         })
     }
 
-    /// Notes that a flow makes blobs for a store, from the records of these members and from other `sources`.
-    pub fn begin_store_job(
+    /// Notes that a flow makes the summaries of these members. Those of a `night` may name a withdrawn sample as a change.
+    pub fn begin_version(
         &mut self,
         flow: Flow,
         store: StoreId,
         members: &Members,
-        sources: Vec<Source>,
+        night: Option<JobId>,
+        names_withdrawn: bool,
     ) {
-        let (members, ranges) = (members.clone(), FxHashMap::default());
-        self.homes.jobs.insert(
-            flow,
-            StoreJob { store, members, sources, unused_ids: 0..0, ranges, replaced: Vec::new() },
-        );
-        self.reserve_part_ids(flow);
+        let lanes = match night {
+            Some(job) => self.meta.lanes_of(job).cloned(),
+            None => self.meta.stores[&store].lanes_of(members),
+        };
+        self.begin_store_job(flow, store, members, lanes, night.filter(|_| names_withdrawn));
+    }
+
+    fn begin_store_job(
+        &mut self,
+        flow: Flow,
+        store: StoreId,
+        members: &Members,
+        lanes: Option<Lanes>,
+        night: Option<JobId>,
+    ) {
+        let job = StoreJob { store, ranges: FxHashMap::default(), replaced: Vec::new() };
+        self.homes.jobs.insert(flow, job);
+        let ranges = self.meta.stores.get(&store).map_or(1, |store| store.range_count());
+        let maker = Maker::Step { store, members: members.clone(), night };
+        self.begin_parts(flow, IDS_PER_RANGE * u64::from(ranges), lanes, maker);
     }
 
     /// The id for a blob that a flow is about to make of a partition, unless it must wait for the log.
     pub fn new_part_id(&mut self, flow: Flow, partition: Partition) -> Option<BlobId> {
-        self.reserve_part_ids(flow);
-        let Some(job) = self.homes.jobs.get(&flow) else { return Some(BlobId(self.fresh_id())) };
-        let is_its_run = |change: &Change| {
-            matches!(change, Change::Store(_, change)
-                if matches!(&**change, StoreChange::Begin { ids, .. } if ids.end == job.unused_ids.end))
-        };
-        if self.proposed().any(is_its_run) {
-            return None;
+        let blob = self.next_part_id(flow)?;
+        if let Some(job) = self.homes.jobs.get_mut(&flow) {
+            job.ranges.insert(blob, partition);
         }
-        let job = self.homes.jobs.get_mut(&flow)?;
-        let blob = BlobId(job.unused_ids.next()?);
-        job.ranges.insert(blob, partition);
         Some(blob)
-    }
-
-    fn reserve_part_ids(&mut self, flow: Flow) {
-        let Some(job) = self.homes.jobs.get_mut(&flow).filter(|job| job.unused_ids.is_empty())
-        else {
-            return;
-        };
-        let ranges = self.meta.stores.get(&job.store).map_or(1, |store| store.range_count());
-        let count = IDS_PER_RANGE * u64::from(ranges);
-        let first = self.term.fresh_ids(count);
-        job.unused_ids = first..first + count;
-        let (ids, members) = (job.unused_ids.clone(), job.members.clone());
-        let begin = StoreChange::Begin { ids, members, sources: job.sources.clone() }.of(job.store);
-        self.propose(begin, None);
     }
 
     /// The range for which a flow has made a blob, if it works on a store.

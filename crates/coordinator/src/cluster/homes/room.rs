@@ -56,6 +56,10 @@ impl Cluster {
         if std::mem::replace(&mut self.homes.is_cramped, is_cramped) != is_cramped {
             self.homes.review_all();
         }
+        let is_short = |id| self.workers[id].is_staying() && !self.is_roomy(id);
+        if is_cramped || self.workers.ids().any(is_short) {
+            self.give_up_a_hidden_version();
+        }
     }
 
     /// The size of one copy of all stores.

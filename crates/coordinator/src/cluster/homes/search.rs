@@ -8,8 +8,11 @@ use crate::cluster::Cluster;
 use crate::cluster::examinations::Examined;
 use crate::tuning::RECORD_HOLDERS_EVERY;
 use sluice_catalog::Change;
+use sluice_catalog::blobs::{BlobChange, Maker};
 use sluice_catalog::cohort::{Store, StoreChange};
-use sluice_protocol::{BlobId, ContentHash, Finding, LEDGER, LabelledBlob, Question, Time};
+use sluice_protocol::{
+    BlobId, ContentHash, Finding, LEDGER, LabelledBlob, Question, Time, id_ranges,
+};
 use sluice_slots::NodeId;
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -60,6 +63,7 @@ impl Cluster {
             && let Some(change) = self.meta.stores.values().find_map(|store| self.best_find(store))
         {
             tracing::info!("a cohort store takes in a batch that was set aside");
+            self.record_labels_of_find(&change);
             self.propose(change, None);
         }
         let mut trashed = self.unknown_in_trashes();
@@ -70,6 +74,21 @@ impl Cluster {
             blobs.retain(|blob| listed.insert(*blob));
             blobs.sort_unstable();
             self.ask_for_labels(worker, blobs);
+        }
+    }
+
+    /// Has the log take over the label that a batch which was found has on its workers.
+    fn record_labels_of_find(&mut self, find: &Change) {
+        let &Change::Store(store, _) = find else { return };
+        for ids in id_ranges(find.store_blobs().iter().map(|part| part.blob)) {
+            let first = BlobId(ids.start);
+            let mut workers = self.replicas.all_with(first).chain(self.trashes_with(first));
+            let label = workers.find_map(|worker| self.labels.of(first, worker).cloned());
+            drop(workers);
+            if let Some(label) = label {
+                let maker = Maker::Step { store, members: Default::default(), night: None };
+                self.propose(Change::Blobs(BlobChange::Begin { ids, label, maker }), None);
+            }
         }
     }
 

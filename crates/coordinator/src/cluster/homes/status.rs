@@ -49,10 +49,13 @@ impl StoreSurvey {
         let lost = cluster.lost_members(store).intersection(store.current()).len();
         let (files, files_to_erase) = (store.current().len(), store.unneeded().len());
         let returned = cluster.returned_members(store).len();
+        let expired = store.expired_members();
         let counted =
             store.held().difference(store.forgotten()).difference(&store.resting_originals());
+        let counted = counted.difference(&expired);
         let workers = cluster.workers.ids().filter(|_| store.has_erased());
         let set_aside = workers.flat_map(|worker| cluster.set_aside(worker));
+        let unknown_trash = if store.has_erased() { cluster.trash_of_lost_histories() } else { 0 };
         let with_forgotten = store.batches_of(store.forgotten()).flat_map(|batch| &batch.blobs);
         let wanted_copies = Copies::kept_on(cluster.store_copies(), machines);
         let fewest = self.of(cluster, store.id).values().map(|(copies, _)| *copies).min();
@@ -62,12 +65,13 @@ impl StoreSurvey {
             files: (files - lost) as u64,
             lacking_files: (store.lacking_files() + lost) as u64,
             former_files: (counted.len() - files - files_to_erase) as u64,
+            expired_files: expired.len() as u64,
             files_to_erase: (files_to_erase + returned + store.to_carve().count()) as u64,
             summary_to_erase: store.head_is_stale(),
             // Only the jobs know these two.
             erasure_waits_for: None,
             is_merge_due: false,
-            set_aside_blobs: (set_aside.count() + with_forgotten.count()) as u64,
+            set_aside_blobs: (set_aside.count() + unknown_trash + with_forgotten.count()) as u64,
             workers_to_catch_up: down.cloned().collect(),
             batches: store.batches().len() as u64,
             bytes: cluster.homes.stores[&store.id].bytes,

@@ -7,7 +7,7 @@ use crate::job::RunningJob;
 use crate::job::goal::{Append, Goal, NewSummaries, Sponsor, Step, Work};
 use crate::job::policy::sites;
 use crate::tuning::{MAX_BATCH_MEMBERS, MAX_ROUND_BYTES};
-use sluice_catalog::cohort::{BatchId, MemberKey, Source, Store, StoreId, Version};
+use sluice_catalog::cohort::{BatchId, MemberKey, Store, StoreId, Version};
 use sluice_protocol::{
     Baseline, BatchLabel, CohortUse, CopyOrder, DataFile, JobId, JobPlan, JobSpec, LEDGER,
     LabelRules, MemberId, Members, Refusal, Reuse, ReviewOrder,
@@ -49,8 +49,8 @@ impl Order<'_> {
     /// Makes a batch of these files, each of which has a hash.
     pub fn append(self, cluster: &mut Cluster, files: Vec<DataFile>) -> RunningJob {
         let keys = Vec::from_iter(files.iter().filter_map(MemberKey::of));
-        self.build(cluster, files.clone(), |cluster, flow, store| {
-            Work::Append(Append::new(cluster.begin_append(flow, store, &keys).start, keys, files))
+        self.build(cluster, files, |cluster, flow, store| {
+            Work::Append(Append::new(cluster.begin_append(flow, store, &keys).start, keys))
         })
     }
 
@@ -94,9 +94,8 @@ impl Order<'_> {
         let night = if let Sponsor::Night { job, .. } = self.sponsor { Some(job) } else { None };
         self.build(cluster, Vec::new(), |cluster, flow, store| {
             let version = NewSummaries { order, cohort, earlier, review: None };
-            let sources =
-                Vec::from_iter(night.filter(|_| version.names_withdrawn()).map(Source::Night));
-            cluster.begin_store_job(flow, store, &version.order.members, sources);
+            let members = &version.order.members;
+            cluster.begin_version(flow, store, members, night, version.names_withdrawn());
             Work::Version(Box::new(version))
         })
     }

@@ -71,6 +71,7 @@ impl Fixture {
         let name = format!("w{}", self.cluster.workers().len());
         let inventory = Inventory {
             failed_disks: 0,
+            labels: Vec::new(),
             rack: rack.map(String::from),
             port_rate,
             unfinished: Vec::new(),

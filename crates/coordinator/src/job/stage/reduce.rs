@@ -192,7 +192,6 @@ impl Stage {
             let Some(blob) = cx.cluster.new_part_id(cx.job.flow(), partition) else {
                 return cx.reconcile_in(Duration::ZERO);
             };
-            cx.cluster.note_ordered_part(blob, reducer);
             let task = self.last_task(cx, partition, blob);
             cx.job.trace.reducing(partition, cx.job.elapsed_s(began));
             (TaskId::Reduce(blob), FromLeader::Reduce(job, task))

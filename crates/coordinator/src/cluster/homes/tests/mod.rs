@@ -6,7 +6,7 @@ mod rig;
 use super::review::BLOBS_PER_RANGE;
 use crate::tuning::REVIEW_HOMES_EVERY;
 use rand::{Rng, SeedableRng, rngs::StdRng};
-use rig::{BLOB_BYTES, Rig, STORE, Spent, keys};
+use rig::{BLOB_BYTES, Rig, STORE, Spent, file, keys};
 use sluice_catalog::Change;
 use sluice_catalog::cohort::{MemberKey, StoreChange};
 use sluice_protocol::{BasePart, Failure, JobId, Setting, StoreRoom};
@@ -153,6 +153,7 @@ fn a_range_whose_homes_have_each_lost_another_blob_is_whole_again_at_once() {
 fn an_erasure_reaches_merged_batches_moved_copies_orphans_and_a_worker_that_was_down() {
     let mut rig = Rig::new(4, 2, RANGES as u16);
     let flow = Flow::Job(JobId(1));
+    rig.edit(vec![file("hers")], Vec::new());
     rig.cluster.begin_append(flow, STORE, &keys("hers"));
     let mut hers = rig.make(flow);
     rig.elect(rig.cluster.meta.clone(), false);
@@ -198,6 +199,7 @@ fn what_a_cold_start_has_set_aside_goes_with_its_store() {
 #[test]
 fn what_a_cold_start_has_set_aside_goes_when_its_own_file_is_dropped_and_not_before() {
     let (mut rig, flow) = (Rig::filled(4, 2), Flow::Job(JobId(1)));
+    rig.edit(vec![file("hers")], Vec::new());
     rig.cluster.begin_append(flow, STORE, &keys("hers"));
     let orphans = rig.make(flow);
     rig.elect(rig.cluster.meta.clone(), true);
@@ -252,10 +254,7 @@ fn the_blobs_of_a_job_that_is_stopped_wait_for_its_commit() {
     let (first, blobs) =
         (rig.cluster.begin_append(flow, STORE, &keys("new")).start, rig.make(flow));
     let (files, blank) = (vec![MemberKey([0; 16])], Default::default());
-    rig.cluster.propose(
-        StoreChange::Append { first, files, blank, blobs, names: Vec::new() }.of(STORE),
-        None,
-    );
+    rig.cluster.propose(StoreChange::Append { first, files, blank, blobs }.of(STORE), None);
     rig.cluster.close_flow(flow);
     rig.cluster.sweep();
     rig.settles_at(3);

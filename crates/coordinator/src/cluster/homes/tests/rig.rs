@@ -38,6 +38,8 @@ pub struct Rig {
     pub spent: Spent,
     /// On how many workers a job computes each blob.
     pub makers: usize,
+    /// Those of all blobs, which every worker lists.
+    labels: Vec<sluice_protocol::LabelledIds>,
 }
 
 /// The leader's real time.
@@ -49,7 +51,7 @@ pub struct Spent {
     pub longest_change: Duration,
 }
 
-fn file(name: &str) -> DataFile {
+pub fn file(name: &str) -> DataFile {
     DataFile::new(
         name.into(),
         1,
@@ -87,8 +89,14 @@ impl Rig {
         let (settings, policies, seed, now) = Default::default();
         let cluster =
             Cluster::new(LeaderInit { term: 1, meta, settings, policies, seed, now, unix_ms: 0 });
-        let mut rig =
-            Rig { cluster, workers: Vec::new(), sent: 0, spent: Spent::default(), makers: 1 };
+        let mut rig = Rig {
+            cluster,
+            workers: Vec::new(),
+            sent: 0,
+            spent: Spent::default(),
+            makers: 1,
+            labels: Vec::new(),
+        };
         (0..workers).for_each(|worker| rig.add_worker(worker % racks));
         let (key, summary_key) = Default::default();
         let grid = (2..ranges).map(|cut| cut.to_be_bytes().into()).collect();
@@ -132,6 +140,7 @@ impl Rig {
             rack: Some(worker.rack.to_string()),
             free_bytes: worker.free_bytes(),
             failed_disks: worker.failed_disks,
+            labels: self.labels.clone(),
             ..Inventory::default()
         });
         let hello =
@@ -207,6 +216,7 @@ impl Rig {
                 self.workers[index].blobs.insert(blob);
                 cluster.replicas.add(blob, home);
             }
+            self.labels.extend(cluster.meta.label_of(blob).filter(|_| range == 0));
             cluster.keep_blob(blob, BLOB_BYTES, hash, flow);
             assert!(cluster.is_confirmable(blob) || cluster.copy(blob, flow, Purpose::OutputCopy));
             parts.push(BasePart { blob, bytes: BLOB_BYTES, hash });
@@ -230,10 +240,7 @@ impl Rig {
         let (files, blank) = (keys(name), Members::default());
         let (first, blobs) =
             (self.cluster.begin_append(flow, STORE, &files).start, self.make(flow));
-        self.change(
-            StoreChange::Append { first, files, blank, blobs: blobs.clone(), names: Vec::new() }
-                .of(STORE),
-        );
+        self.change(StoreChange::Append { first, files, blank, blobs: blobs.clone() }.of(STORE));
         self.cluster.close_flow(flow);
         blobs
     }
@@ -341,7 +348,7 @@ impl Rig {
             FromLeader::Trash(blobs) => {
                 worker.trash.extend(blobs.into_iter().filter(|blob| worker.blobs.remove(blob)))
             }
-            FromLeader::Delete(blobs) => {
+            FromLeader::Delete(_, blobs) => {
                 for (blob, _) in blobs {
                     worker.blobs.remove(&blob);
                     worker.trash.remove(&blob);

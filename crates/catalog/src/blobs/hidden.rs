@@ -1,0 +1,95 @@
+//! The outputs that have expired in the last seven days.
+//!
+//! The blobs of such an output lie in the workers' trash, from where a restore brings them back. So it stays in the
+//! catalog for as long, though no user sees it: a version keeps its members in the store, and no erasure of others
+//! unlinks any of its blobs. A withdrawal of somebody whom it holds removes it.
+
+use super::spans::blobs_of;
+use super::{Departure, Standing};
+use crate::{Entry, MetaState, Origin};
+use serde::{Deserialize, Serialize};
+use sluice_protocol::{Attachment, BlobId, JobId, KEEP_TRASH, Lanes, OnDemand, id_ranges};
+use std::ops::Range;
+use std::time::Duration;
+
+/// What is kept of an output that has expired.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Hidden {
+    pub user: String,
+    pub lanes: Lanes,
+    /// Whether it has samples of files that were given by their paths, which have no lanes.
+    pub has_other_samples: bool,
+    /// Its own blobs, and those of the options that were uploaded for it.
+    ids: Vec<Range<u64>>,
+    /// For how long it has been hidden at least, once any time has been logged.
+    age: Option<Duration>,
+}
+
+impl MetaState {
+    pub fn hidden_outputs(&self) -> impl Iterator<Item = (JobId, &Hidden)> {
+        self.blobs.hidden.iter().map(|(job, hidden)| (*job, hidden))
+    }
+
+    pub(crate) fn is_hidden(&self, blob: BlobId) -> bool {
+        let mut ids = self.blobs.hidden.values().flat_map(|hidden| &hidden.ids);
+        ids.any(|ids| ids.contains(&blob.0))
+    }
+
+    /// The lanes that an output holds. A version of chosen samples keeps all of their files, whoever else is in those.
+    fn lanes_in_output(&self, job: JobId) -> Lanes {
+        let record = self.jobs.get(&job);
+        let is_subset = record.is_some_and(|record| record.spec.program.labels.is_subset);
+        let version = self.version_of(job).filter(|_| is_subset);
+        let kept = version.and_then(|(store, version)| store.lanes_of(&version.members));
+        kept.or_else(|| self.lanes_of(job).cloned()).unwrap_or_default()
+    }
+
+    /// Hides an output that is about to expire. A version that holds up the erasure of a withdrawn lane is removed instead.
+    pub(crate) fn hide(&mut self, job: JobId, output: &Entry) -> Departure {
+        let lanes = self.lanes_in_output(job);
+        if self.version_of(job).is_some() && self.blobs.erasures.is_any_withdrawn(&lanes) {
+            return Departure::Removed;
+        }
+        let mut ids = id_ranges(blobs_of(&output.dataset.files));
+        let mut has_other_samples = false;
+        if let Origin::Job { program, .. } = &output.origin {
+            has_other_samples = program.labels.naming.is_some() && !output.input_paths.is_empty();
+            for Attachment { dataset: name, .. } in &program.attachments {
+                let own =
+                    self.datasets.get(name).filter(|_| !name.starts_with(OnDemand::DATASET_PREFIX));
+                ids.extend(own.into_iter().flat_map(|own| id_ranges(blobs_of(&own.dataset.files))));
+            }
+        }
+        ids.extend(self.blobs.end_output(job, Departure::Expired));
+        let user = output.owner.clone();
+        self.blobs.hidden.insert(job, Hidden { user, lanes, has_other_samples, ids, age: None });
+        Departure::Expired
+    }
+
+    /// Follows a [`Change::Elapsed`](crate::Change::Elapsed).
+    pub(crate) fn age_hidden_outputs(&mut self, elapsed: Duration) {
+        for Hidden { age, .. } in self.blobs.hidden.values_mut() {
+            *age = Some(age.map_or(Duration::ZERO, |age| age.saturating_add(elapsed)));
+        }
+        self.end_hiding(|_, hidden| hidden.age > Some(KEEP_TRASH));
+    }
+
+    pub(super) fn end_hiding(&mut self, ends: impl Fn(JobId, &Hidden) -> bool) {
+        for (job, _) in self.blobs.hidden.extract_if(.., |job, hidden| ends(*job, hidden)) {
+            self.stores.values_mut().for_each(|store| store.end_hiding(job));
+            self.blobs.removals += 1;
+        }
+    }
+
+    pub(super) fn remove_hidden_outputs(&mut self, withdrawn: &Lanes) {
+        let removed =
+            self.blobs.hidden.values().filter(|hidden| hidden.lanes.intersects(withdrawn));
+        for ids in Vec::from_iter(removed.flat_map(|hidden| hidden.ids.iter().cloned())) {
+            self.blobs.turn(ids, |span| {
+                matches!(span.standing, Standing::GivenUp | Standing::InDoubt)
+                    .then_some(Standing::Erased)
+            });
+        }
+        self.end_hiding(|_, hidden| hidden.lanes.intersects(withdrawn));
+    }
+}
