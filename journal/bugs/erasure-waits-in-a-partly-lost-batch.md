@@ -6,9 +6,8 @@
 
 **Cause.** A batch is rewritten in all of its ranges or in none.
 
-**Fix.** None. Striking her would leave her pileups in the other ranges just the same. Dropping the batch would destroy the others' pileups if the missing disks are only late, and their files may be archived.
-It would take a batch whose ranges have different members, which the catalog cannot describe.
+**Fix.** [Each range is rewritten alone](../pileups-by-person.md#a-batch-that-is-partly-lost), and a lost blob stays in the batch as it is. Dropping the batch would destroy the others' pileups if the missing disks are only late.
 
 The same review noted that the store shows 0 copies until a night. That figure is true, since some of the store is on no worker until the night has taken those files in again.
 
-**Tests.** `an_erasure_in_a_batch_that_is_partly_lost_ends_without_a_night` is expected to fail. `a_night_mends_a_batch_that_is_partly_lost_and_lets_its_erasure_end` shows the way out.
+**Tests.** `an_erasure_in_a_batch_that_is_partly_lost_ends_without_a_night` and the two tests after it.

@@ -10,5 +10,5 @@
 
 **Test.** `a_night_without_her_line_does_not_ask_for_the_archived_file` and `a_night_between_two_withdrawals_does_not_ask_for_the_archived_file`.
 
-**Still open.** A line of hers for the whole file also gives her any reads without a group, and that is among the premises of the map. Without the line they differ. To leave it out of them would change the premises that earlier outputs have recorded, so it was not tried.
-`a_night_without_her_line_for_the_whole_file_does_not_ask_for_it` is expected to fail.
+**What was left.** A line for the whole file also gave the withdrawn sample any reads without a group, and without the line the note's hash differed. [A note now says what became of each read group](../pileups-by-person.md),
+and `a_night_without_her_line_for_the_whole_file_does_not_ask_for_it` passes.

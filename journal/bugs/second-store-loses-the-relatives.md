@@ -11,4 +11,4 @@ This replaces the catalog's guess at which members go by their headers. Giving e
 
 **Cost.** The other ranges wait for one small task.
 
-**What cannot be fixed.** A store that has counted her under one label with another person, as a pooled one does, has only their sums. Without the file nothing tells her share, so the sums must go with her.
+**What was left.** A store that had counted two people under one label, as a pooled one does, had only their sums. [Stores now keep them apart](../pileups-by-person.md).

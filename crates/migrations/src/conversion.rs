@@ -63,7 +63,7 @@ fn carry_without(old: &impl Serialize, fields: &[(Name, Name)]) -> Result<Value>
 pub fn catalog(old: &v7::MetaState) -> Result<MetaState> {
     let files = files::Files::new(old);
     let persons = persons::Persons::new(old);
-    let stores = stores::Stores::new(old, &persons);
+    let stores = stores::Stores::new(old);
     let blobs = blobs::Blobs::new(old);
     let jobs = jobs::Jobs::new(old);
     let links = links::Links::new(old);

@@ -1,25 +1,87 @@
 //! Converts the cohort stores.
+//!
+//! Earlier releases added up all reads of a column, and did not record which those were. So each store's options must tell.
 
 use crate::conversion::Subject;
-use crate::persons::Persons;
 use crate::value::{Name, Result, Value};
+use serde::Serialize;
+use sluice_catalog::MetaState;
+use sluice_catalog::cohort::{StoreId, Summed, Units};
+use sluice_protocol::{MemberId, Members};
 use sluice_v7 as v7;
+use std::collections::BTreeMap;
+use v7::protocol::NamedBy;
+
+#[derive(Default, Serialize)]
+struct MemberUnits {
+    unusual: BTreeMap<MemberId, Units>,
+    summed: Members,
+}
 
 /// Edits a struct or an enum of this name wherever it occurs, also in workers' files.
-pub fn reshape(_name: Name, _new: &mut Value) -> Result<()> {
-    Ok(())
-}
-
-#[allow(dead_code, reason = "nothing has changed yet")]
-pub struct Stores<'a> {
-    old: &'a v7::MetaState,
-    persons: &'a Persons<'a>,
-}
-
-impl<'a> Stores<'a> {
-    pub fn new(old: &'a v7::MetaState, persons: &'a Persons<'a>) -> Stores<'a> {
-        Stores { old, persons }
+pub fn reshape(name: Name, new: &mut Value) -> Result<()> {
+    match name {
+        "Store" => new.set("units", &MemberUnits::default()),
+        _ => Ok(()),
     }
 }
 
-impl Subject for Stores<'_> {}
+pub struct Stores<'a> {
+    old: &'a v7::MetaState,
+}
+
+/// What the latest job that wrote to a store has said of its columns.
+#[derive(PartialEq)]
+enum Columns {
+    ByHeaders,
+    BySheet,
+    PooledOrUnknown,
+}
+
+fn columns_of(store: &v7::cohort::Store) -> Columns {
+    let program = &store.spec.program;
+    // The options are JSON, unless they were too large for the catalog.
+    let is_unpooled = program.options.contains(r#""pooled":false"#) || store.spec.stands_for_input;
+    match program.labels.names {
+        NamedBy::Sheet(_) => Columns::BySheet,
+        _ if !is_unpooled => Columns::PooledOrUnknown,
+        NamedBy::Files => Columns::ByHeaders,
+        NamedBy::Unrecorded if program.options.contains(r#""sample_sheet":null"#) => {
+            Columns::ByHeaders
+        }
+        NamedBy::Unrecorded => Columns::BySheet,
+    }
+}
+
+impl<'a> Stores<'a> {
+    pub fn new(old: &'a v7::MetaState) -> Stores<'a> {
+        Stores { old }
+    }
+
+    fn how_summed(&self, store: &v7::cohort::Store) -> Option<Summed> {
+        // Of two sheets, one may have joined people whom the other has put on record.
+        let is_rival = |other: &v7::cohort::Store| {
+            let names = other.spec.program.labels.names;
+            other.id != store.id
+                && other.dataset == store.dataset
+                && columns_of(other) == Columns::BySheet
+                && (names == NamedBy::Unrecorded || names != store.spec.program.labels.names)
+        };
+        match columns_of(store) {
+            Columns::ByHeaders => None,
+            Columns::BySheet if !self.old.stores.values().any(is_rival) => Some(Summed::ByPerson),
+            Columns::BySheet | Columns::PooledOrUnknown => Some(Summed::Wholly),
+        }
+    }
+}
+
+impl Subject for Stores<'_> {
+    fn finish(&self, new: &mut MetaState) -> Result<()> {
+        for store in self.old.stores.values() {
+            if let Some(how) = self.how_summed(store) {
+                new.note_summed(StoreId(store.id.0), how);
+            }
+        }
+        Ok(())
+    }
+}

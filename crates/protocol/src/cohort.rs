@@ -268,7 +268,8 @@ pub enum Review {
         /// Those that it can [copy](CohortStep::Carve).
         renamed: Members,
     },
-    /// These were copied, and only their files can tell whether others have the same reads. The task's blob is of no use.
+    /// These will do only if their files are gone. Each adds up reads that have since been given to different persons, or
+    /// is a copy of which only its file can tell whether another has the same reads. The task's blob is of no use.
     Doubtful(Members),
     /// The version is sound.
     Sound(Box<Findings>),

@@ -86,6 +86,11 @@ impl Store {
         &self.carvings.carved
     }
 
+    /// The member from which that of a file with this key is to be carved.
+    pub(super) fn original_for(&self, key: &MemberKey) -> Option<MemberId> {
+        self.carvings.originals.get(key).map(|original| original.member)
+    }
+
     pub(super) fn originals(&self) -> Members {
         self.carvings.originals.values().map(|original| original.member).collect()
     }
@@ -120,6 +125,7 @@ impl Store {
         let mut originals = std::mem::take(&mut self.carvings.originals);
         for original in originals.values_mut() {
             if let Some((key, marks)) = original.next.take_if(|(key, _)| carved.contains_key(key)) {
+                self.units.inherit(carved[&key], original.member);
                 (original.member, original.withdrawn) = (carved[&key], marks);
             }
         }
@@ -136,6 +142,13 @@ impl Store {
         inherit(&mut self.blank);
         inherit(&mut self.to_renew);
         inherit(&mut self.carvings.carved);
+        for (copy, original) in copies.iter().zip(originals.iter()) {
+            self.units.inherit(copy, original);
+        }
+    }
+
+    pub(super) fn abandon_originals(&mut self, members: &Members) {
+        self.carvings.originals.retain(|_, original| !members.contains(original.member));
     }
 
     /// Lets go of the originals whose files have a member, or have left the data set and are not `awaited`.

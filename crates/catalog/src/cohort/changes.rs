@@ -3,7 +3,7 @@
 
 use super::lifetime::Release;
 use super::{
-    Batch, BatchId, MAX_STORES, MemberKey, Placement, Store, StoreId, Version, cohort_of,
+    Batch, BatchId, MAX_STORES, MemberKey, Placement, Store, StoreId, Units, Version, cohort_of,
     dataset_of,
 };
 use crate::blobs::Departure;
@@ -22,8 +22,16 @@ pub enum StoreChange {
     /// Makes the store that this job can use. If it exists, this only renews [`Store::spec`].
     Open(Arc<JobSpec>),
     /// Adds a batch. Its members supersede any that their files had.
-    Append { first: MemberId, files: Vec<MemberKey>, blank: Members, blobs: Vec<BasePart> },
+    Append {
+        first: MemberId,
+        files: Vec<MemberKey>,
+        blank: Members,
+        blobs: Vec<BasePart>,
+        /// Those of the members that do not go by their headers.
+        units: Vec<(MemberId, Units)>,
+    },
     /// Replaces some batches by one, or by none if no member is left. Their other members leave the store.
+    /// A batch that is replaced alone may keep some of its blobs, which then still have those members' records.
     Merge { replaced: Vec<BatchId>, members: Members, blobs: Vec<BasePart> },
     /// Makes a new version the head.
     Head(Arc<Version>),
@@ -46,6 +54,8 @@ pub enum StoreChange {
     Renew(Members),
     /// Lets go of members that nothing needs, and whose batch is lost. If that comes back, it is rewritten without them.
     Strike(Members),
+    /// Lets go of members that were to be [carved](Store::to_carve), and of which some ranges are lost.
+    Abandon(Members),
 }
 
 impl StoreChange {
@@ -145,6 +155,7 @@ impl Store {
             }
             let left = batch.members.difference(members);
             self.held = self.held.difference(&left);
+            self.units.forget(&left);
         }
         if !members.is_empty() {
             files.sort_unstable();
@@ -211,7 +222,11 @@ impl MetaState {
                 require(members.difference(&had).is_empty(), "a merge cannot add members")?;
                 let missed = had.difference(members).difference(&store.unneeded());
                 require(missed.is_empty(), "the merge leaves out a member that is needed")?;
-                if members.is_empty() { Ok(()) } else { self.check_new_blobs(store, blobs) }
+                match &old[..] {
+                    _ if members.is_empty() => Ok(()),
+                    [old] => self.check_rewritten_blobs(old, blobs),
+                    _ => self.check_new_blobs(store, blobs),
+                }
             }
             StoreChange::Head(version) => self.check_version(store, version),
             StoreChange::Strike(members) => {
@@ -256,6 +271,15 @@ impl MetaState {
     fn check_new_blobs(&self, store: &Store, blobs: &[BasePart]) -> Result<(), Refusal> {
         require(blobs.len() == store.range_count() as usize, "each range needs one blob")?;
         let are_new = blobs.iter().all(|part| self.may_commit(part.blob));
+        require(are_new, "these blobs were committed before, or are erased")
+    }
+
+    /// A batch that is rewritten alone may keep its blobs of some ranges.
+    fn check_rewritten_blobs(&self, old: &Batch, blobs: &[BasePart]) -> Result<(), Refusal> {
+        require(blobs.len() == old.blobs.len(), "each range needs one blob")?;
+        let new = blobs.iter().zip(&old.blobs).filter(|(new, old)| new != old);
+        let new = Vec::from_iter(new.map(|(part, _)| part.blob));
+        let are_new = !new.is_empty() && new.iter().all(|blob| self.may_commit(*blob));
         require(are_new, "these blobs were committed before, or are erased")
     }
 
@@ -308,7 +332,8 @@ impl MetaState {
                 store.appends.extend([(*first, batch.id().0)]);
                 store.add_batch(batch);
                 match change {
-                    StoreChange::Append { blank, .. } => {
+                    StoreChange::Append { blank, units, .. } => {
+                        store.units.note(units.iter().cloned());
                         store.blank = store.blank.union(&blank.intersection(&members))
                     }
                     StoreChange::Rename { originals, .. } => {
@@ -343,6 +368,7 @@ impl MetaState {
                 store.set_head(last_job, Some(head.into()));
             }
             StoreChange::Strike(members) => store.strike(members),
+            StoreChange::Abandon(members) => store.abandon_originals(members),
             StoreChange::DropHead => store.set_head(last_job, None),
             StoreChange::Retire(members) => {
                 store.finds.forgotten = store.forgotten().difference(members);
@@ -391,6 +417,7 @@ impl MetaState {
             appends: Default::default(),
             carvings: Default::default(),
             finds: Default::default(),
+            units: Default::default(),
             to_renew: Members::default(),
         };
         self.stores.insert(id, store);

@@ -11,7 +11,7 @@ use crate::blobs::Departure;
 use crate::invariants::require;
 use rustc_hash::{FxHashMap, FxHashSet};
 use serde::{Deserialize, Serialize};
-use sluice_protocol::{BasePart, IdMap, JobId, Lanes, MemberId, Members, id_ranges};
+use sluice_protocol::{BasePart, BlobId, IdMap, JobId, Lanes, MemberId, Members, id_ranges};
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
@@ -70,8 +70,11 @@ impl Store {
 
     /// The members that have left the store, and whose records a batch's blobs still have.
     pub fn erased_members_in(&self, blobs: &[BasePart]) -> Members {
-        let written = self.erasures.written.get(blobs[0].blob);
-        written.map(|members| members.difference(&self.held)).unwrap_or_default()
+        // Blobs with consecutive ids were written together. A batch that was partly lost has older ones too.
+        let runs = id_ranges(blobs.iter().map(|part| part.blob)).into_iter();
+        let ends = runs.flat_map(|ids| [ids.start, ids.end - 1]);
+        let written = ends.filter_map(|id| self.erasures.written.get(BlobId(id)));
+        written.fold(Members::default(), |all, members| all.union(&members.difference(&self.held)))
     }
 
     /// The hidden versions, the oldest first, with their members.
@@ -120,6 +123,7 @@ impl Store {
             self.files.erase(member, &key);
         }
         self.held = self.held.difference(members);
+        self.units.forget(members);
         for batch in self.batches.iter_mut().filter(|batch| batch.members.intersects(members)) {
             *batch = batch.without(members);
         }

@@ -18,11 +18,13 @@ mod lifetime;
 mod remade;
 #[cfg(test)]
 mod tests;
+mod units;
 
 pub use changes::{NewVersion, StoreChange};
 pub use erasure::Erasures;
 pub use files::{Coverage, MemberKey};
 pub(crate) use fills::Fills;
+pub use units::{Summed, Units};
 
 use crate::MetaState;
 use serde::{Deserialize, Serialize};
@@ -135,6 +137,7 @@ pub struct Store {
     appends: BTreeMap<MemberId, BlobId>,
     carvings: carving::Carvings,
     finds: found::Finds,
+    units: units::MemberUnits,
     /// The members that are [to be made again](StoreChange::Renew).
     pub to_renew: Members,
 }

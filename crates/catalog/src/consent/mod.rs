@@ -134,6 +134,9 @@ impl MetaState {
                  drop`, and remove the outputs with `sluice data rm`",
             ));
         }
+        if !request.is_confirmed {
+            self.check_withdrawal_costs_nobody(entry, request)?;
+        }
         let mut request = request.clone();
         let names = BTreeSet::from_iter(request.labels.iter().map(|label| name_hash(label)));
         if let Some(job) = request.names_of {
@@ -182,6 +185,23 @@ impl MetaState {
             }
         }
         expired
+    }
+
+    /// One confirmation answers every question, so this one is put together with any other.
+    fn check_withdrawal_costs_nobody(
+        &self,
+        entry: &Entry,
+        request: &Withdraw,
+    ) -> Result<(), Refusal> {
+        let files = &entry.dataset.files;
+        let confirmed = Withdraw { is_confirmed: true, ..request.clone() };
+        let (ruling, preview) = entry.persons.plan_withdrawal(files, &confirmed)?;
+        self.check_stores_can_divide(entry, &ruling, &preview.kept_files).map_err(
+            |cost| match entry.persons.plan_withdrawal(files, request) {
+                Ok(_) => cost,
+                Err(other) => Refusal::conflict(format!("{}. Also, {}", cost.reason, other.reason)),
+            },
+        )
     }
 
     /// Refuses a job by which these names may stand for other reads than a withdrawal would take.

@@ -40,6 +40,11 @@ impl MetaState {
         self.jobs.get(&job).map(|record| &record.reads.lanes)
     }
 
+    /// The lines of an owner's unfinished job that may not be on record.
+    pub fn unrecorded_sheet(&self, job: JobId) -> Option<&Sheet> {
+        self.jobs.get(&job)?.reads.sheet.as_ref()
+    }
+
     /// The lanes that are withdrawn from any data set.
     pub fn withdrawn_lanes(&self) -> Lanes {
         let all = self.datasets.values().map(|entry| entry.persons.withdrawn_lanes());

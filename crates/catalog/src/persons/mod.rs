@@ -24,7 +24,7 @@ pub use listing::Columns;
 pub use recall::Imported;
 pub use record::NameHash;
 pub use sheets::Reading;
-pub use withdrawal::{Held, Ruling};
+pub use withdrawal::{Held, Parting, Ruling};
 
 use record::{FileRecord, Lane};
 use serde::{Deserialize, Serialize};

@@ -7,7 +7,7 @@ use super::editor::{Editor, Numbering};
 use super::record::{Basis, FileRecord, Lane, NameHash, Presence};
 use super::{Persons, Place};
 use serde::{Deserialize, Serialize};
-use sluice_protocol::{DataFile, Lanes, Preview, Refusal, Withdraw, name_hash};
+use sluice_protocol::{DataFile, FilePart, Lanes, Preview, Refusal, Withdraw, name_hash};
 use std::collections::{BTreeMap, BTreeSet};
 
 /// Their hashes go to every worker with each job.
@@ -26,6 +26,14 @@ impl Ruling {
     pub fn names(&self) -> &BTreeSet<NameHash> {
         &self.names
     }
+}
+
+/// What a withdrawal does to the parts of one file that have counted so far.
+#[derive(Debug, Default)]
+pub struct Parting {
+    pub leaving: Vec<FilePart>,
+    /// Only those that are certain to have a column.
+    pub staying: Vec<FilePart>,
 }
 
 /// A withdrawal that is being planned.
@@ -66,6 +74,30 @@ impl Persons {
             leaving.check_names_are_plain()?;
         }
         Ok(leaving.plan())
+    }
+
+    /// Whose each part of a file is that is certain to have a column.
+    pub fn holders_in(
+        &self,
+        file: &DataFile,
+    ) -> impl Iterator<Item = (FilePart, Option<NameHash>)> {
+        self.lanes_in(file).filter(|lane| lane.is_certain()).map(|lane| (lane.part, lane.holder))
+    }
+
+    /// How a withdrawal that has been planned divides one of the data set's files.
+    pub fn parting(&self, ruling: &Ruling, file: &DataFile) -> Parting {
+        let mut parting = Parting::default();
+        let after = self.place_of(file).and_then(|place| ruling.lanes.get(&place));
+        for (before, after) in self.lanes_in(file).zip(after.into_iter().flatten()) {
+            if before.is_withdrawn || !after.is_certain() {
+                continue;
+            }
+            match after.is_withdrawn {
+                true => parting.leaving.push(after.part),
+                false => parting.staying.push(after.part),
+            }
+        }
+        parting
     }
 
     /// Makes a withdrawal. Returns the withdrawn names that this bears on.

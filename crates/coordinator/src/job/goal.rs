@@ -6,13 +6,14 @@
 
 use super::commit::VerifiedOutput;
 use super::input::MapStage;
-use sluice_catalog::cohort::{BatchId, MemberKey, StoreChange, StoreId, Version};
+use sluice_catalog::cohort::{BatchId, MemberKey, StoreChange, StoreId, Units, Version};
 use sluice_catalog::{MetaState, hash_of};
 use sluice_protocol::{
     BasePart, Baseline, BatchLabel, CohortSpec, CohortStep, CohortTask, CopyOrder, Findings, JobId,
     JobReport, LEDGER, Labelling, Member, MemberId, Members, Partition, Review, ReviewOrder,
     Subset, SummaryOrder,
 };
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
 pub(super) enum Goal {
@@ -44,6 +45,9 @@ pub(super) enum Work {
         replaced: Vec<BatchId>,
         members: Members,
         label: BatchLabel,
+        /// The blobs that the new batch takes over from the one that it replaces, since they are lost. The tasks of
+        /// those ranges have no members, and what they write is not used.
+        lost: BTreeMap<Partition, BasePart>,
     },
     /// Some members are copied. The order has a label if that is to erase somebody, and none if it is to rename.
     Carve(Box<CopyOrder>),
@@ -52,6 +56,8 @@ pub(super) enum Work {
 pub(super) struct Append {
     first: MemberId,
     files: Vec<MemberKey>,
+    /// Those of each file, unless they are its header's.
+    units: Vec<Option<Units>>,
     /// What the files were to become when the input was last complete, and a hash of that.
     members: Arc<Vec<Member>>,
     digest: u64,
@@ -108,6 +114,7 @@ impl Goal {
         let Some(step) = self.step() else { return Vec::new() };
         match &step.work {
             Work::Append(_) => Vec::new(),
+            Work::Merge { lost, .. } if lost.contains_key(&range) => Vec::new(),
             Work::Merge { members, .. } => step.blobs_of(meta, members, range),
             Work::Carve(order) => step.blobs_of(meta, &order.members, range),
             Work::Version(version) if range == LEDGER => {
@@ -172,6 +179,9 @@ impl Goal {
             Work::Append(append) => {
                 (CohortStep::Append(append.members.clone()), Members::default())
             }
+            Work::Merge { lost, .. } if lost.contains_key(&range) => {
+                (CohortStep::Merge(Members::default(), BatchLabel::default()), Members::default())
+            }
             Work::Merge { members, label, .. } => {
                 (CohortStep::Merge(members.clone(), label.clone()), members.clone())
             }
@@ -222,10 +232,13 @@ impl Step {
     pub fn commit(&self, output: VerifiedOutput, input: &MapStage) -> StoreChange {
         let blobs = output.into_blobs();
         match &self.work {
-            Work::Append(Append { first, files, .. }) => {
+            Work::Append(Append { first, files, units, .. }) => {
+                let units = (*first..).zip(units);
+                let units =
+                    units.filter_map(|(member, units)| Some((member, units.clone()?))).collect();
                 let blank = (0..files.len() as u32).filter(|file| !input.has_records(*file));
                 let blank = blank.map(|file| first + file).collect();
-                StoreChange::Append { first: *first, files: files.clone(), blank, blobs }
+                StoreChange::Append { first: *first, files: files.clone(), blank, blobs, units }
             }
             Work::Carve(order) => {
                 let first = order.first;
@@ -240,7 +253,9 @@ impl Step {
                     },
                 }
             }
-            Work::Merge { replaced, members, .. } => {
+            Work::Merge { replaced, members, lost, .. } => {
+                let blobs = (0..).zip(blobs).map(|(range, new)| *lost.get(&range).unwrap_or(&new));
+                let blobs = blobs.collect();
                 StoreChange::Merge { replaced: replaced.clone(), members: members.clone(), blobs }
             }
             Work::Version(version) => {
@@ -268,8 +283,8 @@ impl Step {
 }
 
 impl Append {
-    pub fn new(first: MemberId, files: Vec<MemberKey>) -> Append {
-        Append { first, files, members: Arc::default(), digest: 0 }
+    pub fn new(first: MemberId, files: Vec<MemberKey>, units: Vec<Option<Units>>) -> Append {
+        Append { first, files, units, members: Arc::default(), digest: 0 }
     }
 }
 

@@ -18,13 +18,15 @@ pub fn find_misfits(
     let key = summarizer.labelling_key();
     let mut unfit = Vec::new();
     let mut renamed = Vec::new();
+    let mut doubtful = Vec::new();
     if !entries.iter().all(|entry| entry.was_labelled_by(key)) {
         for (member, entry) in batches.members(&order.members)?.iter().zip(entries) {
             if entry.was_labelled_by(key) {
                 continue;
             }
             match summarizer.fit(entry.name, &entry.notes()?, &member.labels) {
-                Fit::AsItIs => {}
+                Fit::Mixed if !order.excused.contains(member.id) => doubtful.push(member.id),
+                Fit::AsItIs | Fit::Mixed => {}
                 Fit::Renamed => renamed.push(member.id),
                 Fit::Unfit => unfit.push(member.id),
             }
@@ -34,13 +36,15 @@ pub fn find_misfits(
         let (unfit, renamed) = (Members::from_iter(unfit), Members::from_iter(renamed));
         return Ok(Some(Review::Relabelled { unfit, renamed }));
     }
-    let doubtful = if job.refuses_equal_inputs() { doubtful(entries, order)? } else { Vec::new() };
+    if job.refuses_equal_inputs() {
+        doubtful.extend(may_repeat_reads(entries, order)?);
+    }
     Ok((!doubtful.is_empty()).then(|| Review::Doubtful(doubtful.into_iter().collect())))
 }
 
 /// The renamed members that may have the same reads as another file of their label. The checksums of a file's
 /// reads depend on its labels, so only its map can tell. Their numbers and their first names do not.
-fn doubtful(entries: &[Entry<'_>], order: &ReviewOrder) -> Result<Vec<MemberId>> {
+fn may_repeat_reads(entries: &[Entry<'_>], order: &ReviewOrder) -> Result<Vec<MemberId>> {
     let mut by_label = BTreeMap::<String, Vec<MemberId>>::new();
     for (member, entry) in order.members.iter().zip(entries) {
         if entry.is_renamed && !order.excused.contains(member) {

@@ -63,6 +63,8 @@ pub trait Schema: Sync {
 pub enum Fit {
     /// It reads the member as it is.
     AsItIs,
+    /// The same, but one unit has several persons' records, so the file is better mapped again.
+    Mixed,
     /// It needs a [copy](Summarizes::copy) under other labels.
     Renamed,
     /// It must map the file.

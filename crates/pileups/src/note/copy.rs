@@ -5,6 +5,7 @@
 use super::Note;
 use crate::input::{LaneMap, LaneUse, Owners, group_of_lane, is_pseudonym, own_sample, pseudonym};
 use crate::options::MapOptions;
+use sluice_mapreduce::Whose;
 use sluice_mapreduce::cohort::{FileCopy, Fit};
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -38,6 +39,16 @@ impl Note {
         lanes.map(|number| (number, &self.lanes.lanes[number])).filter(|(_, lane)| lane.is_counted)
     }
 
+    /// Whether a unit has read groups that have since been given to different persons.
+    fn mixes_persons(&self, owners: Owners<'_>) -> bool {
+        let mut persons = BTreeMap::new();
+        let mut groups = self.head.read_groups.iter().zip(self.lanes.groups());
+        groups.any(|(group, lane)| match owners.whose(Some(group)) {
+            Whose::Person(person) => *persons.entry(lane.unit_name()).or_insert(person) != person,
+            Whose::Withheld | Whose::Unrecorded => false,
+        })
+    }
+
     /// The lane map of a copy that has the `wanted` samples, unless that would take the file.
     fn renamed(&self, mut wanted: LaneMap) -> Option<LaneMap> {
         let mut samples = BTreeMap::new();
@@ -63,8 +74,14 @@ impl Note {
         let wanted = LaneMap::of_job(options, file, groups).ok();
         let is_withheld = |number: usize, lane: &LaneUse| {
             let group = group_of_lane(groups, number);
-            owners.withholds(group, if is_pooled { own_sample(file, group) } else { &lane.sample })
-                || wanted.as_ref().is_some_and(|wanted| !wanted.lanes[number].is_counted)
+            let name = if is_pooled { own_sample(file, group) } else { &lane.sample };
+            // Neither the stored names nor the store's sheet need be as new as the last relabel.
+            match (owners.whose(group), &wanted) {
+                (Whose::Withheld, _) => true,
+                (Whose::Person(_), _) => false,
+                (Whose::Unrecorded, None) => owners.is_withdrawn(name),
+                (Whose::Unrecorded, Some(wanted)) => !wanted.lanes[number].is_counted,
+            }
         };
         let withheld = self.counted().filter(|(number, lane)| is_withheld(*number, lane));
         let units = BTreeSet::from_iter(withheld.map(|(_, lane)| lane.unit_name()));
@@ -79,7 +96,7 @@ impl Note {
                 let sample = if is_pooled { lane.sample.clone() } else { pseudonym(own) };
                 *lane = LaneUse { sample, unit: None, is_counted: false };
             } else if owners.is_withdrawn(&lane.sample) {
-                // The header has the name on another person's reads.
+                // A header or an old sheet has put the name on another person's reads.
                 lane.sample = pseudonym(&lane.sample);
             }
         }
@@ -95,7 +112,8 @@ impl MapOptions<'_> {
         match note.lanes_of(self, file) {
             None => Fit::Unfit,
             Some(wanted) if note.lanes.gives_same_samples(&wanted, note.head.has_rest) => {
-                Fit::AsItIs
+                let owners = Owners::of(&self.choice.rules, file);
+                if note.mixes_persons(owners) { Fit::Mixed } else { Fit::AsItIs }
             }
             Some(wanted) => note.renamed(wanted).map_or(Fit::Unfit, |_| Fit::Renamed),
         }

@@ -271,7 +271,13 @@ impl World {
             let blobs =
                 lay(Held::Batch(records.into()), count * LEDGER_BYTES, count * PILEUP_BYTES);
             let files = batch.iter().filter_map(MemberKey::of).collect();
-            changes.push(StoreChange::Append { first, files, blank: Members::default(), blobs });
+            changes.push(StoreChange::Append {
+                first,
+                files,
+                units: Vec::new(),
+                blank: Members::default(),
+                blobs,
+            });
         }
         let members = Members::from(0..files.len() as u32);
         let summary =

@@ -213,7 +213,9 @@ fn withdrawn_from_a_partly_lost_batch() -> Sandbox {
     let sandbox = with_her_batch("--threads 1");
     stop_workers(&sandbox);
     // Only the ledger has the names of the files.
-    sandbox.shell(&format!("rm $(grep -rlsa {HER}.sam cluster/worker-?/blobs disk-?/blobs)"));
+    sandbox.shell(&format!(
+        "tar -cf lost --xattrs --remove-files $(grep -rlsa {HER}.sam cluster/worker-?/blobs disk-?/blobs)"
+    ));
     sandbox.shell("rm -f cluster/worker-?/trash/* disk-?/trash/*");
     sandbox.restart();
     until("the store misses its files", || store(&sandbox).files == 0);
@@ -234,14 +236,44 @@ fn a_night_mends_a_batch_that_is_partly_lost_and_lets_its_erasure_end() {
     until("she is erased", || her_blobs(&sandbox).is_empty());
 }
 
-/// This is expected to fail: see the known issues.
 #[test]
-#[should_panic = "waited in vain until the other ranges have lost her"]
 fn an_erasure_in_a_batch_that_is_partly_lost_ends_without_a_night() {
     let sandbox = withdrawn_from_a_partly_lost_batch();
-    // An erasure waits for its turn for ten seconds at most.
-    let limit = std::time::Duration::from_secs(15);
-    sluice_testing::until_within(limit, "the other ranges have lost her", || {
+    until("the other ranges have lost her", || {
+        store(&sandbox).files_to_erase == 0 && her_blobs(&sandbox).is_empty()
+    });
+}
+
+#[test]
+fn a_range_that_returns_after_the_rest_was_rewritten_serves_the_others_and_is_erased_too() {
+    let sandbox = withdrawn_from_a_partly_lost_batch();
+    until("the other ranges have lost her", || her_blobs(&sandbox).is_empty());
+    stop_workers(&sandbox);
+    sandbox.shell("tar -xf lost --xattrs && mv cohort/Ada.sam .");
+    sandbox.restart();
+    until("the store has the other's file", || store(&sandbox).files == 1);
+    until("she is erased", || her_blobs(&sandbox).is_empty());
+    let night = sandbox.ok(&format!("run {VARIANTS} --deliver changes --since none data:cohort"));
+    sandbox.ok(&format!("fetch {} -o night", night["job"]));
+    sandbox.ok(&format!("run {VARIANTS} --cluster= -o here Ada.sam"));
+    assert!(sandbox.vcf("night") == sandbox.vcf("here"));
+}
+
+#[test]
+fn an_erasure_from_a_shared_file_ends_though_its_member_is_partly_lost() {
+    let sandbox = Sandbox::with_cluster("--threads 1 --schedulers 1");
+    crate::store_losses::write_family(&sandbox);
+    adopt(&sandbox, &["Ada"]);
+    sandbox.shell(&format!(
+        "sluice run {VARIANTS} --deliver changes data:cohort && sluice data rm job-1"
+    ));
+    until_at_rest(&sandbox, 3);
+    stop_workers(&sandbox);
+    sandbox.shell("rm -f $(grep -rlsa family.sam cluster/worker-?/blobs) cluster/worker-?/trash/*");
+    sandbox.restart();
+    until("the store misses its files", || store(&sandbox).files == 0);
+    sandbox.ok(&format!("data withdraw cohort {HER} --outputs"));
+    until("the other ranges have lost her", || {
         store(&sandbox).files_to_erase == 0 && her_blobs(&sandbox).is_empty()
     });
 }

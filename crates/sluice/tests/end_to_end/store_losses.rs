@@ -281,7 +281,7 @@ fn restoring_a_backup_from_the_middle_of_a_night_destroys_nothing_of_its_output(
     assert_eq!(sandbox.shell("sluice fetch 2 --regions c"), before);
 }
 
-fn write_family(sandbox: &Sandbox) {
+pub fn write_family(sandbox: &Sandbox) {
     let groups = format!("@RG\tID:0\tSM:{HER}\n@RG\tID:1\tSM:Bea\n@RG\tID:2\tSM:Clementine\n");
     let reads = [(100, "C", "\tRG:Z:0"), (200, "G", "\tRG:Z:1"), (300, "G", "\tRG:Z:2")];
     write_reads(sandbox, "cohort/family.sam", &groups, &reads);
@@ -677,4 +677,49 @@ fn a_pooled_store_outlasts_a_withdrawal_from_an_archived_file() {
         );
         status["state"] == "committed"
     });
+}
+
+#[test]
+fn a_sheet_renames_and_joins_the_columns_of_archived_files() {
+    let sandbox = Sandbox::with_cluster("--threads 1 --schedulers 1");
+    write_family(&sandbox);
+    adopt(&sandbox, &["Ada"]);
+    let sheet = |[first, second, third]: [&str; 3]| {
+        let lines = format!("Ada,g\n{first},0\n{second},1\n{third},2\n");
+        sandbox.write("sheet", format!("sample,read_group\n{lines}"));
+        format!("run {VARIANTS} --sample-sheet sheet --overwrite")
+    };
+    let run = sheet([HER, "Bea", "Clementine"]);
+    sandbox.ok(&format!("{run} --deliver changes -o first data:cohort"));
+    sandbox.shell("mkdir archive && mv cohort/*.sam archive");
+    for columns in [["z", "y", "x"], ["sisters", "sisters", "Clementine"], ["x", "y", "y"]] {
+        let run = sheet(columns);
+        let stored = sandbox.ok(&format!("{run} -o night data:cohort"));
+        let here = sandbox.ok(&format!("{run} --cluster= -o here archive"));
+        assert!(sandbox.vcf("night") == sandbox.vcf("here"), "{columns:?}");
+        assert_eq!(stored["report"]["counters"], here["report"]["counters"]);
+        assert_eq!(stored["report"]["reused_files"], 2);
+    }
+}
+
+#[test]
+fn a_withdrawal_asks_before_it_destroys_what_a_store_has_summed_under_one_header_name() {
+    let sandbox = Sandbox::with_cluster("--threads 1 --schedulers 1");
+    write_family(&sandbox);
+    sandbox.shell("sed -i 's/SM:.*/SM:plate/' cohort/family.sam");
+    adopt(&sandbox, &["Ada"]);
+    let pooled = format!("run {VARIANTS} --pooled --deliver changes --since none data:cohort");
+    sandbox.ok(&pooled);
+    sandbox.write("sheet", format!("sample,read_group\nAda,g\n{HER},0\nBea,1\nClementine,2\n"));
+    sandbox.ok(&format!("run {VARIANTS} --sample-sheet sheet --deliver changes data:cohort"));
+    let withdrawal = format!("data withdraw cohort {HER}");
+    sandbox.fails(&withdrawal, "those of family.sam in cohort store");
+
+    // Its next night stores them apart.
+    sandbox.ok(&pooled);
+    sandbox.shell("rm cohort/family.sam");
+    sandbox.ok(&withdrawal);
+    sandbox.ok(&format!("{pooled} -o pooled"));
+    let positions = sandbox.shell("bcftools query -f '%POS ' pooled/sites.vcf.gz");
+    assert!(positions.contains("200 300") && !positions.contains("100"), "{positions}");
 }

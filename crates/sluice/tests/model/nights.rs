@@ -2,6 +2,7 @@
 //! one cluster. In between, its files, its reference and the options change, and what the workers
 //! have kept is damaged.
 
+mod columns;
 mod confusions;
 mod look_ups;
 mod repeats;

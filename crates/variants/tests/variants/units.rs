@@ -158,6 +158,16 @@ fn a_sheet_that_divides_a_unit_needs_its_file() {
     let review = cohort.store.version(job, cohort.present(), None, None).unwrap().err();
     let expected = Review::Relabelled { unfit: cohort.present(), renamed: Members::default() };
     assert_eq!(review, Some(expected));
+
+    // A job that keeps the two together still wants them apart, once they are different persons'.
+    let persons = [(b"a", 1), (b"b", 2)]
+        .map(|(group, person)| (FilePart::group(group), Whose::Person(PersonId(person))));
+    let files = [(name_hash("both.sam"), FileRule(persons.into()))].into();
+    let job = &*bench.job_on_store("", &LabelRules { files, ..LabelRules::default() });
+    let review = cohort.store.version(job, cohort.present(), None, None).unwrap().err();
+    assert_eq!(review, Some(Review::Doubtful(cohort.present())));
+    cohort.put(job, "both.sam", cohort.files["both.sam"].clone());
+    cohort.night(job, [None; 2]);
 }
 
 #[test]

@@ -75,13 +75,13 @@ impl Cluster {
         self.unreadable_where(store, |blob| self.is_lost(blob))
     }
 
-    /// The erased members whose records are back on a worker, in a batch that was lost when they were struck from it.
+    /// The erased members whose records are back on a worker, in a blob that was lost when they left its batch.
     pub fn returned_members(&self, store: &Store) -> Members {
         let mut returned = Members::default();
         for batch in store.batches().iter().filter(|_| store.has_erased()) {
-            let erased = store.erased_members_in(&batch.blobs);
-            if !erased.is_empty() && batch.blobs.iter().any(|part| !self.is_lost(part.blob)) {
-                returned = returned.union(&erased);
+            if store.has_erased_records(&batch.blobs) {
+                let back = batch.blobs.iter().copied().filter(|part| !self.is_lost(part.blob));
+                returned = returned.union(&store.erased_members_in(&Vec::from_iter(back)));
             }
         }
         returned

@@ -48,7 +48,7 @@ pub(super) struct Night {
     stale: Members,
     /// Those of them that need only other labels, and so are copied.
     renamed: Members,
-    /// The copied members whose files it has sought, in order to compare their reads with others'.
+    /// The [doubtful](Review::Doubtful) members whose files it has sought.
     doubted: Members,
     /// The members that its present append makes again only because they cannot be read.
     remade: Members,

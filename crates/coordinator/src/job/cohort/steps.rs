@@ -7,10 +7,10 @@ use crate::job::RunningJob;
 use crate::job::goal::{Append, Goal, NewSummaries, Sponsor, Step, Work};
 use crate::job::policy::sites;
 use crate::tuning::{MAX_BATCH_MEMBERS, MAX_ROUND_BYTES};
-use sluice_catalog::cohort::{BatchId, MemberKey, Store, StoreId, Version};
+use sluice_catalog::cohort::{Batch, BatchId, MemberKey, Store, StoreId, Units, Version};
 use sluice_protocol::{
-    Baseline, BatchLabel, CohortUse, CopyOrder, DataFile, JobId, JobPlan, JobSpec, LEDGER,
-    LabelRules, MemberId, Members, Refusal, Reuse, ReviewOrder,
+    BasePart, Baseline, BatchLabel, CohortUse, CopyOrder, DataFile, JobId, JobPlan, JobSpec,
+    LEDGER, LabelRules, MemberId, Members, Partition, Program, Refusal, Reuse, ReviewOrder,
 };
 use sluice_slots::{Flow, IDLE_PRIORITY};
 use std::collections::BTreeMap;
@@ -49,9 +49,26 @@ impl Order<'_> {
     /// Makes a batch of these files, each of which has a hash.
     pub fn append(self, cluster: &mut Cluster, files: Vec<DataFile>) -> RunningJob {
         let keys = Vec::from_iter(files.iter().filter_map(MemberKey::of));
+        let (meta, rules) = (cluster.meta(), self.rules(cluster));
+        let sheet = self.night().and_then(|night| meta.unrecorded_sheet(night));
+        let units = files.iter().map(|file| Units::of_job(file, &rules, sheet)).collect();
         self.build(cluster, files, |cluster, flow, store| {
-            Work::Append(Append::new(cluster.begin_append(flow, store, &keys).start, keys))
+            let first = cluster.begin_append(flow, store, &keys).start;
+            Work::Append(Append::new(first, keys, units))
         })
+    }
+
+    fn night(&self) -> Option<JobId> {
+        if let Sponsor::Night { job, .. } = self.sponsor { Some(job) } else { None }
+    }
+
+    /// Only a night reads the data set as it was.
+    fn rules(&self, cluster: &Cluster) -> Arc<LabelRules> {
+        let (meta, program) = (cluster.meta(), &self.spec.program);
+        match self.night() {
+            Some(_) => program.labels.clone(),
+            None => meta.label_rules(program, [&meta.stores[&self.store].dataset]),
+        }
     }
 
     /// Makes the summaries of these members. See [`ReviewOrder::excused`].
@@ -91,7 +108,7 @@ impl Order<'_> {
             baseline,
             excused,
         };
-        let night = if let Sponsor::Night { job, .. } = self.sponsor { Some(job) } else { None };
+        let night = self.night();
         self.build(cluster, Vec::new(), |cluster, flow, store| {
             let version = NewSummaries { order, cohort, earlier, review: None };
             let members = &version.order.members;
@@ -100,16 +117,18 @@ impl Order<'_> {
         })
     }
 
-    /// Makes one batch of these members, in place of some others.
+    /// Makes one batch of these members, in place of some others. It keeps their `lost` blobs.
     pub fn merge(
         self,
         cluster: &mut Cluster,
         replaced: Vec<BatchId>,
         members: Members,
+        lost: BTreeMap<Partition, BasePart>,
     ) -> RunningJob {
         self.build(cluster, Vec::new(), |cluster, flow, store| {
             cluster.begin_merge(flow, store, &members, &replaced);
-            Work::Merge { replaced, label: cluster.meta().stores[&store].label(&members), members }
+            let label = cluster.meta().stores[&store].label(&members);
+            Work::Merge { replaced, members, label, lost }
         })
     }
 
@@ -168,6 +187,7 @@ impl Order<'_> {
         rules: Option<Arc<LabelRules>>,
         work: impl FnOnce(&mut Cluster, Flow, StoreId) -> Work,
     ) -> RunningJob {
+        let rules = rules.unwrap_or_else(|| self.rules(cluster));
         let (Order { store, spec, sponsor }, id) = (self, JobId(FIRST_STEP | cluster.fresh_id()));
         let (user, priority) = match sponsor {
             Sponsor::Night { .. } => (spec.user.clone(), spec.priority),
@@ -178,14 +198,7 @@ impl Order<'_> {
         let owner = &cluster.meta().stores[&store].owner;
         let keeping = |file| Some(Keeping::in_catalog(owner, file, choice::may_write(spec, owner)));
         let keeping = files.iter().map(keeping).collect();
-        // Only a night reads the data set as it was.
-        let mut program = spec.program.clone();
-        if let Some(rules) = rules {
-            program.labels = rules;
-        } else if !matches!(sponsor, Sponsor::Night { .. }) {
-            program.labels =
-                cluster.meta().label_rules(&program, [&cluster.meta().stores[&store].dataset]);
-        }
+        let mut program = Program { labels: rules, ..spec.program.clone() };
         Arc::make_mut(&mut program.labels).is_on_store = true;
         let spec = Arc::new(JobSpec {
             user,
@@ -295,10 +308,12 @@ pub(super) fn is_outdated(cluster: &Cluster, step: &Step, job: &RunningJob) -> b
             let due = store.to_carve().filter(|(key, _)| order.files.contains(&key.0));
             due.count() < order.files.len()
         }
-        Work::Merge { replaced, .. } => {
+        Work::Merge { replaced, lost, .. } => {
             let found = store.batches().iter().filter(|batch| replaced.contains(&batch.id()));
-            found.filter(|batch| cluster.lost_ranges(batch).next().is_none()).count()
-                < replaced.len()
+            let is_there = |batch: &&Arc<Batch>| {
+                cluster.lost_ranges(batch).all(|range| lost.contains_key(&range))
+            };
+            found.filter(is_there).count() < replaced.len()
         }
         Work::Version(version) => {
             let is_gone = |earlier: &Arc<Version>| {

@@ -4,7 +4,8 @@
 //!
 //! 1. The members of files that a withdrawal has marked are [carved](Store::to_carve).
 //! 2. Its head is moved on, if only that keeps a withdrawn member. A head that cannot be moved is dropped.
-//! 3. A batch is rewritten without the members that nothing needs. If it is wholly lost, they are only struck from it.
+//! 3. A batch is rewritten without the members that nothing needs. That goes for each of its ranges that is not lost. If all are,
+//!    the members are only struck from it.
 //! 4. It is *filled* with the files that an ordinary job has counted, and then gets its head.
 //! 5. Small batches are [merged](super::merging).
 //!
@@ -29,8 +30,8 @@ use sluice_catalog::Change;
 use sluice_catalog::access::Caller;
 use sluice_catalog::cohort::{Batch, BatchId, Coverage, MemberKey, Store, StoreChange, StoreId};
 use sluice_protocol::{
-    BasePart, ErasureWait, JobId, JobReport, JobSpec, MemberId, Members, Program, Refusal, Reuse,
-    Time,
+    BasePart, ErasureWait, JobId, JobReport, JobSpec, MemberId, Members, Partition, Program,
+    Refusal, Reuse, Time,
 };
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -70,7 +71,11 @@ enum Chore {
     Carve(BTreeMap<MemberId, MemberKey>),
     MoveHead,
     Merge(Vec<BatchId>, Members),
+    /// Rewrite a batch with these members, but for these blobs, which are lost.
+    RewriteRest(BatchId, Members, BTreeMap<Partition, BasePart>),
     Strike(Members),
+    /// Give up members that were to be carved, and of which only a part is left.
+    Abandon(Members),
 }
 
 impl Upkeep {
@@ -243,7 +248,9 @@ impl Upkeep {
             |step: &Step| step.store == store.id && matches!(step.sponsor, Sponsor::Upkeep);
         let step = running.values().find(|job| job.core.goal.step().is_some_and(is_its));
         let (tended, now) = (self.stores.get(&store.id), cluster.now());
-        let is_held = |part: &BasePart| !cluster.holders_of_all([part.blob]).is_empty();
+        let is_held = |part: &BasePart| {
+            !cluster.holders_of_all([part.blob]).is_empty() || cluster.is_surely_lost(part.blob)
+        };
         let read = if store.head_is_stale() { store.held() } else { &store.unneeded() };
         let mut batches = store.batches().iter().filter(|batch| {
             batch.members.intersects(read)
@@ -278,7 +285,7 @@ impl Upkeep {
         let lost = cluster.lost_members(store);
         batches.retain(|batch| !batch.members.intersects(&lost));
         batches.retain(|batch| tended.failures == 0 || batch.blobs.iter().all(is_there));
-        let chore = next_chore(store, &batches).or_else(|| to_strike(cluster, store, &lost))?;
+        let chore = next_chore(store, &batches).or_else(|| chore_of_lost(cluster, store, &lost))?;
         tended.due_since = Some(since);
         let small = store.batches().iter().filter(|batch| merging::is_small(batch.members.len()));
         let has_to_erase = store.has_to_erase() || !cluster.returned_members(store).is_empty();
@@ -308,8 +315,12 @@ impl Upkeep {
                 StoreChange::Merge { replaced, members, blobs: Vec::new() }
             }
             Chore::Merge(replaced, members) => {
-                return Some(order.merge(cluster, replaced, members));
+                return Some(order.merge(cluster, replaced, members, BTreeMap::new()));
             }
+            Chore::RewriteRest(batch, members, lost) => {
+                return Some(order.merge(cluster, vec![batch], members, lost));
+            }
+            Chore::Abandon(members) => StoreChange::Abandon(members),
         };
         cluster.propose(change.of(id), None);
         self.look_at = Time(0);
@@ -413,13 +424,35 @@ fn next_chore(store: &Store, readable: &[&Batch]) -> Option<Chore> {
     Some(merge_of(store, &to_erase.map(|batch| vec![batch]).or_else(|| tier_to_merge(readable))?))
 }
 
-/// The unneeded members of the batches of which nothing is left to rewrite, and for which no other has been found.
-fn to_strike(cluster: &Cluster, store: &Store, lost: &Members) -> Option<Chore> {
-    let unneeded = Some(lost).filter(|lost| !lost.is_empty())?.intersection(&store.unneeded());
-    let is_gone =
-        |batch: &&Arc<Batch>| batch.blobs.iter().all(|part| cluster.is_surely_lost(part.blob));
-    let batch = store.batches_of(&unneeded).find(is_gone)?;
-    (!cluster.may_find_members(store)).then(|| Chore::Strike(batch.members.intersection(&unneeded)))
+/// What an erasure needs of the batches of these `lost` members, unless others may yet be found in their place.
+fn chore_of_lost(cluster: &Cluster, store: &Store, lost: &Members) -> Option<Chore> {
+    if lost.is_empty() || cluster.may_find_members(store) {
+        return None;
+    }
+    let unneeded = store.unneeded();
+    let to_carve = Members::from_iter(store.to_carve().map(|(_, member)| member));
+    store.batches_of(lost).find_map(|batch| {
+        let blobs = (0..).zip(batch.blobs.iter().copied());
+        let (gone, left): (BTreeMap<Partition, _>, BTreeMap<_, _>) =
+            blobs.partition(|(_, part)| cluster.is_surely_lost(part.blob));
+        let leaving = batch.members.intersection(&unneeded);
+        let has_erased = |part: &BasePart| store.has_erased_records(std::slice::from_ref(part));
+        if gone.is_empty() {
+            None
+        } else if left.is_empty() {
+            (!leaving.is_empty()).then_some(Chore::Strike(leaving))
+        } else if batch.members.intersects(&to_carve) && !cluster.lacks_disks() {
+            // A copy would lack those ranges for good, and so could never serve the others in its file.
+            Some(Chore::Abandon(batch.members.intersection(&to_carve)))
+        } else {
+            // As in a whole batch, whom a backup may need leaves in a second step.
+            let first = leaving.difference(&store.in_backups());
+            let has_erased = left.values().any(has_erased);
+            let leaving = if first.is_empty() && !has_erased { leaving } else { first };
+            let is_due = has_erased || !leaving.is_empty();
+            is_due.then(|| Chore::RewriteRest(batch.id(), batch.members.difference(&leaving), gone))
+        }
+    })
 }
 
 pub(in crate::job) fn is_merge_due(store: &Store) -> bool {

@@ -119,6 +119,36 @@ fn so_does_one_whose_old_snapshot_is_sent_to_an_empty_scheduler() {
     goes_on_without_its_read_files(|old| _ = old.sandbox.shell("rm -r cluster/scheduler-2"));
 }
 
+/// A sum does not determine its terms, so the owner is asked before it is destroyed.
+#[test]
+fn a_withdrawal_from_a_file_that_was_pooled_says_what_it_costs() {
+    let Some(old) = Old::of_version(7) else { return };
+    let sandbox = &old.sandbox;
+    sandbox.restart();
+    sandbox.fails("data withdraw pool Dora", "those of sisters.sam in cohort store");
+    sandbox.ok("data withdraw pool Fay");
+    sandbox.ok("data add pool --replace old/sisters.sam");
+    sandbox.ok("data withdraw pool Dora --confirm");
+    night(sandbox, &format!("{SMALL} --pooled --since none"), "pool");
+    assert_eq!(reads_by_sample(sandbox), "pooled 500");
+}
+
+#[test]
+fn old_members_are_renamed_and_need_no_line_of_a_withdrawn_sample() {
+    let Some(old) = Old::of_version(7) else { return };
+    let sandbox = &old.sandbox;
+    sandbox.restart();
+    sandbox.shell("sed -i /Ann/d old/family.csv");
+    for name in ["Bea", "Zita"] {
+        sandbox.shell(&format!("sed -i s/Bea/{name}/ old/family.csv"));
+        let run = format!("{SMALL} --sample-sheet old/family.csv --deliver changes data:family");
+        let night = sandbox.ok(&run);
+        assert_eq!(night["report"]["reused_files"], 2);
+        sandbox.ok(&format!("fetch {} -o whole --overwrite", night["job"]));
+        assert!(reads_by_sample(sandbox).contains(&format!("{name} 200")));
+    }
+}
+
 /// The schedulers convert the catalog each for itself, so any of them must lead with the same.
 #[test]
 fn each_scheduler_converts_it_alike() {

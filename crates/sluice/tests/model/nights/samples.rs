@@ -60,7 +60,7 @@ fn check_samples(sandbox: &Sandbox, seed: u64, tally: &Tally) {
 
 /// A withdrawal leaves the study's members as they are, since the model goes by reads.
 impl Study<'_> {
-    fn command(&mut self, command: &str) -> Value {
+    pub(super) fn command(&mut self, command: &str) -> Value {
         let answer = self.sandbox.start(command).ends();
         self.tell(&format!("sluice {command}"));
         assert!(answer["error"].is_null(), "{}: {answer}", self.story);

@@ -254,7 +254,10 @@ fn the_blobs_of_a_job_that_is_stopped_wait_for_its_commit() {
     let (first, blobs) =
         (rig.cluster.begin_append(flow, STORE, &keys("new")).start, rig.make(flow));
     let (files, blank) = (vec![MemberKey([0; 16])], Default::default());
-    rig.cluster.propose(StoreChange::Append { first, files, blank, blobs }.of(STORE), None);
+    rig.cluster.propose(
+        StoreChange::Append { first, files, units: Vec::new(), blank, blobs }.of(STORE),
+        None,
+    );
     rig.cluster.close_flow(flow);
     rig.cluster.sweep();
     rig.settles_at(3);

@@ -240,7 +240,10 @@ impl Rig {
         let (files, blank) = (keys(name), Members::default());
         let (first, blobs) =
             (self.cluster.begin_append(flow, STORE, &files).start, self.make(flow));
-        self.change(StoreChange::Append { first, files, blank, blobs: blobs.clone() }.of(STORE));
+        self.change(
+            StoreChange::Append { first, files, units: Vec::new(), blank, blobs: blobs.clone() }
+                .of(STORE),
+        );
         self.cluster.close_flow(flow);
         blobs
     }

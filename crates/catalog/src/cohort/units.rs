@@ -1,0 +1,170 @@
+//! Which reads of a file a member has added up, so that a withdrawal knows beforehand what it would cost the others.
+//!
+//! A *unit* is the lanes of a file that share one stored record. Usually those are the lanes with one name in the
+//! header, and nothing is noted. A unit leaves a member only as a whole, since a sum does not determine its terms.
+
+use super::{MemberKey, Store, StoreId};
+use crate::persons::{Parting, Ruling};
+use crate::{Entry, MetaState, hash_of};
+use serde::{Deserialize, Serialize};
+use sluice_protocol::{
+    DataFile, FilePart, LabelRules, MemberId, Members, Refusal, Sheet, name_hash,
+};
+use std::collections::{BTreeMap, BTreeSet};
+
+const MAX_NAMED_FILES: usize = 20;
+
+/// The unit of each part of one file. Its numbers mean nothing else.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Units(BTreeMap<FilePart, u32>);
+
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub(super) struct MemberUnits {
+    /// The members whose units are not those of their headers.
+    unusual: BTreeMap<MemberId, Units>,
+    /// The members that may have all of their files in one unit, as an earlier release pooled them.
+    summed: Members,
+}
+
+impl Units {
+    /// Puts the parts of one kind into one unit.
+    fn by_kind<Kind: Serialize>(parts: impl IntoIterator<Item = (FilePart, Kind)>) -> Units {
+        let mut numbers = BTreeMap::new();
+        let numbered = |(part, kind): (FilePart, Kind)| {
+            let next = numbers.len() as u32;
+            (part, *numbers.entry(hash_of(&kind)).or_insert(next))
+        };
+        Units(BTreeMap::from_iter(parts).into_iter().map(numbered).collect())
+    }
+
+    fn of_header(file: &DataFile) -> Units {
+        Units::by_kind(
+            file.labels.header.parts(&file.name).iter().map(|own| (own.part, own.sample)),
+        )
+    }
+
+    /// Those into which a job divides a file, unless they are the header's. Its sheet needs only the lines that are
+    /// not yet on record.
+    pub fn of_job(file: &DataFile, rules: &LabelRules, sheet: Option<&Sheet>) -> Option<Units> {
+        let rule = rules.files.get(&name_hash(&file.name));
+        let lines = sheet.map(|sheet| sheet.lines_for(&file.name)).unwrap_or_default();
+        let mut parts = BTreeMap::new();
+        for own in file.labels.header.parts(&file.name) {
+            let line = own.id.and_then(|id| lines.of_group(id)).or(lines.of_rest());
+            parts.insert(own.part, (own.sample, line.or(own.sample)));
+        }
+        // A file whose groups are not known has those that a sheet has named.
+        for (id, sample) in lines.groups() {
+            parts.entry(FilePart::group(id)).or_insert((None, Some(sample)));
+        }
+        let recorded = BTreeMap::from_iter(rule.iter().flat_map(|rule| rule.0.iter().copied()));
+        recorded.keys().for_each(|part| _ = parts.entry(*part).or_default());
+        let kinds = parts.into_iter().map(|(part, names)| (part, (names, recorded.get(&part))));
+        Some(Units::by_kind(kinds)).filter(|units| *units != Units::of_header(file))
+    }
+
+    /// Whether no unit has parts of both sets. A part that it does not know may be in any.
+    fn keep_apart(&self, some: &[FilePart], others: &[FilePart]) -> bool {
+        let units_of = |parts: &[FilePart]| {
+            parts.iter().map(|part| self.0.get(part)).collect::<Option<BTreeSet<_>>>()
+        };
+        units_of(some).zip(units_of(others)).is_some_and(|(some, others)| some.is_disjoint(&others))
+    }
+}
+
+impl MemberUnits {
+    pub fn note(&mut self, units: impl IntoIterator<Item = (MemberId, Units)>) {
+        self.unusual.extend(units);
+    }
+
+    /// A copy has the units of its original.
+    pub fn inherit(&mut self, copy: MemberId, original: MemberId) {
+        self.unusual.extend(self.unusual.get(&original).cloned().map(|units| (copy, units)));
+        if self.summed.contains(original) {
+            self.summed = self.summed.union(&Members::from_iter([copy]));
+        }
+    }
+
+    pub fn forget(&mut self, members: &Members) {
+        members.iter().for_each(|member| _ = self.unusual.remove(&member));
+        self.summed = self.summed.difference(members);
+    }
+}
+
+impl Store {
+    /// The member that has a file's records, or that its member is to be carved from.
+    fn source_of(&self, file: &DataFile) -> Option<MemberId> {
+        self.member_of(file).or_else(|| self.original_for(&MemberKey::of(file)?))
+    }
+
+    /// Whether it could take some parts out of what it has of a file, and keep the others.
+    fn can_divide(&self, file: &DataFile, leaving: &[FilePart], staying: &[FilePart]) -> bool {
+        let source = self.source_of(file).filter(|member| !self.blank.contains(*member));
+        let Some(member) = source.filter(|_| !leaving.is_empty() && !staying.is_empty()) else {
+            return true;
+        };
+        match self.units.unusual.get(&member) {
+            _ if self.units.summed.contains(member) => false,
+            Some(units) => units.keep_apart(leaving, staying),
+            None => Units::of_header(file).keep_apart(leaving, staying),
+        }
+    }
+}
+
+/// How an earlier release has added up the reads of a file.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub enum Summed {
+    /// By the persons that are on record.
+    ByPerson,
+    /// All of them, or in a way that is not known.
+    Wholly,
+}
+
+impl MetaState {
+    /// Refuses a withdrawal that would cost others their records of these files, which it keeps.
+    pub(crate) fn check_stores_can_divide(
+        &self,
+        entry: &Entry,
+        ruling: &Ruling,
+        files: &BTreeSet<String>,
+    ) -> Result<(), Refusal> {
+        let mut costs = Vec::new();
+        for (name, file) in BTreeMap::from_iter(entry.files_named(files)) {
+            let Parting { leaving, staying } = entry.persons().parting(ruling, file);
+            let stores = self.stores_of(&entry.dataset.name);
+            let losers = stores.filter(|store| !store.can_divide(file, &leaving, &staying));
+            costs.extend(losers.map(|store| format!("{name} in cohort store {}", store.id)));
+        }
+        let more = match costs.len() {
+            0 => return Ok(()),
+            1..=MAX_NAMED_FILES => String::new(),
+            count => format!(" and {} more", count - MAX_NAMED_FILES),
+        };
+        costs.truncate(MAX_NAMED_FILES);
+        Err(Refusal::conflict(format!(
+            "nobody was withdrawn, since that would destroy other samples' pileups, which are stored \
+             only as one sum with theirs: those of {}{more}; the store's next night then needs each \
+             such file, so bring back any that is archived, and give --confirm",
+            costs.join(", ")
+        )))
+    }
+
+    /// Records that a store's members do not go by their headers.
+    pub fn note_summed(&mut self, id: StoreId, how: Summed) {
+        let Some(store) = self.stores.get_mut(&id).filter(|store| store.is_attached) else {
+            return;
+        };
+        let Some(entry) = self.datasets.get(&store.dataset) else { return };
+        if how == Summed::Wholly {
+            store.units.summed = store.held.clone();
+            return;
+        }
+        for file in &entry.dataset.files {
+            let Some(member) = store.source_of(file) else { continue };
+            let holders = Vec::from_iter(entry.persons().holders_in(file));
+            if holders.len() > 1 {
+                store.units.unusual.insert(member, Units::by_kind(holders));
+            }
+        }
+    }
+}
