@@ -146,8 +146,14 @@ impl MetaState {
         if !request.is_confirmed {
             self.check_no_sheet_is_pending(entry, &names)?;
         }
-        let (ruling, mut preview) =
-            entry.persons.plan_withdrawal(&entry.dataset.files, &request)?;
+        let plan = entry.persons.plan_withdrawal(&entry.dataset.files, &request);
+        // A file's header is read when it is hashed.
+        let is_unread =
+            |file: &DataFile| file.hash.is_none() && file.labels.header == Header::Unknown;
+        if plan.is_err() && entry.dataset.files.iter().any(is_unread) {
+            entry.check_hashed()?;
+        }
+        let (ruling, mut preview) = plan?;
         preview.expired_outputs = self.expired_outputs(entry, &ruling, &request.labels);
         let files = &preview.dropped_files | &preview.kept_files;
         let taken = Vec::from_iter(entry.files_named(&files).into_values());

@@ -8,6 +8,7 @@ use sluice_protocol::{
     Attachment, Fact, FileRule, Input, JobId, JobSpec, Lanes, Naming, Refusal, Sheet, name_hash,
 };
 use std::collections::{BTreeMap, BTreeSet};
+use std::panic::{AssertUnwindSafe, catch_unwind, resume_unwind};
 use std::sync::Arc;
 
 /// What a job reads of the data sets, also by way of other outputs.
@@ -136,9 +137,12 @@ impl MetaState {
         self.numbering.offset = self.id_offset;
         let before = entry.persons.withdrawn_lanes().clone();
         let mut persons = std::mem::take(&mut entry.persons);
-        let news = change(Arc::make_mut(&mut persons), entry, &mut self.numbering);
+        let change = || change(Arc::make_mut(&mut persons), entry, &mut self.numbering);
+        // A bug ends the change, and must not also take the table away with its withdrawals.
+        let outcome = catch_unwind(AssertUnwindSafe(change));
         let after = persons.withdrawn_lanes().clone();
         entry.persons = persons;
+        let news = outcome.unwrap_or_else(|panic| resume_unwind(panic));
         if after != before {
             self.want_lanes(&before.difference(&after));
             // Only a user's own request goes on to erase them.

@@ -373,17 +373,22 @@ impl Persons {
                 let name = given.map(name_hash).or(lane.holder);
                 let is_old_column =
                     |given| renames.get(&lane.holder?).map(|column| *column == given);
+                let disputed = |said| {
+                    (
+                        lane.holder,
+                        if lane.is_suspect() { lane.basis } else { Basis::Disputed(said) },
+                    )
+                };
                 match given {
                     _ if lane.is_settled() => (lane.holder, lane.basis),
-                    _ if is_vague || name.is_none() => (lane.holder, Basis::Disputed(None)),
+                    _ if is_vague || name.is_none() => disputed(None),
                     _ if is_trial && name == lane.holder => (lane.holder, lane.basis),
-                    _ if is_trial && lane.is_suspect() => (lane.holder, lane.basis),
-                    _ if is_trial => (lane.holder, Basis::Disputed(name)),
+                    _ if is_trial => disputed(name),
                     Some(given) if is_old_column(given) == Some(true) => {
                         (lane.holder, Basis::Settled)
                     }
                     // A renamed column may be a pool, so it does not say whose the new reads are.
-                    Some(given) if renamed.contains(given) => (lane.holder, Basis::Disputed(name)),
+                    Some(given) if renamed.contains(given) => disputed(name),
                     _ => (name, Basis::Settled),
                 }
             };

@@ -122,7 +122,6 @@ fn reads_of_the_genome() -> Vec<Request> {
     vec![
         Request::Dataset("genome".into()),
         Request::FilePage { name: "genome".into(), from: 0 },
-        Request::Preview { name: "genome".into(), consent: Consent::Readmit(Default::default()) },
         Request::Descendants { name: "genome".into(), labels: Default::default() },
         Request::Fetch(vec![GENOME]),
         Request::Plan(reading("genome")),
@@ -150,6 +149,7 @@ fn changes() -> Vec<Request> {
             token: "t".into(),
             consent: Consent::Readmit(Default::default()),
         },
+        Request::Preview { name: "genome".into(), consent: Consent::Readmit(Default::default()) },
         Request::Undeclared {
             name: "genome".into(),
             file: "f".into(),

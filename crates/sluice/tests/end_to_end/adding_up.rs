@@ -259,6 +259,9 @@ fn a_readmitted_person_has_changed_only_if_a_sheet_gives_her_other_reads() {
         let night = |[first, second]: [&str; 2]| {
             let lines = format!("S1,one.sam,0\n{first},mixed.sam,0\n{second},mixed.sam,1\n");
             sandbox.write("sheet", format!("sample,file,read_group\n{lines}"));
+            if first != "S2" {
+                sandbox.ok("data relabel cohort --sample-sheet sheet");
+            }
             let flags = "--sample-sheet sheet --deliver changes";
             changes(&sandbox, &format!("run {VARIANTS} {flags} data:cohort"))
         };
