@@ -59,6 +59,7 @@ These ten, in this order, explain most of the design. They use today's names and
 - [What a worker keeps on disk](store.md), and [resuming an upload](resuming-uploads.md)
 - [The torture test](torture.md), [fuzzing](fuzzing.md), [a review](review.md) and [the independent check](independent-check.md)
 - [A plain model of the counting rules](plain-model.md), and the wrong answer that called for it
+- [A model test of the catalog](catalog-model.md): random withdrawals, expiries and restores, and what they found
 - [Faults in a staged job](faults-in-stages.md), and [keeping finished waves when a worker is lost](recomputation.md)
 - What a failure costs: [spare copies of kept runs](spare-runs.md), [workers that come back](returning-workers.md), and [finished waves that outlive the leader](checkpoints.md)
 - [Telling a slow disk from a dead link](slow-disks.md), and [long messages on slow links](slow-control-links.md)

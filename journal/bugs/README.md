@@ -616,6 +616,7 @@ Each page is as it was written. [Rules](../README.md#all-entries) have since rep
 - [Third copies kept a blob in one rack](third-copies-kept-a-blob-in-one-rack.md)
 - [Third copies leave no room for a stand-in](third-copies-leave-no-room-for-a-stand-in.md)
 - [Third copies left no room for second ones](third-copies-left-no-room-for-second-ones.md)
+- [Three failures that the years left without a cause](left-by-the-years.md)
 - [Titles after a `#` were ignored](titles-after-a-hash-are-ignored.md)
 - [Tokens were forgotten too soon](forgotten-tokens.md)
 - [Tracing cut a stream program's calls short](tracing-cut-calls-short.md)

@@ -1,0 +1,308 @@
+//! Short histories that have broken a promise. Most were shrunk from random ones.
+
+use crate::cluster::Cluster;
+use sluice_model::Dataset::Cohort;
+use sluice_model::Step::*;
+use sluice_model::{Content, FileName, Kind, Order, Person, Step, Way};
+
+const NIGHT: Step = run(Kind::Night);
+const RESTORE: Step = GoBack(Way::Restore, 0);
+
+const fn run(kind: Kind) -> Step {
+    Run(Order::Over(Cohort, kind))
+}
+
+fn adopt(name: u8, content: Content) -> Step {
+    Adopt(Cohort, FileName(name), content)
+}
+
+#[track_caller]
+fn holds(history: &[Step]) {
+    if let Err(broken) = sluice_model::play(history, Cluster::new()) {
+        panic!("{:?} is broken {}", broken.promise, broken.how);
+    }
+}
+
+// Losses.
+
+#[test]
+fn an_expired_subset_outlasts_the_erasure_of_a_file_that_it_never_had() {
+    let subset = run(Kind::NightOf(Person::Bob));
+    holds(&[
+        adopt(0, Content::Ann),
+        adopt(1, Content::Bob),
+        subset,
+        BackUp,
+        Expire(0),
+        Drop(Cohort, 0),
+    ]);
+}
+
+#[test]
+fn an_expired_version_of_a_dropped_file_outlasts_the_erasure_of_another_of_its_batch() {
+    holds(&[
+        adopt(0, Content::Ann),
+        adopt(1, Content::Bob),
+        NIGHT,
+        Drop(Cohort, 1),
+        NIGHT,
+        BackUp,
+        Drop(Cohort, 0),
+        Expire(0),
+        Expire(0),
+        Settle,
+        WithdrawWithOutputs(Cohort, Person::Bob),
+    ]);
+}
+
+#[test]
+fn a_removal_on_the_winning_side_of_a_clone_spares_the_other_sides_store() {
+    holds(&[
+        BackUp,
+        adopt(0, Content::Ann),
+        NIGHT,
+        GoBack(Way::Clone, 0),
+        adopt(2, Content::Ann),
+        NIGHT,
+        Drop(Cohort, 0),
+        Remove(0),
+    ]);
+}
+
+#[test]
+fn a_readmitted_persons_version_can_be_restored_after_its_expiry() {
+    holds(&[
+        adopt(0, Content::Cat),
+        NIGHT,
+        Withdraw(Cohort, Person::Cat),
+        Readmit(Cohort, 0),
+        BackUp,
+        Expire(0),
+    ]);
+}
+
+#[test]
+fn a_withdrawal_spares_the_version_of_another_whose_file_had_the_same_name() {
+    holds(&[
+        adopt(0, Content::Ann),
+        NIGHT,
+        adopt(0, Content::Cat),
+        Withdraw(Cohort, Person::Cat),
+        BackUp,
+        Expire(0),
+    ]);
+}
+
+#[test]
+fn a_repeated_withdrawal_spares_an_expired_version_that_had_left_the_person_out() {
+    holds(&[
+        adopt(0, Content::BobTwice),
+        Withdraw(Cohort, Person::Bob),
+        adopt(1, Content::Bob),
+        NIGHT,
+        BackUp,
+        Expire(0),
+        Withdraw(Cohort, Person::Bob),
+    ]);
+}
+
+#[test]
+fn a_subset_keeps_a_shared_member_through_a_withdrawal_a_merge_and_a_restore() {
+    holds(&[
+        adopt(0, Content::BobCatAndDan),
+        adopt(1, Content::Bob),
+        run(Kind::NightOf(Person::Cat)),
+        Withdraw(Cohort, Person::Bob),
+        NIGHT,
+        Tend,
+        BackUp,
+    ]);
+}
+
+#[test]
+fn a_subset_keeps_its_dropped_file_through_a_rewrite_and_a_restore() {
+    holds(&[
+        adopt(0, Content::Ann),
+        adopt(1, Content::Bob),
+        run(Kind::NightOf(Person::Bob)),
+        Withdraw(Cohort, Person::Ann),
+        Tend,
+        Drop(Cohort, 0),
+        BackUp,
+    ]);
+}
+
+#[test]
+fn a_recalled_withdrawal_erases_no_lane_of_the_file_that_it_drops() {
+    holds(&[
+        adopt(1, Content::BobCatAndDan),
+        adopt(4, Content::Ann),
+        Withdraw(Cohort, Person::Bob),
+        Withdraw(Cohort, Person::Ann),
+        Relabel(Cohort, 1, Person::Ann),
+        Submit(Order::Over(Cohort, Kind::Night)),
+        NIGHT,
+        BackUp,
+        Withdraw(Cohort, Person::Dan),
+        Finish(0),
+        RESTORE,
+        Remove(0),
+    ]);
+}
+
+#[test]
+fn a_night_that_left_a_late_file_out_is_not_removed_for_its_empty_lane() {
+    holds(&[
+        adopt(0, Content::Ann),
+        Withdraw(Cohort, Person::Ann),
+        adopt(1, Content::AnnAgain),
+        NIGHT,
+        BackUp,
+        RunWithSheet(Cohort, Kind::Night, 0, Person::Ann),
+        Withdraw(Cohort, Person::Ann),
+    ]);
+}
+
+#[test]
+fn a_withdrawal_spares_an_upload_of_the_losing_side_of_a_clone() {
+    holds(&[
+        adopt(0, Content::Bob),
+        BackUp,
+        Upload(Cohort, FileName(1), Content::Ann),
+        Withdraw(Cohort, Person::Bob),
+        GoBack(Way::Clone, 0),
+        NIGHT,
+        Restart,
+    ]);
+}
+
+// Wrong answers.
+
+#[test]
+fn a_second_data_set_of_a_name_remembers_an_equal_withdrawal() {
+    let shared = adopt(0, Content::AnnAndBob);
+    let withdrawal = Withdraw(Cohort, Person::Bob);
+    holds(&[shared, withdrawal, RemoveDataset(Cohort), shared, BackUp, withdrawal, RESTORE, NIGHT]);
+}
+
+#[test]
+fn a_shared_file_that_was_away_during_a_withdrawal_is_counted_without_the_person() {
+    let shared = adopt(0, Content::AnnAndBob);
+    holds(&[shared, NIGHT, Drop(Cohort, 0), Withdraw(Cohort, Person::Bob), shared, NIGHT]);
+}
+
+#[test]
+fn a_file_that_came_during_a_withdrawal_counts_after_the_readmission() {
+    holds(&[
+        adopt(0, Content::Ann),
+        Withdraw(Cohort, Person::Ann),
+        adopt(1, Content::AnnAgain),
+        NIGHT,
+        Readmit(Cohort, 0),
+        NIGHT,
+    ]);
+}
+
+// Holes in withdrawals.
+
+#[test]
+fn a_shared_member_that_is_wholly_lost_does_not_hold_up_the_erasure() {
+    holds(&[
+        adopt(0, Content::AnnAndBob),
+        NIGHT,
+        LosePileups(0),
+        LosePileups(1),
+        WithdrawWithOutputs(Cohort, Person::Bob),
+    ]);
+}
+
+#[test]
+#[should_panic(expected = "Erasure is broken")]
+fn a_night_that_left_a_late_files_person_out_does_not_hold_up_the_erasure() {
+    holds(&[
+        adopt(0, Content::Cat),
+        Withdraw(Cohort, Person::Cat),
+        adopt(1, Content::BobCatAndDan),
+        NIGHT,
+        Readmit(Cohort, 0),
+        NIGHT,
+        WithdrawWithOutputs(Cohort, Person::Cat),
+    ]);
+}
+
+#[test]
+fn a_recalled_withdrawal_drops_a_file_under_both_of_its_names() {
+    holds(&[adopt(0, Content::Bob), adopt(1, Content::Bob), BackUp, Withdraw(Cohort, Person::Bob)]);
+}
+
+#[test]
+fn an_expired_output_of_any_kind_is_erased() {
+    holds(&[
+        adopt(0, Content::Cat),
+        run(Kind::Sort),
+        Expire(0),
+        WithdrawWithOutputs(Cohort, Person::Cat),
+    ]);
+}
+
+#[test]
+fn a_part_that_only_a_lost_leader_knew_of_is_erased() {
+    holds(&[
+        adopt(0, Content::Cat),
+        Submit(Order::Over(Cohort, Kind::Count)),
+        Work(0),
+        NewLeader,
+        Cancel(0),
+        Withdraw(Cohort, Person::Cat),
+    ]);
+}
+
+#[test]
+fn a_batch_that_has_lost_one_range_is_erased_in_the_others() {
+    holds(&[
+        adopt(0, Content::Cat),
+        NIGHT,
+        LosePileups(0),
+        WithdrawWithOutputs(Cohort, Person::Cat),
+    ]);
+}
+
+#[test]
+fn what_a_lost_history_has_put_into_the_trash_is_erased() {
+    holds(&[
+        adopt(0, Content::Ann),
+        BackUp,
+        NIGHT,
+        Expire(0),
+        NIGHT,
+        RESTORE,
+        Withdraw(Cohort, Person::Ann),
+    ]);
+}
+
+#[test]
+fn a_file_that_was_away_during_a_withdrawal_does_not_bring_its_pileups_back() {
+    let bobs = adopt(0, Content::Bob);
+    holds(&[bobs, NIGHT, Drop(Cohort, 0), WithdrawWithOutputs(Cohort, Person::Bob), bobs]);
+}
+
+#[test]
+fn a_recalled_withdrawal_drops_a_file_of_a_data_set_that_was_made_anew_since() {
+    holds(&[
+        adopt(0, Content::Ann),
+        BackUp,
+        RemoveDataset(Cohort),
+        adopt(1, Content::Ann),
+        Withdraw(Cohort, Person::Ann),
+    ]);
+}
+
+#[test]
+fn a_recalled_withdrawal_drops_a_file_that_was_replaced_before_it() {
+    holds(&[
+        adopt(0, Content::Bob),
+        BackUp,
+        adopt(0, Content::AnnAndBob),
+        Withdraw(Cohort, Person::Bob),
+    ]);
+}

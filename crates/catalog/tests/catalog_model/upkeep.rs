@@ -1,0 +1,225 @@
+//! The work on stores that nobody waits for, in the order of the coordinator's `job/cohort/upkeep.rs`.
+
+use crate::cluster::Cluster;
+use crate::disks::{Bytes, Member, Pileups};
+use crate::jobs::{Work, Worker, version};
+use sluice_catalog::Change;
+use sluice_catalog::blobs::{BlobChange, Fate, Maker};
+use sluice_catalog::cohort::{Batch, BatchId, MemberKey, Store, StoreChange, StoreId};
+use sluice_model::{Place, Refused};
+use sluice_protocol::{BasePart, MemberId, Members};
+use std::sync::Arc;
+
+enum Chore {
+    Carve(MemberKey, MemberId),
+    MoveHead,
+    Merge(Vec<BatchId>, Members),
+    /// Rewrite what is left of a batch, with these members.
+    RewriteRest(Arc<Batch>, Members),
+    Strike(Members),
+    Abandon(Members),
+}
+
+impl Cluster {
+    /// The members of the batches that lack a blob.
+    pub fn lost_members(&self, store: &Store) -> Members {
+        let lost = store.batches().iter().filter(|batch| !self.has_all(&batch.blobs));
+        lost.flat_map(|batch| batch.members.iter()).collect()
+    }
+
+    /// Begins or ends a store's next chore, and says whether it had any.
+    pub fn tend_store(&mut self, store: StoreId) -> bool {
+        if self.work.contains_key(&Worker::Upkeep(store)) {
+            self.end_work(Worker::Upkeep(store));
+            return true;
+        }
+        let Some(chore) = self.next_chore(&self.meta.stores[&store]) else { return false };
+        self.begin_chore(store, chore).expect("a chore fits the catalog from which it was chosen");
+        true
+    }
+
+    fn next_chore(&self, store: &Store) -> Option<Chore> {
+        let lost = self.lost_members(store);
+        let batches = store.batches().iter().map(|batch| &**batch);
+        let readable = Vec::from_iter(batches.filter(|batch| !batch.members.intersects(&lost)));
+        if let Some((key, member)) = store.to_carve().find(|(_, member)| !lost.contains(*member)) {
+            return Some(Chore::Carve(key, member));
+        }
+        if store.head_is_stale() {
+            return Some(Chore::MoveHead);
+        }
+        let unneeded = store.unneeded();
+        let merge_of = |batches: &[&Batch]| {
+            let members = Members::from_iter(batches.iter().flat_map(|batch| batch.members.iter()));
+            Chore::Merge(
+                batches.iter().map(|batch| batch.id()).collect(),
+                members.difference(&unneeded),
+            )
+        };
+        let is_void = |batch: &&Batch| batch.members.difference(&unneeded).is_empty();
+        let void = store.batches_of(&unneeded).map(|batch| &**batch).find(is_void);
+        let has_too_many = |batch: &&Batch| {
+            batch.members.intersects(&unneeded) || store.has_erased_records(&batch.blobs)
+        };
+        if let Some(batch) = void.or_else(|| readable.iter().copied().find(has_too_many)) {
+            let members = batch.members.difference(&unneeded.difference(&store.in_backups()));
+            let erases = members != batch.members || store.has_erased_records(&batch.blobs);
+            return Some(match erases && self.has_all(&batch.blobs) {
+                true => Chore::Merge(vec![batch.id()], members),
+                false => merge_of(&[batch]),
+            });
+        }
+        if readable.len() > 2 {
+            return Some(merge_of(&readable[readable.len() - 2..]));
+        }
+        store.batches_of(&lost).find_map(|batch| self.chore_of_lost(store, batch))
+    }
+
+    fn chore_of_lost(&self, store: &Store, batch: &Arc<Batch>) -> Option<Chore> {
+        let left =
+            Vec::from_iter(batch.blobs.iter().copied().filter(|part| self.has_all(&[*part])));
+        let leaving = batch.members.intersection(&store.unneeded());
+        let to_carve =
+            batch.members.intersection(&store.to_carve().map(|(_, member)| member).collect());
+        if !to_carve.is_empty() {
+            return Some(Chore::Abandon(to_carve));
+        } else if left.is_empty() {
+            return (!leaving.is_empty()).then_some(Chore::Strike(leaving));
+        }
+        let first = leaving.difference(&store.in_backups());
+        let has_erased = left.iter().any(|part| store.has_erased_records(&[*part]));
+        let leaving = if first.is_empty() && !has_erased { leaving } else { first };
+        (has_erased || !leaving.is_empty())
+            .then(|| Chore::RewriteRest(batch.clone(), batch.members.difference(&leaving)))
+    }
+
+    /// Returns the new blobs, and those with the lost ones in their places.
+    fn rewrite_rest(
+        &mut self,
+        id: StoreId,
+        batch: &Batch,
+        members: &Members,
+    ) -> (Vec<BasePart>, Vec<BasePart>) {
+        let left = batch.blobs.iter().find_map(|part| self.open(part.hash).ok());
+        let Some(Bytes::Pileups(Pileups { mut by_member, .. })) = left.cloned() else {
+            panic!("a range is left")
+        };
+        by_member.retain(|member, _| members.contains(*member));
+        let store = &self.meta.stores[&id];
+        let pileups = Bytes::Pileups(Pileups { by_member, label: Some(store.label(members)) });
+        let mut blobs = self.store_step(id, members.clone(), store.lanes_of(members), pileups);
+        for (new, old) in blobs.iter_mut().zip(&batch.blobs) {
+            if !self.has_all(&[*old]) {
+                self.disks.remove(&std::mem::replace(new, *old).hash);
+            }
+        }
+        (blobs.iter().copied().filter(|part| self.has_all(&[*part])).collect(), blobs)
+    }
+
+    fn begin_chore(&mut self, id: StoreId, chore: Chore) -> Result<(), Refused> {
+        let store = &self.meta.stores[&id];
+        let (parts, change) = match chore {
+            Chore::Strike(members) => {
+                self.marks.push("members are struck from a lost batch");
+                return self.commit(StoreChange::Strike(members).of(id));
+            }
+            Chore::Abandon(members) => return self.commit(StoreChange::Abandon(members).of(id)),
+            Chore::RewriteRest(batch, members) => {
+                self.marks.push("the rest of a batch is rewritten");
+                let (parts, blobs) = self.rewrite_rest(id, &batch, &members);
+                (parts, StoreChange::Merge { replaced: vec![batch.id()], members, blobs })
+            }
+            Chore::MoveHead
+                if store.current().is_empty()
+                    || self.lost_members(store).intersects(store.current()) =>
+            {
+                return self.commit(StoreChange::DropHead.of(id));
+            }
+            Chore::MoveHead => {
+                let members = store.current().clone();
+                let reads = self
+                    .pileups(id, &members)?
+                    .into_values()
+                    .flat_map(Member::into_lanes)
+                    .collect();
+                let parts = self.store_step(
+                    id,
+                    members.clone(),
+                    store.lanes_of(&members),
+                    Bytes::Sums(reads),
+                );
+                (parts.clone(), StoreChange::Head(version(None, members, &parts)))
+            }
+            Chore::Merge(replaced, members) if members.is_empty() => {
+                return self
+                    .commit(StoreChange::Merge { replaced, members, blobs: Vec::new() }.of(id));
+            }
+            Chore::Merge(replaced, members) => {
+                self.marks.push(if replaced.len() > 1 {
+                    "batches are merged"
+                } else {
+                    "a batch is rewritten"
+                });
+                let label = store.label(&members);
+                let by_member = self.pileups(id, &members)?;
+                let pileups = Bytes::Pileups(Pileups { by_member, label: Some(label) });
+                let parts = self.store_step(id, members.clone(), store.lanes_of(&members), pileups);
+                (parts.clone(), StoreChange::Merge { replaced, members, blobs: parts })
+            }
+            Chore::Carve(key, original) => {
+                self.marks.push("a member is carved");
+                let first = store.next_member();
+                let label = store.label_to_carve(first, &[key]);
+                // What only an earlier night needs is carved by that night's rules.
+                let night = self.meta.awaited_carvings(&store.dataset).remove(&key);
+                let rules = match night {
+                    Some(night) => self.meta.jobs[&night].spec.program.labels.clone(),
+                    None => self.meta.label_rules(&store.spec.program, [&store.dataset]),
+                };
+                let originals = self.pileups(id, &Members::from_iter([original]))?.into_values();
+                let by_member =
+                    (first..).zip(originals.map(|member| member.under(&rules))).collect();
+                let parts =
+                    self.store_new_members(id, &[key], Pileups { by_member, label: Some(label) });
+                (parts.clone(), StoreChange::Carve { first, files: vec![key], blobs: parts })
+            }
+        };
+        self.work.insert(Worker::Upkeep(id), Work { parts, commit: change.of(id) });
+        Ok(())
+    }
+
+    /// Takes in the batches of a lost history that have members which cannot be read.
+    pub fn find_batches(&mut self) {
+        while let Some(changes) = self.meta.stores.values().find_map(|store| self.best_find(store))
+        {
+            self.marks.push("a batch of a lost history is taken in");
+            let [labelling, finding] = changes;
+            self.meta.apply(&labelling);
+            self.commit(finding).expect("it was checked");
+        }
+    }
+
+    fn best_find(&self, store: &Store) -> Option<[Change; 2]> {
+        let lost = Some(self.lost_members(store)).filter(|lost| !lost.is_empty())?;
+        let unused = self.disks.values().filter(|stored| stored.place != Place::InUse);
+        let unknown =
+            Vec::from_iter(unused.filter(|stored| self.fate_of(stored) == Fate::SetAside));
+        let finds = unknown.chunk_by(|one, next| one.label == next.label).filter_map(|batch| {
+            let Bytes::Pileups(pileups @ Pileups { label: Some(label), .. }) = &batch[0].bytes
+            else {
+                return None;
+            };
+            let members = pileups.members();
+            let gain = members.intersection(&lost).len() + store.wanted_carved(label).len();
+            let blobs = Vec::from_iter(batch.iter().map(|stored| stored.part));
+            let ids = blobs[0].blob.0..blobs[0].blob.0 + blobs.len() as u64;
+            let maker = Maker::Step { store: store.id, members: Members::default(), night: None };
+            let labelling =
+                Change::Blobs(BlobChange::Begin { ids, label: batch[0].label.clone(), maker });
+            let finding = StoreChange::Found { members, label: label.clone(), blobs }.of(store.id);
+            let fits = label.store == store.id.0 && gain > 0 && self.meta.check(&finding).is_ok();
+            fits.then_some(((gain, batch[0].place == Place::SetAside), [labelling, finding]))
+        });
+        finds.max_by_key(|(gain, _)| *gain).map(|(_, changes)| changes)
+    }
+}

@@ -1,0 +1,200 @@
+//! What users have done, and so what a home must have.
+//!
+//! A [`Timeline`] is what a catalog should know, and goes back with it. The rest of the [`Truth`] is what has
+//! happened in any timeline, which no restore undoes.
+
+use crate::cohort::Cohort;
+use crate::history::Kind;
+use crate::home::Request;
+use crate::reads::{Content, Dataset, FileName, Job, Lane, Life, Person, Reads};
+use std::collections::{BTreeMap, BTreeSet};
+
+#[derive(Default)]
+pub(crate) struct Truth {
+    pub now: Timeline,
+    pub backups: Vec<Timeline>,
+    pub jobs: BTreeMap<Job, Record>,
+    /// Every withdrawal and readmission, in order.
+    pub consents: Vec<Consent>,
+    /// The outputs that may be gone, since a user has asked for that or the documents warn of it.
+    pub forfeited_outputs: BTreeSet<Job>,
+    /// The same for uploads.
+    pub forfeited_uploads: BTreeSet<Upload>,
+    /// The step at which the catalog last went back.
+    pub went_back_at: usize,
+    /// Whether a clone has ever taken over. The two sides then give the same numbers to different things.
+    pub was_cloned: bool,
+}
+
+#[derive(Clone, Default)]
+pub(crate) struct Timeline {
+    /// Those that were removed stay here.
+    pub cohorts: BTreeMap<Life, Cohort>,
+    pub names: BTreeMap<Dataset, Life>,
+    pub jobs: BTreeMap<Job, Fate>,
+    /// How many of the consents it has heard of.
+    pub consents_heard: usize,
+    /// The backups that have led to it.
+    pub ancestors: BTreeSet<usize>,
+    /// The jobs whose outputs may be gone only here, since another timeline has purged what this one had made of them.
+    pub purged: BTreeSet<Job>,
+}
+
+#[derive(Clone)]
+pub(crate) struct Consent {
+    pub dataset: Dataset,
+    pub person: Person,
+    /// The data set just after a withdrawal. A readmission has none.
+    pub then: Option<Cohort>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) struct Upload {
+    pub life: Life,
+    pub name: FileName,
+    pub content: Content,
+}
+
+/// How far a job has come in one timeline.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub(crate) enum Fate {
+    Running,
+    Kept,
+    /// Its output has expired less than seven days ago.
+    Expired,
+    Gone,
+}
+
+/// What is fixed when a job is accepted.
+pub(crate) struct Record {
+    pub request: Request,
+    /// What its output is made of.
+    pub reads: Reads,
+    /// Those, and for a version of a store all else that its files then counted for.
+    pub relies_on: Reads,
+    /// Those, what it left out of its files only by a name, and the files of which it left out all.
+    pub touches: Reads,
+    pub uploads: Vec<Upload>,
+    /// The data set that it reads, unless it reads an output.
+    pub life: Option<Life>,
+}
+
+impl Record {
+    pub fn is_version(&self) -> bool {
+        matches!(self.request, Request::Over(_, kind) if kind.is_on_store())
+    }
+}
+
+impl Timeline {
+    pub fn cohort(&mut self, dataset: Dataset) -> Option<&mut Cohort> {
+        self.cohorts.get_mut(self.names.get(&dataset)?)
+    }
+
+    /// The jobs with this fate, the latest first.
+    pub fn jobs_that_are(&self, fate: Fate) -> Vec<Job> {
+        let fitting = self.jobs.iter().rev().filter(|(_, own)| **own == fate);
+        fitting.map(|(job, _)| *job).collect()
+    }
+
+    pub fn uploads(&self) -> BTreeSet<Upload> {
+        self.names.values().flat_map(|life| self.cohorts[life].uploads()).collect()
+    }
+}
+
+impl Truth {
+    /// Whether an unfinished job has such a request.
+    pub fn is_being_read(&self, is_input: impl Fn(Request) -> bool) -> bool {
+        self.now.jobs_that_are(Fate::Running).iter().any(|job| is_input(self.jobs[job].request))
+    }
+
+    /// Notes each withdrawal from a data set that differs from what it was `before`.
+    pub fn note_consents(&mut self, dataset: Dataset, before: &Cohort) {
+        let Some(after) = self.now.cohort(dataset) else { return };
+        for person in Person::WITHDRAWABLE {
+            if before.withdrawal_and_drops(person) != after.withdrawal_and_drops(person) {
+                let then = after.withdrawals.contains_key(&person).then(|| after.clone());
+                self.consents.push(Consent { dataset, person, then });
+            }
+        }
+        self.now.consents_heard = self.consents.len();
+    }
+
+    /// Makes the withdrawals again that this timeline has lost, and says how many. A lost readmission is not made
+    /// again, but it cancels a lost withdrawal.
+    pub fn recall(&mut self) -> usize {
+        let lost = self.consents[self.now.consents_heard..].iter();
+        let latest =
+            BTreeMap::from_iter(lost.map(|lost| ((lost.dataset, lost.person), &lost.then)));
+        let mut recalled = 0;
+        for cohort in self.now.cohorts.values_mut() {
+            let lost = self.backups.iter().filter_map(|backup| backup.cohorts.get(&cohort.life));
+            for lost in Vec::from_iter(lost) {
+                cohort.recall_sheets(lost);
+            }
+        }
+        for ((dataset, person), then) in latest {
+            if let Some((cohort, then)) = self.now.cohort(dataset).zip(then.as_ref()) {
+                cohort.recall(person, then);
+                recalled += 1;
+            }
+        }
+        self.now.consents_heard = self.consents.len();
+        recalled
+    }
+
+    /// Whether a job has read a withdrawn person's part of a shared file, as one may that ignores samples.
+    pub fn has_ignored_a_withdrawal(&self, job: Job) -> bool {
+        let record = &self.jobs[&job];
+        let ignores_samples =
+            matches!(record.request, Request::Over(_, Kind::Sort) | Request::OverOutput(_));
+        ignores_samples
+            && record
+                .reads
+                .iter()
+                .any(|lane| self.now.cohorts[&lane.life].withdrawal_of(*lane).is_some())
+    }
+
+    pub fn is_owed(&self, job: Job) -> bool {
+        !self.forfeited_outputs.contains(&job) && !self.now.purged.contains(&job)
+    }
+
+    /// Whether another timeline has added this content, and so may know its reads by numbers that this one never had.
+    pub fn was_added_elsewhere(&self, lane: Lane) -> bool {
+        let own = &self.now.cohorts[&lane.life].additions;
+        let others = self.backups.iter().filter_map(|backup| backup.cohorts.get(&lane.life));
+        others
+            .flat_map(|other| &other.additions)
+            .any(|(step, content)| *content == lane.content && !own.contains_key(step))
+    }
+
+    /// Gives up those of the outputs that this timeline does not keep for which `is_forfeited` holds.
+    pub fn forfeit(&mut self, is_forfeited: impl Fn(Job, &Record) -> bool) {
+        for (job, record) in &self.jobs {
+            let is_kept = matches!(self.now.jobs.get(job), Some(Fate::Running | Fate::Kept));
+            if !is_kept && is_forfeited(*job, record) {
+                self.forfeited_outputs.insert(*job);
+            }
+        }
+    }
+
+    /// Gives up what is not kept, and relies on something that a user has taken away in this timeline.
+    pub fn forfeit_what_users_have_erased(&mut self) {
+        let now = self.now.clone();
+        let was_cloned = self.was_cloned;
+        self.forfeit(|job, record| {
+            let is_erased = |lane: &Lane| {
+                let withdrawal =
+                    now.cohorts.get(&lane.life).and_then(|cohort| cohort.withdrawal_of(*lane));
+                let asked_at = withdrawal.and_then(|withdrawal| withdrawal.asked_at);
+                // A job that ignores samples reads a withdrawn person's lanes of a shared file too.
+                asked_at.is_some_and(|step| step > job.0 || now.jobs.contains_key(&job))
+                    || was_cloned && withdrawal.is_some()
+            };
+            let is_removed = |life: Life| {
+                now.cohorts.contains_key(&life) && now.names.values().all(|other| *other != life)
+            };
+            record.touches.iter().any(is_erased)
+                || record.is_version() && record.life.is_some_and(is_removed)
+        });
+    }
+}
