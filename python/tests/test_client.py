@@ -229,6 +229,14 @@ class Client(unittest.TestCase):
         self.assertEqual(self.cluster.files("words"), ["c"])
         self.assertEqual(rows(self.cluster.submit("wordcount", words).to_arrow()), [("c", 1)])
 
+    def test_an_adoption_declares_its_copies(self) -> None:
+        Path("single").mkdir()
+        Path("single/text").write_text("once")
+        Path("first").write_text("first")
+        self.cluster.put("declared", "first")
+        self.cluster.add("declared", adopt=os.path.abspath("single"), copies=1)
+        self.assertEqual(json.loads(run("sluice data ls declared --json"))["files"][1]["wanted_copies"], 1)
+
     def test_workers_whose_files_were_left_out_are_named_in_a_warning(self):
         Path("reads").mkdir()
         Path("reads/words").write_text("word")

@@ -12,19 +12,11 @@ use crate::invariants::require;
 use crate::limits::{MAX_NOTED_DIFFERENCES, MAX_REMEMBERED_READERS};
 use crate::{Entry, MetaState};
 use sluice_protocol::{
-    ContentHash, DataFile, FileId, FileLabels, HashedCopy, Inspection, JobId, Location, PlainFile,
-    Refusal, Unproved,
+    ContentHash, DataFile, FileId, FileLabels, HashedCopy, JobId, Location, PlainFile, Refusal,
+    Unproved,
 };
 use std::collections::BTreeMap;
 use std::time::Duration;
-
-/// A file of a data set that has just got its hash and its header.
-#[derive(Clone, Debug, PartialEq)]
-pub struct NewlyHashed {
-    pub name: String,
-    pub hash: ContentHash,
-    pub inspection: Inspection,
-}
 
 /// A full list of readers may have lost the only job that read this copy.
 fn may_have_been_counted(file: &DataFile, worker: &String) -> bool {
@@ -127,7 +119,7 @@ impl MetaState {
             self.datasets.iter_mut().filter(|(_, entry)| entry.unsettled_files().any(has_any))
         {
             let is_counted = entry.has_been_counted;
-            let mut newly_hashed = Vec::new();
+            let mut has_new_hashes = false;
             for file in entry.kept_files_mut().filter(|file| has_any(file)) {
                 let has_others = file.adopted_copies().nth(1).is_some();
                 for copy in std::mem::take(&mut file.unproved.copies) {
@@ -137,31 +129,26 @@ impl MetaState {
                     };
                     let had_hash = file.hash.is_some();
                     prove(file, copy.0, hashed, has_others, is_counted);
-                    if let Some(hash) = file.hash.filter(|_| !had_hash) {
-                        let inspection = hashed.inspection.clone();
-                        file.labels.header = FileLabels::from(&inspection).header;
-                        newly_hashed.push(NewlyHashed {
-                            name: file.name.clone(),
-                            hash,
-                            inspection,
-                        });
+                    if file.hash.is_some() && !had_hash {
+                        file.labels.header = FileLabels::from(&hashed.inspection).header;
+                        has_new_hashes = true;
                     }
                 }
                 judge_rewritten(file, is_counted);
             }
-            changed.push((name.clone(), newly_hashed));
+            changed.push((name.clone(), has_new_hashes));
         }
-        for (name, newly_hashed) in &changed {
+        for (name, has_new_hashes) in &changed {
             self.review_readers(name);
             self.survey_stores(name);
-            if !newly_hashed.is_empty() {
-                self.judge_hashed_files(name, newly_hashed);
+            if *has_new_hashes {
+                self.judge_hashed_files(name);
             }
         }
     }
 
     /// Does for files that have just got their hashes what an adoption that reads its files does at once.
-    fn judge_hashed_files(&mut self, dataset: &str, _files: &[NewlyHashed]) {
+    fn judge_hashed_files(&mut self, dataset: &str) {
         self.record_files(dataset);
         self.follow_withdrawals(dataset);
     }

@@ -5,6 +5,5 @@ mod hashes;
 mod keys;
 
 pub use copies::declare_copies;
-pub use hashes::NewlyHashed;
 pub use keys::identity_of_upload;
 pub(crate) use {copies::is_paired, hashes::reject_copy};
