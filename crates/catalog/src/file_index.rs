@@ -215,7 +215,7 @@ impl Places {
         let mut places = Places {
             serials: (0..files.len() as u64).collect(),
             names: files.iter().map(|file| name_key(&file.name)).zip(0..).collect(),
-            holders: files.iter().map(|file| group_key(file)).zip(0..).collect(),
+            holders: files.iter().map(group_key).zip(0..).collect(),
             repeats: neighbours.filter(|(one, next)| one.0 == next.0).count(),
             contents,
             ..Places::default()

@@ -41,7 +41,7 @@ fn her_file_is_dropped_from_a_restored_data_set_that_calls_it_otherwise() {
     assert_eq!(columns(&sandbox, &sandbox.ok(&format!("run {VARIANTS} data:cohort"))), "S1");
 }
 
-/// She is withdrawn from an upload, and a backup is restored in which the same files had no hashes.
+/// She is withdrawn from an upload, and a backup is restored in which the same files were adopted on trust.
 fn restored_with_trusted_copies(options: &str, her: &str) -> Sandbox {
     let (sandbox, adopt) = two_files();
     sandbox.ok(&format!("{adopt} --trust-copies"));
@@ -59,7 +59,7 @@ fn restored_with_trusted_copies(options: &str, her: &str) -> Sandbox {
 fn her_file_is_known_in_a_restored_data_set_that_has_trusted_its_copies() {
     let sandbox = restored_with_trusted_copies("--sample-sheet sheet.tsv", "Bea");
     let night = format!("run {VARIANTS} data:cohort");
-    sandbox.fails(&night, "withdrawn");
+    assert_eq!(columns(&sandbox, &sandbox.ok(&night)), "S1");
     assert_eq!(columns(&sandbox, &sandbox.ok(&format!("{night} --sample-sheet sheet.tsv"))), "Ann");
 }
 
@@ -76,9 +76,7 @@ fn a_trusted_copy_is_dropped_after_a_restore_if_its_name_and_its_header_are_hers
     assert_that_her_file_is_not_read(&restored_with_trusted_copies("", "S2"));
 }
 
-/// This is expected to fail: see the known issues.
 #[test]
-#[should_panic = "her file is read"]
 fn a_trusted_copy_is_dropped_after_a_restore_if_only_a_sheet_called_it_hers() {
     let sandbox = restored_with_trusted_copies("--sample-sheet sheet.tsv", "Bea");
     assert_that_her_file_is_not_read(&sandbox);
