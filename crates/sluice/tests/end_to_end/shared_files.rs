@@ -89,6 +89,7 @@ fn a_sheet_of_version_6_holds_for_a_file_that_was_replaced_before_her_withdrawal
         sandbox.ok(&format!("data add swapped-present --replace {replacement}/pair.sam"));
         sandbox.ok(&run);
         sandbox.fails("data withdraw swapped-present Ann", "not known whose reads");
+        sandbox.shell("echo Cleo,other.sam, >> sheet");
         sandbox.ok("data relabel swapped-present --sample-sheet sheet");
         sandbox.ok("data withdraw swapped-present Ann");
         match replacement {

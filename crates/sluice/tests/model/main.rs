@@ -267,7 +267,7 @@ impl<'a> Expected<'a> {
             let mut line = command.to_owned();
             line.extend(allows_repeats.then_some(" --allow-duplicates"));
             line.extend(self.question.as_ref().map(|_| " --since none"));
-            let answer = self.sandbox.start(&line).ends();
+            let answer = run_with_its_sheet(self.sandbox, &line);
             let Some(error) = answer["error"].as_str() else { break answer };
             let are_named = |files: &[String; 2]| files.iter().all(|name| error.contains(name));
             if !allows_repeats && error.contains("--allow-duplicates") {
@@ -324,6 +324,19 @@ impl<'a> Expected<'a> {
         let first = self.texts.entry(format).or_insert_with(|| output.text.clone());
         assert!(output.text == *first, "{what}: the output differs from one machine's");
     }
+}
+
+/// Runs a job. If its sheet moves reads that its data set has on record, the owner relabels them, after which the
+/// same sheet must be accepted.
+fn run_with_its_sheet(sandbox: &Sandbox, command: &str) -> serde_json::Value {
+    let answer = sandbox.start(command).ends();
+    let is_refused =
+        answer["error"].as_str().is_some_and(|error| error.contains("that are recorded as"));
+    let dataset = command.split(' ').find_map(|word| word.strip_prefix("data:"));
+    let Some(dataset) = dataset.filter(|_| is_refused) else { return answer };
+    let relabel = sandbox.ok(&format!("data relabel {dataset} --sample-sheet case/sample-sheet"));
+    assert!(relabel["moved"].as_u64() > Some(0), "sluice {command}: {answer}");
+    sandbox.start(command).ends()
 }
 
 fn check_plans(sandbox: &Sandbox, seed: u64, tally: &Tally) {

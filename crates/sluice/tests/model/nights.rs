@@ -357,7 +357,7 @@ impl<'a> Study<'a> {
             "run variants {options} --allow-duplicates --overwrite -o case/out {}",
             self.input()
         );
-        let answer = self.sandbox.start(&command).ends();
+        let answer = crate::run_with_its_sheet(self.sandbox, &command);
         let is_refused = answer["error"].as_str().is_some_and(|error| error.contains(name));
         assert!(is_refused, "{}: sluice {command}: {answer}", self.story);
     }
