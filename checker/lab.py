@@ -88,11 +88,12 @@ class Lab:
     @contextmanager
     def acting_as(self, user):
         """This thread's calls have an analyst's credential, or with None the operator's."""
+        before = getattr(self._acting, "user", None)
         self._acting.user = user
         try:
             yield
         finally:
-            self._acting.user = None
+            self._acting.user = before
 
     def call(self, *words, **options) -> Call:
         """Does what `run` does, and records it."""

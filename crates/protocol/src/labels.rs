@@ -173,6 +173,9 @@ impl Consent {
     /// The most labels in one request. Each gets an entry in the audit log.
     pub const MAX_LABELS: usize = 1000;
 
+    /// How the refusal ends of one that was worked out in an earlier state. Nothing has changed then.
+    pub const STALE: &str = "was edited meanwhile; repeat the command";
+
     /// The labels that it withdraws or readmits.
     pub fn labels(&self) -> Vec<&String> {
         match self {

@@ -78,10 +78,7 @@ impl Entry {
     fn check_state(&self, state: Option<ContentHash>) -> Result<(), Refusal> {
         match state.is_none_or(|state| state == self.state()) {
             true => Ok(()),
-            false => Err(Refusal::conflict(format!(
-                "{} was edited meanwhile; repeat the command",
-                self.dataset.name
-            ))),
+            false => Err(Refusal::conflict(format!("{} {}", self.dataset.name, Consent::STALE))),
         }
     }
 }

@@ -4,7 +4,7 @@ use crate::Client;
 use crate::error::Result;
 use serde::Serialize;
 use sluice_mapreduce::Registry;
-use sluice_protocol::{JobId, name_hash};
+use sluice_protocol::{Consent, JobId, name_hash};
 use std::collections::{BTreeSet, HashMap};
 
 /// The labels of a data set and of its outputs.
@@ -25,7 +25,7 @@ pub struct LabelledAs {
     pub sample: String,
     /// Her files in the data set.
     pub files: Vec<String>,
-    /// The outputs that name her, in ascending order.
+    /// The outputs that have its reads or its name, in ascending order.
     pub outputs: Vec<JobId>,
     /// Whether she is withdrawn.
     pub withdrawn: bool,
@@ -76,8 +76,19 @@ impl Client {
                 all.entry(label.clone()).or_default().files.push(file.name.clone());
             }
         }
+        // An output may have a label's reads under another name, or under none.
+        let labels = Vec::from_iter(all.keys().filter(|_| !descendants.jobs.is_empty()).cloned());
+        for some in labels.chunks(Consent::MAX_LABELS) {
+            let traced = self.descendants(name, &some.iter().cloned().collect()).await?;
+            for output in traced.jobs.into_iter().filter(|job| job.is_committed) {
+                for label in output.holds {
+                    all.entry(label).or_default().outputs.push(output.job);
+                }
+            }
+        }
         let complete = |(sample, mut hers): (String, LabelledAs)| {
             hers.files.sort_unstable();
+            hers.outputs.sort_unstable();
             hers.outputs.dedup();
             LabelledAs {
                 withdrawn: descendants.withdrawn.contains(&name_hash(&sample)),

@@ -23,6 +23,13 @@ use std::collections::BTreeSet;
 /// A job's labels, or why they cannot be told.
 type Listing = std::result::Result<OutputLabels, String>;
 
+/// So often is a request worked out, while edits or the sheets of nights overtake it.
+const MAX_TRIES: u32 = 5;
+
+fn is_stale<T>(result: &Result<T>) -> bool {
+    matches!(result, Err(Error::Refused(refusal)) if refusal.reason.ends_with(Consent::STALE))
+}
+
 impl Client {
     async fn preview(&mut self, name: &str, consent: Consent) -> Result<Preview> {
         let request = Request::Preview { name: name.into(), consent };

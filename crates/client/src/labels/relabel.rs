@@ -1,5 +1,6 @@
 //! Gives a data set's reads to other labels.
 
+use super::{MAX_TRIES, is_stale};
 use crate::Client;
 use crate::error::{Error, Result};
 use serde::Serialize;
@@ -31,6 +32,22 @@ impl Client {
     /// Records the labels that a sheet gives a data set's files, or without one those in their headers. Requests with
     /// one `token` are one edit. Call [`Client::confirm_withdrawals`] afterwards.
     pub async fn relabel(
+        &mut self,
+        name: &str,
+        sheet: Option<Sheet>,
+        token: String,
+        registry: &Registry,
+    ) -> Result<Relabelled> {
+        for _ in 1..MAX_TRIES {
+            let result = self.try_to_relabel(name, sheet.clone(), token.clone(), registry).await;
+            if !is_stale(&result) {
+                return result;
+            }
+        }
+        self.try_to_relabel(name, sheet, token, registry).await
+    }
+
+    async fn try_to_relabel(
         &mut self,
         name: &str,
         sheet: Option<Sheet>,

@@ -4,7 +4,7 @@
 //! catalog cannot know: whether a file has reads without a group, and which names an output has. The names count only
 //! for input that has no lanes in this data set, or whose lanes were not recorded exactly.
 
-use super::Listing;
+use super::{Listing, MAX_TRIES, is_stale};
 use crate::error::{Error, Result};
 use crate::{Client, own_token};
 use serde::Serialize;
@@ -162,6 +162,21 @@ impl Client {
 
     /// The same for a whole request, which may be [confirmed](Withdraw::is_confirmed).
     pub async fn withdraw_as(
+        &mut self,
+        name: &str,
+        request: Withdraw,
+        registry: &Registry,
+    ) -> Result<Withdrawal> {
+        for _ in 1..MAX_TRIES {
+            let result = self.try_to_withdraw(name, request.clone(), registry).await;
+            if !is_stale(&result) {
+                return result;
+            }
+        }
+        self.try_to_withdraw(name, request, registry).await
+    }
+
+    async fn try_to_withdraw(
         &mut self,
         name: &str,
         mut request: Withdraw,

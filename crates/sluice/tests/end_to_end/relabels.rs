@@ -2,8 +2,9 @@
 
 use crate::backup::wipe_and_restore;
 use crate::samples::{columns, write_file};
-use crate::sandbox::{Sandbox, VARIANTS};
+use crate::sandbox::{Sandbox, VARIANTS, until};
 use serde_json::{Value, json};
+use sluice::local_cluster::Signal;
 
 const FIRST: &str = "sample,file\nAnn,a.sam\nBea,b.sam\n";
 const SWAPPED: &str = "sample,file\nBea,a.sam\nAnn,b.sam\n";
@@ -88,6 +89,8 @@ fn a_sheet_may_not_divide_a_person_or_add_one_person_to_another() {
     }
     let renamed = sandbox.ok(&night(&sandbox, "sample,file\nP1,a.sam\nP2,b.sam\nP2,c.sam\n"));
     assert_eq!(columns(&sandbox, &renamed), "P1 P2");
+    let ann = sandbox.ok("data ls cohort --samples")["samples"][0].take();
+    assert_eq!((&ann["sample"], &ann["outputs"]), (&json!("Ann"), &json!([1, renamed["job"]])));
     sandbox.fails("data withdraw cohort P1", "has no sample P1");
     assert_eq!(dropped(&sandbox, "Ann --outputs"), json!(["a.sam"]));
     sandbox.ok(&night(&sandbox, "sample,file\nP2,b.sam\nP2,c.sam\n"));
@@ -177,4 +180,17 @@ fn a_new_person_can_be_withdrawn_after_a_recount_whose_output_is_removed() {
     sandbox.ok(&format!("data rm job-{check}"));
     sandbox.ok("data add cohort cohort/c.sam --remove b.sam");
     assert_eq!(dropped(&sandbox, "T3"), json!(["c.sam"]));
+}
+
+#[test]
+fn a_withdrawal_that_an_edit_overtakes_is_worked_out_again() {
+    let sandbox = on_one_scheduler();
+    sandbox.shell("sluice data add cohort --adopt $PWD/cohort c.sam");
+    // It waits for a worker to read the file.
+    sandbox.signal("worker", Signal::STOP);
+    let mut withdrawal = sandbox.start("data withdraw cohort T3");
+    until("it has asked", || sandbox.ok("audit").to_string().contains("check of c.sam"));
+    sandbox.ok("data drop cohort a.sam");
+    sandbox.signal("worker", Signal::CONT);
+    assert_eq!(withdrawal.ends()["dropped_files"], json!(["c.sam"]));
 }

@@ -31,8 +31,8 @@ fn withdrawals_and_subsets_give_the_table_of_the_reads_that_are_left() {
 #[derive(Default)]
 struct Consents {
     withdrawn: BTreeSet<String>,
-    /// Whose reads each kept output has, and whether it names them.
-    outputs: BTreeMap<u64, (BTreeSet<String>, bool)>,
+    /// Whose reads each kept output has.
+    outputs: BTreeMap<u64, BTreeSet<String>>,
 }
 
 fn check_samples(sandbox: &Sandbox, seed: u64, tally: &Tally) {
@@ -160,7 +160,7 @@ impl Study<'_> {
             is_subset,
         );
         self.tally.add("nights without somebody", !is_subset && !consents.withdrawn.is_empty());
-        consents.outputs.insert(job, (people, !self.options.pooled));
+        consents.outputs.insert(job, people);
     }
 
     fn withdraw_somebody(&mut self, consents: &mut Consents) {
@@ -174,14 +174,9 @@ impl Study<'_> {
         }
         let row = pick(&mut self.rng, &listed);
         let her = row["sample"].as_str().unwrap();
-        let holders = |must_name: bool| {
-            let all = consents
-                .outputs
-                .iter()
-                .filter(|(_, (people, names))| people.contains(her) && *names >= must_name);
-            Vec::from_iter(all.map(|(job, _)| *job))
-        };
-        assert_eq!(row["outputs"], serde_json::json!(holders(true)), "{}: {her}", self.story);
+        let holding = consents.outputs.iter().filter(|(_, people)| people.contains(her));
+        let holders = BTreeSet::from_iter(holding.map(|(job, _)| *job));
+        assert_eq!(row["outputs"], serde_json::json!(holders), "{}: {her}", self.story);
         let flag = pick(&mut self.rng, &["", "--outputs"]);
         let command = format!("data withdraw {dataset} '{her}' {flag}");
         let mut answer = self.sandbox.start(&command).ends();
@@ -202,11 +197,11 @@ impl Study<'_> {
             BTreeMap::from_iter(found.map(|output| (output["job"].as_u64().unwrap(), output)));
         let certain =
             BTreeSet::from_iter(found.keys().copied().filter(|job| found[job]["doubt"].is_null()));
-        let is_right = certain == holders(false).into_iter().collect()
+        let is_right = certain == holders
             && found.iter().all(|(job, output)| {
                 output["removed"] == (!flag.is_empty() && certain.contains(job))
             });
-        assert!(is_right, "{}: {answer}, but she is in {:?}", self.story, holders(false));
+        assert!(is_right, "{}: {answer}, but she is in {holders:?}", self.story);
         self.tally.add("holders", certain.len() as u64);
         self.tally.add("dropped files", !answer["dropped_files"][0].is_null());
         self.tally.add("marked files", !answer["kept_files"][0].is_null());
