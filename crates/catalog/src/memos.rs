@@ -235,6 +235,9 @@ impl MetaState {
     pub(super) fn recall(&mut self, held: &[Memo]) {
         let forgotten = self.memos.forgotten(held);
         self.note_path_readers(forgotten.iter().map(|memo| &memo.fact));
+        if forgotten.iter().any(|memo| memo.fact == Fact::Version) {
+            self.skip_members_of_lost_history();
+        }
         for memo in forgotten {
             match memo.fact.clone() {
                 Fact::Withdrawn(right) => self.withdraw_again(right),

@@ -250,6 +250,16 @@ impl MetaState {
         self.follow_lost_history();
     }
 
+    /// Leaves the next numbers to the members of a history that is lost for certain. A batch that has one of those
+    /// beside a namesake could not be [found](super::found) by either history. The gap differs with the epoch, since
+    /// several histories may go on from one state.
+    pub(crate) fn skip_members_of_lost_history(&mut self) {
+        let gap = MEMBERS_SKIPPED / 2 + self.id_offset as MemberId % (MEMBERS_SKIPPED / 2);
+        for store in self.stores.values_mut().filter(|store| store.is_attached) {
+            store.next_member = store.next_member.saturating_add(gap);
+        }
+    }
+
     pub(crate) fn check_erasure_invariants(&self, store: &Store) -> Result<(), String> {
         for (job, members) in store.hidden_versions() {
             let is_whole = members.difference(&store.held).is_empty();
