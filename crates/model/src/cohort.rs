@@ -11,6 +11,10 @@ use std::collections::{BTreeMap, BTreeSet};
 pub(crate) struct Cohort {
     pub life: Life,
     pub files: BTreeMap<FileName, File>,
+    /// Whether its first files came without their headers.
+    pub is_lazy: bool,
+    /// The contents that it has ever had.
+    seen: BTreeSet<Content>,
     /// The content that each step has added.
     pub additions: BTreeMap<usize, Content>,
     /// Whose each lane is that it has ever had.
@@ -25,7 +29,7 @@ pub(crate) struct Cohort {
     doubled: BTreeSet<Content>,
     pub withdrawals: BTreeMap<Person, Withdrawal>,
     /// The contents that a withdrawal has dropped.
-    barred: BTreeSet<Content>,
+    pub barred: BTreeSet<Content>,
     /// The contents that a recalled withdrawal knew to be another's, whatever this timeline takes them for.
     vouched: BTreeSet<Content>,
     /// What each kind of night is known to have in its store of each file.
@@ -65,6 +69,8 @@ impl Cohort {
         Cohort {
             life,
             files: BTreeMap::new(),
+            is_lazy: false,
+            seen: BTreeSet::new(),
             additions: BTreeMap::new(),
             holders: BTreeMap::new(),
             grounds: BTreeMap::new(),
@@ -123,6 +129,7 @@ impl Cohort {
                 self.files.insert(name, file);
             }
         }
+        self.seen.insert(file.content);
         for lane in file.content.lanes(self.life) {
             self.holders.entry(lane).or_insert(lane.declared());
         }
@@ -280,16 +287,14 @@ impl Cohort {
         withdrawal.asked_for = theirs.clone();
         for content in theirs.into_iter().map(|lane| lane.content) {
             self.withhold(content.lanes(self.life));
-            if self.is_all_withdrawn(content)
-                && content.lanes(self.life).all(|lane| self.holders.contains_key(&lane))
-            {
+            if self.is_all_withdrawn(content) && self.seen.contains(&content) {
                 self.bar(content);
             }
         }
     }
 
-    /// Makes a withdrawal of a lost history again.
-    pub fn recall(&mut self, person: Person, then: &Cohort) {
+    /// Makes a withdrawal of a lost history again, which has left these contents out to the end.
+    pub fn recall(&mut self, person: Person, then: &Cohort, dropped: &BTreeSet<Content>) {
         let life = self.life;
         let here = |lane: &Lane| Lane { life, ..*lane };
         let others = then
@@ -314,7 +319,7 @@ impl Cohort {
             // A copy that the withdrawal has never seen may be another's, as may a file of another data set that has a sheet.
             let is_same =
                 !self.doubled.contains(&content) && (then.life == life || !self.has_sheet);
-            let was_dropped = is_same && then.barred.contains(&content);
+            let was_dropped = is_same && dropped.contains(&content);
             if was_dropped && content.lanes(life).all(|lane| self.is_withheld(lane)) {
                 self.bar(content);
             }
@@ -344,10 +349,10 @@ impl Cohort {
     /// Takes out the files with only withdrawn people that a home has dropped, though no withdrawal has named them.
     pub fn accept_optional_drops(&mut self, found: &BTreeMap<FileName, File>) {
         for (name, file) in self.files.clone() {
-            if !found.contains_key(&name)
-                && self.is_all_withdrawn(file.content)
-                && !self.vouched.contains(&file.content)
-            {
+            let is_named = file.content.lanes(self.life).all(|lane| self.is_withheld(lane));
+            let may_go = is_named
+                || self.is_all_withdrawn(file.content) && !self.vouched.contains(&file.content);
+            if may_go && !found.contains_key(&name) {
                 self.take_out(name);
             }
         }
@@ -396,9 +401,9 @@ impl Cohort {
     }
 
     /// Follows the commit of a job, and returns the files that its store had all it needed of.
-    pub fn follow_night(&mut self, kind: Kind, is_alone: bool) -> BTreeSet<FileName> {
+    pub fn follow_night(&mut self, kind: Kind, is_undisturbed: bool) -> BTreeSet<FileName> {
         let mut sufficient = BTreeSet::new();
-        if !matches!(kind, Kind::Night | Kind::OtherNight) || !is_alone {
+        if !matches!(kind, Kind::Night | Kind::OtherNight) || !is_undisturbed {
             return sufficient;
         }
         for (name, file) in self.files.clone() {

@@ -17,6 +17,8 @@ pub enum Step {
     Adopt(Dataset, FileName, Content),
     /// The same, as an upload.
     Upload(Dataset, FileName, Content),
+    /// Makes a data set anew from a folder with two such files, and does not wait for their hashes or headers.
+    AdoptLazily(Dataset, Content, Content),
     /// An upload stores its blocks, and is then given up.
     AbandonUpload(Dataset, Content),
     /// Takes a file out.
@@ -110,8 +112,12 @@ impl Step {
         match self {
             Step::Upload(dataset, name, content) => vec![Step::Adopt(dataset, name, content)],
             Step::Adopt(dataset, name, content) => {
-                let earlier = Content::ADDABLE.into_iter().take_while(|other| *other != content);
+                let earlier =
+                    Content::ADDABLE.iter().copied().take_while(|other| *other != content);
                 earlier.map(|other| Step::Adopt(dataset, name, other)).collect()
+            }
+            Step::AdoptLazily(dataset, one, other) => {
+                [one, other].map(|content| Step::Adopt(dataset, FileName(0), content)).into()
             }
             Step::Submit(order) => vec![Step::Run(order)],
             Step::RunWithSheet(dataset, kind, ..) => vec![Step::Run(Order::Over(dataset, kind))],
@@ -157,6 +163,15 @@ fn person() -> impl Strategy<Value = Person> {
     select(&Person::WITHDRAWABLE[..])
 }
 
+fn content() -> impl Strategy<Value = Content> {
+    select(Content::ADDABLE)
+}
+
+fn lazy_adoption() -> impl Strategy<Value = Step> {
+    (dataset(), content(), content())
+        .prop_map(|(dataset, one, other)| Step::AdoptLazily(dataset, one, other))
+}
+
 fn place() -> impl Strategy<Value = usize> {
     prop_oneof![Just(0), 0..6usize]
 }
@@ -181,7 +196,7 @@ fn order() -> impl Strategy<Value = Order> {
 
 fn addition() -> impl Strategy<Value = Step> {
     let name = (0..5u8).prop_map(FileName);
-    let parts = (dataset(), name, select(&Content::ADDABLE[..]), prop::bool::weighted(0.25));
+    let parts = (dataset(), name, content(), prop::bool::weighted(0.25));
     parts.prop_map(|(dataset, name, content, is_upload)| match is_upload {
         true => Step::Upload(dataset, name, content),
         false => Step::Adopt(dataset, name, content),
@@ -191,39 +206,43 @@ fn addition() -> impl Strategy<Value = Step> {
 fn step() -> impl Strategy<Value = Step> {
     let way = prop_oneof![3 => Just(Way::Restore), 3 => Just(Way::Rollback), 1 => Just(Way::Clone)];
     prop_oneof![
-        5 => Just(Step::Settle),
-        14 => addition(),
-        3 => (dataset(), place()).prop_map(|(dataset, file)| Step::Drop(dataset, file)),
-        1 => dataset().prop_map(Step::RemoveDataset),
-        14 => order().prop_map(Step::Run),
-        4 => order().prop_map(Step::Submit),
-        4 => (dataset(), kind(), 0..8usize, person())
-            .prop_map(|(dataset, kind, lane, person)| Step::RunWithSheet(dataset, kind, lane, person)),
-        2 => (dataset(), 0..8usize, person()).prop_map(|(dataset, lane, person)| Step::Relabel(dataset, lane, person)),
-        1 => (dataset(), select(&Content::ADDABLE[..])).prop_map(|(dataset, content)| Step::AbandonUpload(dataset, content)),
-        6 => place().prop_map(Step::Work),
-        3 => place().prop_map(Step::Finish),
-        2 => place().prop_map(Step::Cancel),
-        4 => (dataset(), person()).prop_map(|(dataset, person)| Step::Withdraw(dataset, person)),
-        5 => (dataset(), person()).prop_map(|(dataset, person)| Step::WithdrawWithOutputs(dataset, person)),
-        3 => (dataset(), place()).prop_map(|(dataset, person)| Step::Readmit(dataset, person)),
-        5 => place().prop_map(Step::Remove),
-        5 => place().prop_map(Step::Expire),
-        1 => Just(Step::Week),
-        6 => Just(Step::Tend),
-        6 => Just(Step::BackUp),
-        4 => (way, place()).prop_map(|(way, backup)| Step::GoBack(way, backup)),
-        1 => Just(Step::NewLeader),
-        1 => Just(Step::Restart),
-        1 => Just(Step::Purge),
-        1 => place().prop_map(Step::LosePileups),
-    ]
+            5 => Just(Step::Settle),
+            14 => addition(),
+    1 => lazy_adoption(),
+            3 => (dataset(), place()).prop_map(|(dataset, file)| Step::Drop(dataset, file)),
+            1 => dataset().prop_map(Step::RemoveDataset),
+            14 => order().prop_map(Step::Run),
+            4 => order().prop_map(Step::Submit),
+            4 => (dataset(), kind(), 0..8usize, person())
+                .prop_map(|(dataset, kind, lane, person)| Step::RunWithSheet(dataset, kind, lane, person)),
+            2 => (dataset(), 0..8usize, person()).prop_map(|(dataset, lane, person)| Step::Relabel(dataset, lane, person)),
+            1 => (dataset(), content()).prop_map(|(dataset, content)| Step::AbandonUpload(dataset, content)),
+            6 => place().prop_map(Step::Work),
+            3 => place().prop_map(Step::Finish),
+            2 => place().prop_map(Step::Cancel),
+            4 => (dataset(), person()).prop_map(|(dataset, person)| Step::Withdraw(dataset, person)),
+            5 => (dataset(), person()).prop_map(|(dataset, person)| Step::WithdrawWithOutputs(dataset, person)),
+            3 => (dataset(), place()).prop_map(|(dataset, person)| Step::Readmit(dataset, person)),
+            5 => place().prop_map(Step::Remove),
+            5 => place().prop_map(Step::Expire),
+            1 => Just(Step::Week),
+            6 => Just(Step::Tend),
+            6 => Just(Step::BackUp),
+            4 => (way, place()).prop_map(|(way, backup)| Step::GoBack(way, backup)),
+            1 => Just(Step::NewLeader),
+            1 => Just(Step::Restart),
+            1 => Just(Step::Purge),
+            1 => place().prop_map(Step::LosePileups),
+        ]
 }
 
 /// Most histories lack some kinds of step altogether. A purge or a lost disk excuses so much that, if every
 /// long history had one, little would be checked.
 pub(crate) fn history() -> impl Strategy<Value = Vec<Step>> {
-    let first_files = prop::collection::vec(addition(), 0..5);
+    let first_files = prop_oneof![
+    3 => prop::collection::vec(addition(), 0..5),
+    1 => lazy_adoption().prop_map(|step| vec![step]),
+    ];
     let steps = prop::collection::vec(step(), 0..MAX_STEPS);
     let left_out = prop::collection::vec(rare_step(), 0..14);
     (first_files, steps, left_out).prop_map(|(mut history, steps, left_out)| {
@@ -238,6 +257,7 @@ pub(crate) fn history() -> impl Strategy<Value = Vec<Step>> {
 /// One of each kind that a history may lack.
 fn rare_step() -> impl Strategy<Value = Step> {
     select(vec![
+        Step::AdoptLazily(Dataset::Cohort, Content::Ann, Content::Ann),
         Step::RemoveDataset(Dataset::Cohort),
         Step::Submit(Order::OverOutput(0)),
         Step::RunWithSheet(Dataset::Cohort, Kind::Night, 0, Person::Ann),

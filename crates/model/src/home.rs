@@ -16,6 +16,15 @@ pub enum Request {
     OverOutput(Job),
 }
 
+/// The outputs, expired ones too, and the unfinished jobs that a withdrawal names.
+#[derive(Debug, Default)]
+pub struct Listing {
+    /// Those that hold the person, and that `--outputs` removes.
+    pub holders: BTreeSet<Job>,
+    /// Those that may, and that the user has to look at.
+    pub doubtful: BTreeSet<Job>,
+}
+
 /// Where a blob is that has not been unlinked.
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub enum Place {
@@ -61,6 +70,13 @@ pub trait Home {
         name: FileName,
         file: File,
     ) -> Result<(), Refused>;
+    /// Makes a data set of adopted files, which it need not read before it must.
+    fn adopt_lazily(
+        &mut self,
+        dataset: Dataset,
+        life: Life,
+        files: &BTreeMap<FileName, File>,
+    ) -> Result<(), Refused>;
     /// Adds a file with `--replace`. One of withdrawn people may be left out.
     fn add(&mut self, dataset: Dataset, name: FileName, file: File) -> Result<(), Refused>;
     /// Stores the blocks of an upload, and gives it up.
@@ -81,17 +97,16 @@ pub trait Home {
 
     /// Records a sheet, whatever was recorded before.
     fn relabel(&mut self, dataset: Dataset, sheet: &Sheet) -> Result<(), Refused>;
-    /// Withdraws a person, and lists the outputs and unfinished jobs that hold the person. The user may confirm that
-    /// the recorded names are right.
+    /// Withdraws a person. The user may confirm that the recorded names are right.
     fn withdraw(
         &mut self,
         dataset: Dataset,
         person: Person,
         is_confirmed: bool,
-    ) -> Result<BTreeSet<Job>, Refused>;
+    ) -> Result<Listing, Refused>;
     /// Undoes that.
     fn readmit(&mut self, dataset: Dataset, person: Person) -> Result<(), Refused>;
-    /// Removes an output for a user. It may be an expired one that a withdrawal has listed.
+    /// Removes an output for a user.
     fn remove(&mut self, job: Job) -> Result<(), Refused>;
     /// Lets an output expire.
     fn expire(&mut self, job: Job) -> Result<(), Refused>;

@@ -17,7 +17,7 @@ mod truth;
 
 pub use checks::{Broken, Promise};
 pub use history::{Kind, Order, Step, Way};
-pub use home::{Blob, Home, Number, Place, Refused, Request};
+pub use home::{Blob, Home, Listing, Number, Place, Refused, Request};
 pub use reads::{Content, Dataset, File, FileName, Job, Lane, Life, Person, Reads, Sheet};
 pub use referee::{Marks, play};
 pub use search::{Search, Survey};

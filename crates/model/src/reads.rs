@@ -37,7 +37,8 @@ pub enum Content {
 }
 
 impl Content {
-    pub(crate) const ADDABLE: [Content; 7] = [
+    /// Every one.
+    pub const ALL: [Content; 8] = [
         Content::Ann,
         Content::Bob,
         Content::Cat,
@@ -45,7 +46,11 @@ impl Content {
         Content::BobTwice,
         Content::AnnAndBob,
         Content::BobCatAndDan,
+        Content::Zoe,
     ];
+
+    /// Those that a history adds.
+    pub(crate) const ADDABLE: &[Content] = Content::ALL.split_last().expect("there are some").1;
 
     /// The sample that its header gives to each read group.
     pub fn header(self) -> &'static [Person] {

@@ -97,6 +97,7 @@ impl<H: Home> Referee<H> {
             Step::Upload(dataset, name, content) => {
                 self.add(dataset, name, File { content, is_upload: true })?
             }
+            Step::AdoptLazily(dataset, one, other) => self.adopt_lazily(dataset, [one, other])?,
             Step::AbandonUpload(dataset, content) => self.abandon_upload(dataset, content),
             Step::Drop(dataset, place) => self.drop_file(dataset, place)?,
             Step::RemoveDataset(dataset) => self.remove_dataset(dataset)?,
@@ -202,6 +203,23 @@ impl<H: Home> Referee<H> {
         granted(self.home.create(dataset, life, FileName::FIRST, file))
     }
 
+    fn adopt_lazily(&mut self, dataset: Dataset, contents: [Content; 2]) -> Result<(), Broken> {
+        self.remove_dataset(dataset)?;
+        if self.truth.now.names.contains_key(&dataset) {
+            return Ok(());
+        }
+        let mut cohort = Cohort::new(Life(self.step));
+        cohort.is_lazy = true;
+        let files = (0..).map(FileName).zip(contents).chain([(FileName::FIRST, Content::Zoe)]);
+        for (name, content) in files {
+            cohort.add(name, File { content, is_upload: false }, true);
+        }
+        granted(self.home.adopt_lazily(dataset, cohort.life, &cohort.files))?;
+        self.truth.now.names.insert(dataset, cohort.life);
+        self.truth.now.cohorts.insert(cohort.life, cohort);
+        Ok(())
+    }
+
     fn drop_file(&mut self, dataset: Dataset, place: usize) -> Result<(), Broken> {
         let Some(cohort) = self.truth.now.cohort(dataset) else { return Ok(()) };
         let names =
@@ -243,7 +261,8 @@ impl<H: Home> Referee<H> {
         kind: Kind,
         line: Option<(usize, Person)>,
     ) -> Result<(), Broken> {
-        let is_alone = self.truth.now.jobs_that_are(Fate::Running).is_empty();
+        let is_undisturbed =
+            self.truth.now.jobs_that_are(Fate::Running).is_empty() && !self.truth.has_lost_pileups;
         let Some(cohort) = self.truth.now.cohort(dataset) else { return Ok(()) };
         let sheet = cohort.sheet_for(kind, line);
         let record = cohort.record(dataset, kind, sheet.as_ref());
@@ -265,7 +284,7 @@ impl<H: Home> Referee<H> {
         let Some(cohort) = self.truth.now.cohort(dataset) else { return Ok(()) };
         let is_corrected =
             sheet.as_ref().is_some_and(|sheet| cohort.follow_sheet(sheet, kind, verdict));
-        let counted = cohort.follow_night(kind, is_alone);
+        let counted = cohort.follow_night(kind, is_undisturbed);
         self.mark(is_corrected, "a sheet overrules a header");
         self.mark(!counted.is_empty(), "a night must do without a file");
         Promise::NoRecount.require(read.is_disjoint(&counted), || {
@@ -372,9 +391,7 @@ impl<H: Home> Referee<H> {
             return Ok(());
         }
         self.truth.now.jobs.insert(job, Fate::Expired);
-        if self.truth.has_ignored_a_withdrawal(job) {
-            self.truth.forfeited_outputs.insert(job);
-        }
+
         granted(self.home.expire(job))
     }
 
@@ -428,7 +445,7 @@ impl<H: Home> Referee<H> {
         }
     }
 
-    /// Returns what the home has listed.
+    /// Returns the jobs that hold the person, or that the home says do.
     fn withdraw(
         &mut self,
         dataset: Dataset,
@@ -444,20 +461,23 @@ impl<H: Home> Referee<H> {
             let outcome = self.home.withdraw(dataset, person, false);
             Promise::NoGuess.require(outcome.is_err(), || "it is made".into())?;
         }
-        let listed = granted(self.home.withdraw(dataset, person, cohort.has_files_in_doubt()))?;
+        let mut listed = granted(self.home.withdraw(dataset, person, cohort.has_files_in_doubt()))?;
         let before = cohort.clone();
         cohort.withdraw(person, self.step);
         self.truth.note_consents(dataset, &before);
         self.mark(must_ask, "a withdrawal is refused for a file in doubt");
         for (job, record) in &self.truth.jobs {
             let fate = self.truth.now.jobs.get(job).copied().unwrap_or(Fate::Gone);
-            let must =
-                matches!(fate, Fate::Running | Fate::Kept) && !record.reads.is_disjoint(&theirs);
-            // An expired output may instead be erased at once, and another data set may have had the same file.
+            let is_there =
+                fate != Fate::Gone && (fate != Fate::Expired || self.truth.is_owed(*job));
+            let must = is_there && !record.reads.is_disjoint(&theirs);
+            // Another data set may have had the same file, and an expired subset goes with anybody else in its files.
+            let reads = if fate == Fate::Expired { &record.touches } else { &record.reads };
             let has_a_copy =
-                record.reads.iter().any(|read| theirs.iter().any(|lane| lane.is_copy_of(*read)));
+                reads.iter().any(|read| theirs.iter().any(|lane| lane.is_copy_of(*read)));
             let may = fate != Fate::Gone && has_a_copy;
-            let is_right = if listed.contains(job) { may } else { !must };
+            listed.holders.extend((must && listed.doubtful.contains(job)).then_some(job));
+            let is_right = if listed.holders.contains(job) { may } else { !must };
             Promise::RightList.require(is_right, || {
                 format!(
                     "the list is {listed:?}, though {job:?} is {fate:?} and has {:?}",
@@ -465,7 +485,7 @@ impl<H: Home> Referee<H> {
                 )
             })?;
         }
-        Ok(Some(listed))
+        Ok(Some(listed.holders))
     }
 
     fn withdraw_with_outputs(&mut self, dataset: Dataset, person: Person) -> Result<(), Broken> {
@@ -481,7 +501,11 @@ impl<H: Home> Referee<H> {
                 self.truth.now.jobs[&job] == Fate::Running,
                 "a withdrawal lists a running job",
             );
-            if self.truth.now.jobs[&job] != Fate::Running {
+            self.mark(
+                self.truth.now.jobs[&job] == Fate::Expired,
+                "a withdrawal lists an expired output",
+            );
+            if self.truth.now.jobs[&job] == Fate::Kept {
                 self.remove(job)?;
             }
         }
@@ -540,7 +564,8 @@ impl<H: Home> Referee<H> {
             Way::Clone => self.follow_clone(),
         }
         self.truth.went_back_at = self.step;
-        let recalled = self.truth.recall();
+        self.home.go_back(way, backup);
+        let recalled = self.truth.recall(|dataset, person| self.home.is_withdrawn(dataset, person));
         self.mark(recalled > 0, "a withdrawal is recalled");
         let is_owed = |job: &&Job| self.truth.is_owed(**job);
         let kept = self.truth.now.jobs_that_are(Fate::Kept);
@@ -548,7 +573,6 @@ impl<H: Home> Referee<H> {
             Vec::from_iter(kept.iter().filter(is_owed).map(|job| lost.jobs.get(job).copied()));
         self.mark(fates.contains(&Some(Fate::Expired)), "an expired output must come back");
         self.mark(fates.contains(&None), "a forgotten output must come back");
-        self.home.go_back(way, backup);
         self.accept_renewed_withdrawals(backup);
         self.accept_optional_drops();
         self.forget_what_is_counted();
@@ -578,7 +602,7 @@ impl<H: Home> Referee<H> {
                     && !cohort.withdrawals.contains_key(&person)
                     && self.home.is_withdrawn(dataset, person)
                 {
-                    cohort.recall(person, then);
+                    cohort.recall(person, then, &BTreeSet::new());
                 }
             }
         }
@@ -586,6 +610,7 @@ impl<H: Home> Referee<H> {
 
     fn lose_pileups(&mut self, place: usize) {
         if self.home.lose_pileups(place) {
+            self.truth.has_lost_pileups = true;
             self.forget_what_is_counted();
             let versions = self.truth.jobs.iter().filter(|(_, record)| record.is_version());
             self.truth.forfeited_outputs.extend(versions.map(|(job, _)| *job));

@@ -4,7 +4,7 @@
 //! happened in any timeline, which no restore undoes.
 
 use crate::cohort::Cohort;
-use crate::history::Kind;
+
 use crate::home::Request;
 use crate::reads::{Content, Dataset, FileName, Job, Lane, Life, Person, Reads};
 use std::collections::{BTreeMap, BTreeSet};
@@ -24,6 +24,7 @@ pub(crate) struct Truth {
     pub went_back_at: usize,
     /// Whether a clone has ever taken over. The two sides then give the same numbers to different things.
     pub was_cloned: bool,
+    pub has_lost_pileups: bool,
 }
 
 #[derive(Clone, Default)]
@@ -46,6 +47,8 @@ pub(crate) struct Consent {
     pub person: Person,
     /// The data set just after a withdrawal. A readmission has none.
     pub then: Option<Cohort>,
+    /// Whether it begins a withdrawal. Any other only adds to one, or repeats it.
+    pub is_first: bool,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -113,7 +116,8 @@ impl Truth {
         for person in Person::WITHDRAWABLE {
             if before.withdrawal_and_drops(person) != after.withdrawal_and_drops(person) {
                 let then = after.withdrawals.contains_key(&person).then(|| after.clone());
-                self.consents.push(Consent { dataset, person, then });
+                let is_first = !before.withdrawals.contains_key(&person);
+                self.consents.push(Consent { dataset, person, then, is_first });
             }
         }
         self.now.consents_heard = self.consents.len();
@@ -121,20 +125,32 @@ impl Truth {
 
     /// Makes the withdrawals again that this timeline has lost, and says how many. A lost readmission is not made
     /// again, but it cancels a lost withdrawal.
-    pub fn recall(&mut self) -> usize {
-        let lost = self.consents[self.now.consents_heard..].iter();
-        let latest =
-            BTreeMap::from_iter(lost.map(|lost| ((lost.dataset, lost.person), &lost.then)));
-        let mut recalled = 0;
+    pub fn recall(&mut self, is_withdrawn_at_home: impl Fn(Dataset, Person) -> bool) -> usize {
         for cohort in self.now.cohorts.values_mut() {
-            let lost = self.backups.iter().filter_map(|backup| backup.cohorts.get(&cohort.life));
-            for lost in Vec::from_iter(lost) {
-                cohort.recall_sheets(lost);
-            }
+            let life = cohort.life;
+            let others = self.backups.iter().filter_map(|backup| backup.cohorts.get(&life));
+            others.for_each(|other| cohort.recall_sheets(other));
         }
+        let lost = &self.consents[self.now.consents_heard..];
+        let latest =
+            BTreeMap::from_iter(lost.iter().map(|lost| ((lost.dataset, lost.person), &lost.then)));
+        let mut recalled = 0;
         for ((dataset, person), then) in latest {
-            if let Some((cohort, then)) = self.now.cohort(dataset).zip(then.as_ref()) {
-                cohort.recall(person, then);
+            let Some((cohort, then)) = self.now.cohort(dataset).zip(then.as_ref()) else {
+                continue;
+            };
+            let of_dataset = lost.iter().filter(|lost| lost.dataset == dataset);
+            let has_begun = of_dataset.clone().any(|lost| lost.person == person && lost.is_first);
+            // A withdrawal from an earlier data set of the name need not reach this one because it was repeated.
+            if has_begun || then.life == cohort.life || is_withdrawn_at_home(dataset, person) {
+                let mut dropped = then.barred.clone();
+                if of_dataset
+                    .filter_map(|lost| lost.then.as_ref())
+                    .any(|other| other.life != then.life)
+                {
+                    dropped.clear();
+                }
+                cohort.recall(person, then, &dropped);
                 recalled += 1;
             }
         }
@@ -142,25 +158,17 @@ impl Truth {
         recalled
     }
 
-    /// Whether a job has read a withdrawn person's part of a shared file, as one may that ignores samples.
-    pub fn has_ignored_a_withdrawal(&self, job: Job) -> bool {
-        let record = &self.jobs[&job];
-        let ignores_samples =
-            matches!(record.request, Request::Over(_, Kind::Sort) | Request::OverOutput(_));
-        ignores_samples
-            && record
-                .reads
-                .iter()
-                .any(|lane| self.now.cohorts[&lane.life].withdrawal_of(*lane).is_some())
-    }
-
     pub fn is_owed(&self, job: Job) -> bool {
         !self.forfeited_outputs.contains(&job) && !self.now.purged.contains(&job)
     }
 
-    /// Whether another timeline has added this content, and so may know its reads by numbers that this one never had.
+    /// Whether another timeline may have added this content or read its header, and so may know its reads by numbers that this one never had.
     pub fn was_added_elsewhere(&self, lane: Lane) -> bool {
-        let own = &self.now.cohorts[&lane.life].additions;
+        let cohort = &self.now.cohorts[&lane.life];
+        let own = &cohort.additions;
+        if cohort.is_lazy && self.went_back_at > 0 {
+            return true;
+        }
         let others = self.backups.iter().filter_map(|backup| backup.cohorts.get(&lane.life));
         others
             .flat_map(|other| &other.additions)
@@ -180,20 +188,24 @@ impl Truth {
     /// Gives up what is not kept, and relies on something that a user has taken away in this timeline.
     pub fn forfeit_what_users_have_erased(&mut self) {
         let now = self.now.clone();
-        let was_cloned = self.was_cloned;
+        // The two sides of a clone give equal numbers to different lanes.
+        let may_be_mistaken = self.was_cloned && !self.consents.is_empty();
         self.forfeit(|job, record| {
             let is_erased = |lane: &Lane| {
                 let withdrawal =
                     now.cohorts.get(&lane.life).and_then(|cohort| cohort.withdrawal_of(*lane));
                 let asked_at = withdrawal.and_then(|withdrawal| withdrawal.asked_at);
-                // A job that ignores samples reads a withdrawn person's lanes of a shared file too.
-                asked_at.is_some_and(|step| step > job.0 || now.jobs.contains_key(&job))
-                    || was_cloned && withdrawal.is_some()
+                match now.jobs.contains_key(&job) {
+                    true => withdrawal.is_some(),
+                    // It is of a lost history, which may have readmitted the person.
+                    false => asked_at.is_some_and(|step| step > job.0),
+                }
             };
             let is_removed = |life: Life| {
                 now.cohorts.contains_key(&life) && now.names.values().all(|other| *other != life)
             };
-            record.touches.iter().any(is_erased)
+            may_be_mistaken
+                || record.touches.iter().any(is_erased)
                 || record.is_version() && record.life.is_some_and(is_removed)
         });
     }

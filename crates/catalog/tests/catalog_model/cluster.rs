@@ -1,21 +1,22 @@
 //! The catalog with its workers, as a [`Home`].
 
 use crate::disks::{Bytes, Stored};
+use crate::files::{content_of, file_name, group_id};
 use crate::jobs::{Submission, Work, Worker};
 use rand::{SeedableRng, rngs::StdRng};
 use sluice_catalog::access::Caller;
-use sluice_catalog::blobs::{BlobChange, Maker};
+use sluice_catalog::blobs::BlobChange;
 use sluice_catalog::cohort::StoreChange;
 use sluice_catalog::{
-    Change, DatasetEdit, Ending, MetaState, Origin, PendingUpload, Requested, blocks, output_name,
+    Change, DatasetEdit, Ending, MetaState, Origin, Requested, blocks, output_name,
 };
 use sluice_model::{
-    Blob, Content, Dataset, File, FileName, Home, Job, Lane, Life, Number, Person, Place, Reads,
+    Blob, Content, Dataset, File, FileName, Home, Job, Life, Listing, Number, Person, Place, Reads,
     Refused, Request, Sheet, Way,
 };
 use sluice_protocol::{
-    BasePart, Block, Consent, ContentHash, Copies, DataFile, DeclaredGroup, Edit, Header,
-    KEEP_TRASH, Location, Memo, Relabel, Term, Withdraw, name_hash,
+    Consent, ContentHash, Copies, DataFile, Edit, KEEP_TRASH, Location, Memo, Preview, Relabel,
+    Term, Withdraw, name_hash,
 };
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -39,7 +40,7 @@ pub struct Cluster {
     pub has_strayed: bool,
     /// Each with the last id that its leader had given out.
     backups: Vec<(MetaState, u64)>,
-    pub contents: BTreeMap<ContentHash, Content>,
+
     pub submissions: BTreeMap<Job, Submission>,
     pub files_read: BTreeSet<FileName>,
     tokens: u64,
@@ -52,14 +53,6 @@ pub fn name_of(dataset: Dataset) -> String {
 
 pub fn label_of(person: Person) -> String {
     format!("{person:?}")
-}
-
-pub fn group_id(lane: Lane) -> Vec<u8> {
-    format!("{:?} {}", lane.content, lane.group).into()
-}
-
-pub fn file_name(file: &DataFile) -> FileName {
-    FileName(file.name.parse().expect("it is a number"))
 }
 
 impl Cluster {
@@ -77,7 +70,7 @@ impl Cluster {
             memos: Vec::new(),
             epochs: BTreeSet::new(),
             backups: Vec::new(),
-            contents: BTreeMap::new(),
+
             submissions: BTreeMap::new(),
             files_read: BTreeSet::new(),
             tokens: 0,
@@ -129,6 +122,14 @@ impl Cluster {
         self.has_strayed = !self.epochs.iter().all(|epoch| self.meta.has_had_epoch(*epoch));
         self.meta.apply(&Change::Recall(self.meta.memos.forgotten(&self.memos)));
         self.commit(Change::RightsChecked(())).expect("it is never refused");
+        // A job would wait for these hashes.
+        let mut entries = self.meta.datasets.values();
+        if entries.any(|entry| {
+            entry.check_hashed().is_err() && !entry.persons().withdrawn_names().is_empty()
+        }) {
+            self.marks.push("a withdrawal is recalled before a file has its hash");
+            self.hash_all_files();
+        }
         self.find_batches();
     }
 
@@ -139,10 +140,6 @@ impl Cluster {
         Life(token.parse().expect("its token is its life"))
     }
 
-    pub fn content_of(&self, file: &DataFile) -> Content {
-        self.contents[&file.hash.expect("each file is hashed")]
-    }
-
     pub fn output_of(&self, job: Job) -> String {
         output_name(self.submissions[&job].id)
     }
@@ -151,7 +148,7 @@ impl Cluster {
     pub fn lines_of(&self, dataset: Dataset, sheet: &Sheet) -> sluice_protocol::Sheet {
         let name = name_of(dataset);
         let lines = |file: &DataFile| {
-            let lanes = self.content_of(file).lanes(self.life_of(&name));
+            let lanes = content_of(file).lanes(self.life_of(&name));
             let mut lines =
                 BTreeMap::from_iter(lanes.map(|lane| (group_id(lane), label_of(sheet[&lane]))));
             if let [sample] = Vec::from_iter(lines.values())[..] {
@@ -160,48 +157,6 @@ impl Cluster {
             (file.name.clone(), lines)
         };
         sluice_protocol::Sheet(self.meta.datasets[&name].dataset.files.iter().map(lines).collect())
-    }
-
-    fn begin_upload(&mut self, life: Life, content: Content) -> BasePart {
-        let part =
-            self.store(1, None, Maker::Upload, Bytes::Upload(content.lanes(life).collect()))[0];
-        let upload =
-            PendingUpload { owner: OWNER.into(), request: part.hash, first: part.blob, blocks: 1 };
-        self.meta.apply(&Change::BeginUpload(upload));
-        part
-    }
-
-    /// An upload that is added again has the blobs of its earlier self.
-    fn data_file(&mut self, dataset: Dataset, life: Life, name: FileName, file: File) -> DataFile {
-        let hash = ContentHash::of(format!("{:?}", file.content).as_bytes());
-        self.contents.insert(hash, file.content);
-        let name = name.0.to_string();
-        let present = self
-            .meta
-            .datasets
-            .get(&name_of(dataset))
-            .into_iter()
-            .flat_map(|entry| &entry.dataset.files);
-        let earlier =
-            blocks(present.filter(|old| old.name == name && old.hash == Some(hash))).next();
-        let location = match earlier {
-            _ if !file.is_upload => Location::Adopted(vec![("worker".into(), Default::default())]),
-            Some((old, block)) if self.disks.contains_key(&block.hash) => old.location.clone(),
-            _ => {
-                let part = self.begin_upload(life, file.content);
-                Location::Blocks(vec![Block {
-                    blob: part.blob,
-                    hash: part.hash,
-                    range: 0..1,
-                    holders: Vec::new(),
-                }])
-            }
-        };
-        let mut data_file = DataFile::new(name, 1, Some(hash), location);
-        let group =
-            |lane: Lane| DeclaredGroup { id: group_id(lane), sample: label_of(lane.declared()) };
-        data_file.labels.header = Header::Groups(file.content.lanes(life).map(group).collect());
-        data_file
     }
 
     fn edit(&mut self, dataset: Dataset, files: Vec<DataFile>, remove: Vec<String>) -> DatasetEdit {
@@ -221,11 +176,13 @@ impl Cluster {
         }
     }
 
-    fn consent(&mut self, dataset: Dataset, consent: &Consent) -> Result<(), Refused> {
+    fn consent(&mut self, dataset: Dataset, consent: &Consent) -> Result<Preview, Refused> {
+        self.hash_all_files();
         let planned = self.meta.plan_consent(&self.meta.datasets[&name_of(dataset)], consent);
         let (consent, preview) = planned.map_err(|refusal| refusal.reason)?;
-        let edit = self.edit(dataset, Vec::new(), preview.dropped_files.into_iter().collect());
-        self.request(Change::Edit(DatasetEdit { consent: Some(consent), ..edit }.into()))
+        let edit = self.edit(dataset, Vec::new(), preview.dropped_files.iter().cloned().collect());
+        self.request(Change::Edit(DatasetEdit { consent: Some(consent), ..edit }.into()))?;
+        Ok(preview)
     }
 }
 
@@ -249,7 +206,17 @@ impl Home for Cluster {
         })
     }
 
+    fn adopt_lazily(
+        &mut self,
+        dataset: Dataset,
+        life: Life,
+        files: &BTreeMap<FileName, File>,
+    ) -> Result<(), Refused> {
+        self.list_files(dataset, life, files)
+    }
+
     fn add(&mut self, dataset: Dataset, name: FileName, file: File) -> Result<(), Refused> {
+        self.hash_all_files();
         let file = self.data_file(dataset, self.life_of(&name_of(dataset)), name, file);
         let edit = self.edit(dataset, vec![file], Vec::new());
         self.request(Change::Edit(edit.into()))
@@ -261,6 +228,7 @@ impl Home for Cluster {
     }
 
     fn drop_file(&mut self, dataset: Dataset, name: FileName) -> Result<(), Refused> {
+        self.hash_all_files();
         let edit = self.edit(dataset, Vec::new(), vec![name.0.to_string()]);
         self.request(Change::Edit(edit.into()))
     }
@@ -294,7 +262,7 @@ impl Home for Cluster {
 
     fn relabel(&mut self, dataset: Dataset, sheet: &Sheet) -> Result<(), Refused> {
         let sheet = Some(self.lines_of(dataset, sheet));
-        self.consent(dataset, &Consent::Relabel(Relabel { sheet, state: None }))
+        self.consent(dataset, &Consent::Relabel(Relabel { sheet, state: None })).map(drop)
     }
 
     /// Its user always confirms that people whom a sheet has joined are one, and that a sum with others may go.
@@ -303,7 +271,7 @@ impl Home for Cluster {
         dataset: Dataset,
         person: Person,
         is_confirmed: bool,
-    ) -> Result<BTreeSet<Job>, Refused> {
+    ) -> Result<Listing, Refused> {
         let name = name_of(dataset);
         let labels = BTreeSet::from([label_of(person)]);
         let ungrouped =
@@ -314,7 +282,7 @@ impl Home for Cluster {
             ungrouped: ungrouped.collect(),
             ..Withdraw::default()
         };
-        match self.consent(dataset, &Consent::Withdraw(request.clone())) {
+        let preview = match self.consent(dataset, &Consent::Withdraw(request.clone())) {
             Err(why) if why.contains("not known whose reads") => return Err(why),
             Err(why)
                 if why.contains("a sample sheet has joined") || why.contains("only as one sum") =>
@@ -326,16 +294,22 @@ impl Home for Cluster {
                 )?
             }
             outcome => outcome?,
-        }
+        };
         let caller = Caller { user: OWNER.into(), is_operator: true };
         let jobs = self.meta.descendants(&self.meta.datasets[&name], &labels, &caller).jobs;
-        let holders = jobs.into_iter().filter(|job| !job.holds.is_empty());
-        let tokens = holders.map(|job| self.meta.jobs[&job.job].spec.token.parse());
-        Ok(tokens.map(|step| Job(step.expect("its token is its step"))).collect())
+        let job_of =
+            |id| Job(self.meta.jobs[&id].spec.token.parse().expect("its token is its step"));
+        let holders = jobs.iter().filter(|job| !job.holds.is_empty()).map(|job| job.job);
+        let doubtful = jobs.iter().filter(|job| !job.may_hold.is_empty()).map(|job| job.job);
+        let expired = preview.expired_outputs.iter().filter(|output| !output.holds.is_empty());
+        Ok(Listing {
+            holders: holders.chain(expired.map(|output| output.job)).map(job_of).collect(),
+            doubtful: doubtful.map(job_of).collect(),
+        })
     }
 
     fn readmit(&mut self, dataset: Dataset, person: Person) -> Result<(), Refused> {
-        self.consent(dataset, &Consent::Readmit([label_of(person)].into()))
+        self.consent(dataset, &Consent::Readmit([label_of(person)].into())).map(drop)
     }
 
     fn remove(&mut self, job: Job) -> Result<(), Refused> {
@@ -355,9 +329,10 @@ impl Home for Cluster {
     }
 
     fn tend(&mut self) -> bool {
-        Vec::from_iter(self.meta.stores.keys().copied())
-            .into_iter()
-            .any(|store| self.tend_store(store))
+        self.hash_a_file()
+            || Vec::from_iter(self.meta.stores.keys().copied())
+                .into_iter()
+                .any(|store| self.tend_store(store))
     }
 
     fn back_up(&mut self) {
@@ -414,7 +389,7 @@ impl Home for Cluster {
     fn files(&self, dataset: Dataset) -> Option<BTreeMap<FileName, File>> {
         let listed = |file: &DataFile| {
             let is_upload = matches!(file.location, Location::Blocks(_));
-            (file_name(file), File { content: self.content_of(file), is_upload })
+            (file_name(file), File { content: content_of(file), is_upload })
         };
         Some(self.meta.datasets.get(&name_of(dataset))?.dataset.files.iter().map(listed).collect())
     }
@@ -445,13 +420,32 @@ impl Home for Cluster {
     }
 
     fn numbers(&self) -> Vec<Number> {
-        let jobs = self.meta.jobs.iter();
-        jobs.map(|(job, record)| Number {
-            series: "job",
-            value: job.0.into(),
-            meaning: record.spec.token.clone(),
-        })
-        .collect()
+        let mut numbers = Vec::new();
+        let mut note = |series, value: u64, meaning| {
+            numbers.push(Number { series, value: value.into(), meaning })
+        };
+        for (job, record) in &self.meta.jobs {
+            note("job", job.0, record.spec.token.clone());
+        }
+        for stored in self.disks.values() {
+            note("blob", stored.part.blob.0, stored.label.owner.0.to_string());
+        }
+        for (name, entry) in self
+            .meta
+            .datasets
+            .iter()
+            .filter(|(_, entry)| matches!(entry.origin, Origin::Client { .. }))
+        {
+            for file in &entry.dataset.files {
+                let meaning = format!("of {:?} in {:?}", content_of(file), self.life_of(name));
+                entry
+                    .persons()
+                    .lanes_of_file(file)
+                    .iter()
+                    .for_each(|lane| note("lane", lane.0, meaning.clone()));
+            }
+        }
+        numbers
     }
 
     fn check_invariants(&self) -> Result<(), String> {

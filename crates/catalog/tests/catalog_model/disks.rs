@@ -1,6 +1,7 @@
 //! The blobs on the workers' disks, and what the leader's sweep does with them.
 
-use crate::cluster::{Cluster, group_id, label_of};
+use crate::cluster::{Cluster, label_of};
+use crate::files::group_id;
 use crate::jobs::Worker;
 use sluice_catalog::blobs::{BlobChange, Fate, Issued, Maker, Sighting};
 use sluice_catalog::{Change, blocks};

@@ -1,14 +1,15 @@
 //! Users' jobs, one step at a time. A step stores its blobs, and the next call commits them.
 
-use crate::cluster::{Cluster, OWNER, file_name, label_of, name_of};
+use crate::cluster::{Cluster, OWNER, label_of, name_of};
 use crate::disks::{Bytes, Member, Pileups};
+use crate::files::{content_of, file_name, stored_in};
 use sluice_catalog::blobs::Maker;
 use sluice_catalog::cohort::{MemberKey, NewVersion, StoreChange, StoreId, Units, Version};
 use sluice_catalog::{Change, Ending, blocks, hash_of};
 use sluice_model::{Job, Kind, Lane, Person, Reads, Refused, Request, Sheet};
 use sluice_protocol::{
-    BasePart, Block, CohortSpec, CohortUse, ContentHash, DataFile, Input, JobId, JobSpec, JobState,
-    LabelRules, Lanes, Location, MemberId, Members, NamedBy, Naming, Program, name_hash,
+    BasePart, CohortSpec, CohortUse, ContentHash, DataFile, Input, JobId, JobSpec, JobState,
+    LabelRules, Lanes, MemberId, Members, NamedBy, Naming, Program, name_hash,
 };
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -21,6 +22,10 @@ pub struct Submission {
 }
 
 impl Submission {
+    fn column(&self, lane: Lane) -> Person {
+        self.sheet.as_ref().map_or(lane.declared(), |sheet| sheet[&lane])
+    }
+
     fn only(&self) -> Option<Person> {
         if let Request::Over(_, kind) = self.request { kind.only() } else { None }
     }
@@ -106,16 +111,16 @@ impl Cluster {
 
     /// What an unfinished job counts of a file.
     fn member_for(&self, job: Job, file: &DataFile) -> Member {
-        let Submission { id, request: Request::Over(dataset, kind), sheet } =
+        let submission @ Submission { id, request: Request::Over(dataset, kind), .. } =
             &self.submissions[&job]
         else {
             panic!("{job:?} reads no files");
         };
-        let column = |lane: Lane| sheet.as_ref().map_or(lane.declared(), |sheet| sheet[&lane]);
-        let lanes = self.content_of(file).lanes(self.life_of(&name_of(*dataset)));
+
+        let lanes = content_of(file).lanes(self.life_of(&name_of(*dataset)));
         let whole = Member {
             file: file.name.clone(),
-            columns: lanes.map(|lane| (lane, column(lane))).collect(),
+            columns: lanes.map(|lane| (lane, submission.column(lane))).collect(),
         };
         if *kind == Kind::Sort {
             whole
@@ -147,6 +152,9 @@ impl Cluster {
             return Ok(false);
         };
         let is_last = matches!(work.commit, Change::End { .. });
+        if is_last && may_end {
+            self.hash_all_files();
+        }
         if is_last && !may_end || !self.end_work(Worker::Job(job)) || !is_last {
             return Ok(false);
         }
@@ -179,16 +187,14 @@ impl Cluster {
         }
         let parts =
             self.store(1, self.meta.lanes_of(id).cloned(), Maker::Job(id), Bytes::Sums(reads));
-        let block =
-            Block { blob: parts[0].blob, hash: parts[0].hash, range: 0..1, holders: Vec::new() };
-        let file =
-            DataFile::new("part-00000".into(), 1, Some(block.hash), Location::Blocks(vec![block]));
+        let file = DataFile::new("part-00000".into(), 1, Some(parts[0].hash), stored_in(parts[0]));
         Ok(Work { parts, commit: end(id, Ending::Committed(vec![file])) })
     }
 
     /// A night reads the files of which it has too little, copies the members that need other columns, and then
     /// makes its version.
     fn begin_step_of_night(&mut self, job: Job) -> Result<Option<Work>, Refused> {
+        self.hash_all_files();
         let id = self.submissions[&job].id;
         let spec = self.meta.jobs[&id].spec.clone();
         let Some(store) = self.meta.store_for(&spec) else {

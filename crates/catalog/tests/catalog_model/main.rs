@@ -5,6 +5,7 @@
 
 mod cluster;
 mod disks;
+mod files;
 mod jobs;
 mod scenes;
 mod upkeep;
@@ -31,6 +32,8 @@ const MARKS: &[&str] = &[
     "a withdrawal is recalled",
     "a withdrawal is refused for a file in doubt",
     "a withdrawal lists a running job",
+    "a withdrawal lists an expired output",
+    "a withdrawal is recalled before a file has its hash",
     "a withdrawn person's file is left out",
     "an erasure is checked",
     "an erasure is checked after a restore",

@@ -176,6 +176,81 @@ fn a_withdrawal_spares_an_upload_of_the_losing_side_of_a_clone() {
     ]);
 }
 
+#[test]
+fn a_rolled_back_store_gives_no_member_the_number_of_a_lost_one() {
+    holds(&[
+        AdoptLazily(Cohort, Content::BobCatAndDan, Content::Bob),
+        NIGHT,
+        BackUp,
+        Withdraw(Cohort, Person::Dan),
+        Expire(0),
+        adopt(3, Content::Ann),
+        NIGHT,
+        Settle,
+        run(Kind::NightOf(Person::Ann)),
+        RunWithSheet(Cohort, Kind::NightOf(Person::Bob), 7, Person::Ann),
+        GoBack(Way::Rollback, 0),
+        WithdrawWithOutputs(Cohort, Person::Cat),
+    ]);
+}
+
+#[test]
+#[should_panic(expected = "is broken")]
+fn an_erasure_after_a_restore_leaves_a_superseded_member_to_the_trash() {
+    holds(&[
+        adopt(0, Content::Bob),
+        adopt(1, Content::Ann),
+        NIGHT,
+        BackUp,
+        Drop(Cohort, 0),
+        NIGHT,
+        RESTORE,
+        Relabel(Cohort, 0, Person::Cat),
+        Withdraw(Cohort, Person::Bob),
+        NIGHT,
+        Remove(1),
+    ]);
+}
+
+#[test]
+#[should_panic(expected = "is broken")]
+fn a_recalled_erasure_spares_the_undivided_lane_of_a_readmitted_person() {
+    let withdrawal = Withdraw(Cohort, Person::Bob);
+    holds(&[
+        AdoptLazily(Cohort, Content::Bob, Content::Ann),
+        BackUp,
+        withdrawal,
+        Readmit(Cohort, 0),
+        RESTORE,
+        NIGHT,
+        Expire(0),
+        withdrawal,
+    ]);
+}
+
+#[test]
+#[should_panic(expected = "is broken")]
+fn a_subset_that_was_accepted_before_the_headers_holds_nobody_else() {
+    let adoption = AdoptLazily(Cohort, Content::Ann, Content::Cat);
+    holds(&[adoption, run(Kind::CountOf(Person::Cat)), Expire(0), Withdraw(Cohort, Person::Ann)]);
+}
+
+#[test]
+#[should_panic(expected = "is broken")]
+fn a_recalled_withdrawal_drops_no_file_with_somebody_who_was_readmitted() {
+    let withdrawal = Withdraw(Cohort, Person::Bob);
+    holds(&[
+        adopt(0, Content::AnnAndBob),
+        BackUp,
+        Withdraw(Cohort, Person::Ann),
+        withdrawal,
+        BackUp,
+        Readmit(Cohort, 0),
+        RESTORE,
+        withdrawal,
+    ]);
+}
+
 // Wrong answers.
 
 #[test]
@@ -204,6 +279,20 @@ fn a_file_that_came_during_a_withdrawal_counts_after_the_readmission() {
 }
 
 // Holes in withdrawals.
+
+#[test]
+#[should_panic(expected = "is broken")]
+fn a_recalled_withdrawal_drops_a_file_that_was_hashed_after_an_earlier_one() {
+    let adoption = AdoptLazily(Cohort, Content::Cat, Content::AnnAndBob);
+    holds(&[
+        adoption,
+        BackUp,
+        Withdraw(Cohort, Person::Bob),
+        RESTORE,
+        BackUp,
+        Withdraw(Cohort, Person::Ann),
+    ]);
+}
 
 #[test]
 fn a_shared_member_that_is_wholly_lost_does_not_hold_up_the_erasure() {
