@@ -48,7 +48,10 @@ impl OldCatalog {
 
     /// The live catalog. It depends on nothing but the old one, so every scheduler gets the same.
     pub fn convert(&self) -> io::Result<MetaState> {
-        Ok(conversion::catalog(&self.0)?)
+        // Version 7 did this at each cold start, for the files from which version 6 had withdrawn a sample.
+        let mut old = self.0.clone();
+        old.keep_old_originals();
+        Ok(conversion::catalog(&old)?)
     }
 
     /// As [`MetaState::history`].
