@@ -14,6 +14,9 @@ counted 43 files outside the migrations that knew of old versions. Version 8 rew
 | Have the old program write a last snapshot, and read only that. | No released program has such a command. A crashed cluster, or a scheduler that was behind, has only its log. |
 | Freeze version 7's state machine, replay old logs there, and convert the result. | Chosen. It costs a copy of the code, which never changes. |
 
+The copy began with 21,800 lines. We deleted its doc comments, and all that the compiler showed no replay or conversion to reach, which left 11,400. About 1,700 of those are
+the former migrations. So the repository has grown by most of that copy, and only the code that people change has shrunk. Rules whose results the conversion drops were kept, since those results feed other rules.
+
 The conversion happens when the first entry of version 8 is applied. Converting at the start would be simpler, but wrong: a scheduler may yet be sent old entries, or lose an uncommitted tail.
 For the same reason a snapshot stays in version 7 until then.
 

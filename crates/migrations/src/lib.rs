@@ -15,7 +15,6 @@ mod links;
 mod old_rules;
 mod persons;
 mod stores;
-#[allow(dead_code, reason = "it has the edits that any conversion may need")]
 mod value;
 
 use conversion::carry;

@@ -1,6 +1,4 @@
 //! The uploads that ended without becoming part of a data set.
-//!
-//! Their blocks go to the trash, and nothing tells whose reads they have. So any withdrawal of consent deletes them.
 
 use crate::blob_ranges::BlobRanges;
 use crate::protocol::BlobId;
@@ -11,13 +9,10 @@ use std::collections::BTreeSet;
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Abandoned {
     pub blobs: BlobRanges,
-    /// The first blobs of the uploads that had yet to end at the latest withdrawal.
     pub pending_at_a_withdrawal: BTreeSet<BlobId>,
 }
 
 impl MetaState {
-    /// One that a data set has taken is no longer pending. One from before the latest cold start may have been
-    /// confirmed in a history that is lost, and is set aside.
     pub fn end_upload(&mut self, first: BlobId) {
         let epochs = self.earlier_epochs.iter().chain([&self.id_offset]);
         let epoch = epochs.filter(|epoch| **epoch <= first.0).max();

@@ -6,7 +6,6 @@ use crate::protocol::*;
 use std::collections::BTreeMap;
 
 impl MetaState {
-    /// The block that holds an attachment, if it was uploaded as one.
     pub fn attachment_block(&self, attachment: &Attachment) -> Result<&Block, Refusal> {
         let Attachment { name, dataset, .. } = attachment;
         if !Attachment::is_dataset(dataset) || !self.datasets.contains_key(dataset) {
@@ -22,7 +21,6 @@ impl MetaState {
         }
     }
 
-    /// The length and the blocks of the file that was uploaded as this data set.
     pub fn attached(&self, dataset: &str) -> Option<(u64, &[Block])> {
         match &self.datasets.get(dataset)?.dataset.files[..] {
             [DataFile { bytes, location: Location::Blocks(blocks), .. }] => Some((*bytes, blocks)),
@@ -30,10 +28,6 @@ impl MetaState {
         }
     }
 
-    /// Removes a data set by a user's wish. If it is an output, that wish covers the attachments that
-    /// were uploaded for its token, so their blobs are deleted when they expire, however old they are.
-    /// A cohort store that has taken them over only puts that off.
-    /// The wish does not cover on-demand files, which the jobs of a lost history may share.
     pub fn remove_with_attachments(&mut self, name: &str) {
         let attachments = match self.datasets.get(name).map(|entry| &entry.origin) {
             Some(Origin::Job { program, .. }) => program.attachments.clone(),
@@ -50,18 +44,6 @@ impl MetaState {
         }
     }
 
-    pub fn unused_attachments(&self) -> Vec<String> {
-        let mut names =
-            Vec::from_iter(self.datasets.keys().filter(|it| Attachment::is_dataset(it)));
-        if !names.is_empty() {
-            let used = self.attachments_in_use();
-            names.retain(|name| !used.contains_key(name.as_str()));
-        }
-        names.into_iter().cloned().collect()
-    }
-
-    /// The data sets of the attachments that an unfinished job or a kept output needs, or a cohort
-    /// store, each with words for one of those.
     pub fn attachments_in_use(&self) -> BTreeMap<&str, String> {
         let mut used = BTreeMap::new();
         for store in self.stores.values() {
@@ -83,15 +65,5 @@ impl MetaState {
             }
         }
         used
-    }
-}
-
-/// An on-demand data set is named for its owner and its content. Nobody may store anything else
-/// under such a name, which would keep its owner's jobs from getting their file.
-pub fn check_name(name: &str, user: &str, files: &[UploadFile]) -> Result<(), Refusal> {
-    match files {
-        _ if !name.starts_with(OnDemand::DATASET_PREFIX) => Ok(()),
-        [file] if OnDemand::dataset_of(user, file.hash) == name => Ok(()),
-        _ => Err(Refusal::forbidden("this is not the file that a job of yours asked for")),
     }
 }

@@ -1,11 +1,6 @@
 //! The audit log, which is part of the replicated metadata and has a fixed size.
-//!
-//! A plain ring would let an analyst erase her tracks by making many harmless requests. So room is
-//! made among the entries of whichever pair of a user and the owner of what the user touched has the
-//! most. Of those go the allowed reads only if they are the greater part, and the most repeated kind
-//! first. A flood then pushes out only its own kind of entry.
 
-use crate::protocol::{Action, AuditEntry, AuditReport, Resource};
+use crate::protocol::{Action, AuditEntry, Resource};
 use serde::{Deserialize, Serialize};
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, VecDeque};
@@ -14,7 +9,6 @@ const MAX_ENTRIES: u64 = 50_000;
 
 pub type UserAndOwner = (String, Option<String>);
 
-/// Entries with their numbers in the whole log, the oldest first.
 pub type Queue = VecDeque<(u64, AuditEntry)>;
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -32,20 +26,16 @@ pub struct Stored {
     pub dropped: u64,
 }
 
-/// The entries of one user and owner: the allowed reads, and the others.
 #[derive(Clone, Debug, Default, PartialEq)]
 pub struct Pair(pub [Kinds; 2]);
 
-/// An entry's action, its object and its verdict.
 pub type Kind = (u8, String, bool);
 
-/// Which kind gives up an entry first: the most repeated, then a refused one, then the oldest.
 pub type Rank = (usize, bool, Reverse<u64>);
 
 #[derive(Clone, Debug, Default, PartialEq)]
 pub struct Kinds {
     pub queues: BTreeMap<Kind, Queue>,
-    /// A flood may be of as many kinds as there are entries, so the next to go is not searched for.
     pub ranked: BTreeMap<Rank, Kind>,
     pub entries: usize,
 }
@@ -113,9 +103,6 @@ impl From<AuditLog> for Stored {
 }
 
 impl AuditLog {
-    /// Whether its owner had an operator's credential when she asked for a data set to be made. If that
-    /// entry has been dropped, the latest of her entries about her own things stands in for it. So this
-    /// is a guess, and only for the migration of catalogs that did not record it.
     pub fn was_made_by_operator(&self, owner: &str, dataset: &str) -> bool {
         let Some(pair) = self.pairs.get(&(owner.into(), Some(owner.into()))) else { return false };
         let making = (Action::Write as u8, Resource::Dataset(dataset.into()).to_string(), true);
@@ -126,7 +113,6 @@ impl AuditLog {
         latest.is_some_and(|(_, entry)| entry.as_operator)
     }
 
-    /// The folders whose adoption into a data set of this name has been asked for, the earliest first.
     pub fn adopted_folders(&self, dataset: &str) -> impl Iterator<Item = &str> {
         let object = Resource::Dataset(dataset.into()).to_string();
         let mut folders = BTreeMap::new();
@@ -143,13 +129,12 @@ impl AuditLog {
         folders.into_values()
     }
 
-    /// The entries that jobs have made for their data sets, when they were submitted.
     pub fn inputs_of_jobs(&self) -> impl Iterator<Item = &AuditEntry> {
         let reads = self.pairs.values().flat_map(|pair| pair.0[0].queues.values().flatten());
         reads.map(|(_, entry)| entry).filter(|entry| entry.detail.starts_with("by a "))
     }
 
-    pub fn len(&self) -> u64 {
+    fn len(&self) -> u64 {
         self.appended - self.dropped
     }
 
@@ -163,25 +148,6 @@ impl AuditLog {
             }
             self.pairs.retain(|_, pair| pair.len() > 0);
             self.dropped += 1;
-        }
-    }
-
-    /// The `last` entries of those that are `wanted`. Those that are `coming` count too, since the
-    /// report is not sent before they are committed.
-    pub fn report<'a>(
-        &'a self,
-        coming: impl Iterator<Item = &'a AuditEntry>,
-        last: u32,
-        wanted: impl Fn(&AuditEntry) -> bool,
-    ) -> AuditReport {
-        let committed = self.pairs.values().flat_map(Pair::entries).map(|it| (it.0, &it.1));
-        let all = committed.chain((self.appended..).zip(coming));
-        let mut found = Vec::from_iter(all.filter(|it| wanted(it.1)));
-        found.sort_by_key(|(number, _)| *number);
-        let latest = &found[found.len().saturating_sub(last as usize)..];
-        AuditReport {
-            entries: latest.iter().map(|(_, entry)| (*entry).clone()).collect(),
-            dropped: self.dropped,
         }
     }
 }

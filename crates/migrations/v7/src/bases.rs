@@ -1,46 +1,27 @@
 //! What an output was made from, so that a later job can build on it.
-//!
-//! A job's *base* is a committed output of the same user and [series](JobSpec::series), over mostly
-//! the same files. A label, such as a sample's name, is *settled* if exactly the same files have it
-//! now as then. Only a user's own outputs serve, since a series is what its client says it is.
 
 use super::limits::size_of;
 use super::{Entry, MetaState, hash_of, output_name};
-use crate::cohort::cohort_of;
 use crate::protocol::*;
-use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
-/// One user's outputs lose their provenance beyond this much, the oldest first. A file takes about
-/// 60 bytes.
 const MAX_PROVENANCE_BYTES: u64 = 8 << 20;
-/// A job's files are compared with those of so many outputs at most, the newest first.
-const MAX_CANDIDATES: usize = 16;
-/// Partition bounds are reused until the input is this many times that for which they were chosen.
-const MAX_GROWTH: u64 = 2;
 
-/// What an output was made from.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Provenance {
     pub series: ContentHash,
     pub files: Vec<LabelledFile>,
-    /// Whether its job read every file afresh. Only version 4 went by this, and not by rereads.
     pub supersedes: bool,
     pub layout: Layout,
     pub remarks: Arc<crate::protocol::Remarks>,
-    /// Whether it has counts from a copy that had yet to be hashed, also by way of its own base. Nothing has
-    /// checked those against the hash, so a cold start retires it as it does all that goes by stamps.
     pub is_unchecked: bool,
 }
 
-/// How an output is divided. A job that builds on it passes this on unchanged.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Layout {
-    /// The keys between its parts.
     pub bounds: Arc<PartitionBounds>,
-    /// The input of the job that chose them, and that job's waves.
     pub input_bytes: u64,
     pub waves: u32,
 }
@@ -52,21 +33,16 @@ pub struct LabelledFile {
     pub labelling: Labelling,
 }
 
-/// The keys by which a job's files are recognized. A file's name counts, since it can give a label.
 pub struct FileKeys(pub Vec<KeyedFile>);
 
 pub struct KeyedFile {
-    /// The key of the content that the job reads.
     pub key: ContentHash,
-    /// All that an earlier job may have called that content.
     pub known_as: Vec<ContentHash>,
     pub bytes: u64,
     pub reread: Reread,
 }
 
 impl FileKeys {
-    /// Those of some files. Each comes with the keys under which runs of the content that is read
-    /// would be kept, the present one first, so a base tells apart all that kept runs do.
     pub fn of<'a>(
         files: impl IntoIterator<Item = (&'a DataFile, Vec<FileKey>, Reread)>,
     ) -> FileKeys {
@@ -77,148 +53,28 @@ impl FileKeys {
         FileKeys(files.into_iter().map(keyed).collect())
     }
 
-    /// For each file, all that an output may have called it.
     pub fn aliases(&self) -> impl Iterator<Item = &[ContentHash]> {
         self.0.iter().map(|file| &file.known_as[..])
     }
-
-    pub fn bytes(&self) -> u64 {
-        self.0.iter().map(|file| file.bytes).fold(0, u64::saturating_add)
-    }
-}
-
-/// How a job's files compare with those of its base.
-pub struct Comparison<'a> {
-    /// For each of the job's files, what it gave the base, if it is there.
-    pub labellings: Vec<Option<&'a Labelling>>,
-    /// The labels that have lost no file. One that turns out to have gained a file is not settled.
-    pub intact: BTreeSet<&'a String>,
-    /// The size of the files that are in the base, and have only such labels.
-    pub intact_bytes: u64,
-}
-
-fn series_of(spec: &JobSpec) -> Option<ContentHash> {
-    Some(hash_of(&(&spec.program.kind, spec.program.revision, spec.series?)))
 }
 
 impl Provenance {
-    /// That of a job's output, given what each file gave it, unless no job could build on it or
-    /// tell its changes since.
-    pub fn new(
-        spec: &JobSpec,
-        files: FileKeys,
-        labellings: Vec<Labelling>,
-        layout: Layout,
-        is_unchecked: bool,
-    ) -> Option<Provenance> {
-        let labelled =
-            |(KeyedFile { key, bytes, .. }, labelling)| LabelledFile { key, bytes, labelling };
-        // A job without a series looks for no base, so this one is never taken for another's.
-        let series = match &spec.cohort {
-            CohortUse::Fit(cohort) => series_of(spec).unwrap_or(cohort.key),
-            CohortUse::Never | CohortUse::Unfit(_) => series_of(spec)?,
-        };
-        let files = files.0.into_iter().zip(labellings).map(labelled);
-        let provenance = Provenance {
-            series,
-            files: files.collect(),
-            supersedes: spec.reuse == Reuse::None,
-            layout,
-            remarks: cohort_of(spec).map(|cohort| cohort.remarks.clone()).unwrap_or_default(),
-            is_unchecked,
-        };
-        (size_of(&provenance) <= MAX_PROVENANCE_BYTES / 2).then_some(provenance)
-    }
-
-    /// Compares some files with those of `job`, whose provenance this is.
-    pub fn compare(&self, job: JobId, files: &FileKeys) -> Comparison<'_> {
-        // Two data sets may have the same file, which then counts twice.
-        let mut unmatched = FxHashMap::<_, Vec<_>>::default();
-        self.files.iter().for_each(|file| unmatched.entry(file.key).or_default().push(file));
-        let find = |it: &KeyedFile| {
-            let mut keys = it.known_as.iter().filter(|_| it.reread.allows(job));
-            keys.find_map(|key| unmatched.get_mut(key)?.pop())
-        };
-        let matched = Vec::from_iter(files.0.iter().map(find));
-        let lost =
-            BTreeSet::from_iter(unmatched.values().flatten().flat_map(|it| &it.labelling.labels));
-        let staying = || matched.iter().flatten();
-        let whole =
-            staying().filter(|file| !file.labelling.labels.iter().any(|it| lost.contains(it)));
-        Comparison {
-            intact: staying()
-                .flat_map(|it| &it.labelling.labels)
-                .filter(|it| !lost.contains(it))
-                .collect(),
-            intact_bytes: whole.map(|file| file.bytes).fold(0, u64::saturating_add),
-            labellings: matched.iter().map(|file| file.map(|it| &it.labelling)).collect(),
-        }
-    }
-
-    /// The key and the labels of each of its files, after that file's place among some others, if it is there.
-    pub fn files_among(&self, others: &FileKeys) -> Vec<(Option<usize>, ContentHash, &Labelling)> {
-        let keys = others
-            .0
-            .iter()
-            .enumerate()
-            .flat_map(|(place, file)| file.known_as.iter().map(move |key| (key, place)));
-        let places = FxHashMap::from_iter(keys);
-        self.files
-            .iter()
-            .map(|file| (places.get(&file.key).copied(), file.key, &file.labelling))
-            .collect()
-    }
-
-    /// The key and the labels of each of its files.
     pub fn labels(&self) -> impl Iterator<Item = (&ContentHash, &BTreeSet<String>)> {
         self.files.iter().map(|file| (&file.key, &file.labelling.labels))
-    }
-
-    fn bytes(&self) -> u64 {
-        self.files.iter().map(|file| file.bytes).fold(0, u64::saturating_add)
     }
 }
 
 impl MetaState {
-    /// A job's committed output and its provenance, while both are kept.
     pub fn base(&self, job: JobId) -> Option<(&Dataset, &Provenance)> {
         let entry = self.datasets.get(&output_name(job))?;
         Some((&entry.dataset, entry.provenance.as_ref()?))
     }
 
-    /// The same, if a job may still build on it.
-    pub fn usable_base(&self, job: JobId) -> Option<(&Dataset, &Provenance)> {
-        self.base(job).filter(|(_, provenance)| !provenance.is_unchecked || job > self.skipped_to)
-    }
-
-    /// The jobs of a user whose outputs have a provenance, the newest first.
     fn bases_of<'a>(&'a self, user: &'a str) -> impl Iterator<Item = (JobId, &'a Provenance)> {
         let own = self.jobs.iter().rev().filter(move |(_, record)| record.spec.user == user);
         own.filter_map(|(job, _)| Some((*job, self.base(*job)?.1)))
     }
 
-    /// The outputs on which a job could usefully build, the best first, each with the bytes of input
-    /// that it would settle. Those must be half of either job's input at least.
-    pub fn possible_bases(&self, spec: &JobSpec, files: &FileKeys) -> Vec<(JobId, u64)> {
-        let (series, bytes) = (series_of(spec), files.bytes());
-        let fits = |(_, it): &(JobId, &Provenance)| {
-            Some(it.series) == series
-                && (bytes.div_ceil(2)..=bytes.saturating_mul(2)).contains(&it.bytes())
-                && bytes <= it.layout.input_bytes.saturating_mul(MAX_GROWTH)
-        };
-        let weigh = |(job, it): (JobId, &Provenance)| {
-            let settled = it.compare(job, files).intact_bytes;
-            (settled > 0 && settled >= bytes.max(it.bytes()).div_ceil(2)).then_some((job, settled))
-        };
-        let candidates =
-            self.bases_of(&spec.user).filter(|(job, _)| self.usable_base(*job).is_some());
-        let candidates = candidates.filter(fits).take(MAX_CANDIDATES);
-        let mut bases = Vec::from_iter(candidates.filter_map(weigh));
-        bases.sort_by_key(|(_, settled)| std::cmp::Reverse(*settled));
-        bases
-    }
-
-    /// Keeps a user's provenances within their limit.
     pub fn forget_old_provenances(&mut self, user: &str) {
         let mut bytes = 0;
         let surplus = self.bases_of(user).skip_while(|(_, provenance)| {

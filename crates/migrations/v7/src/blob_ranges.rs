@@ -6,15 +6,11 @@ use serde::{Deserialize, Serialize};
 use std::collections::{BTreeMap, VecDeque};
 use std::ops::Range;
 
-/// How many ranges are remembered. The blobs of one that is forgotten are at worst set aside.
 const REMEMBERED: usize = 50_000;
 
-/// Sets of consecutive ids. The earliest to be noted are the first to be forgotten.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct BlobRanges {
-    /// From the key up to but excluding the value.
     pub ends: BTreeMap<u64, u64>,
-    /// Those keys, the earliest first.
     pub order: VecDeque<u64>,
 }
 

@@ -1,18 +1,8 @@
 //! What a user has had delivered, and so which job her next changes count from.
-//!
-//! Whoever applies her delivered changes in the order of their jobs must end with the present cohort. So they count
-//! from the last changes that she has had with the same options. A job takes the place of earlier changes only if it
-//! hides nothing that has happened since: a whole output may, and so may changes `--since` an older job.
-//!
-//! She may also have something later: changes whose delivery began and was never confirmed, changes with other
-//! options, or a whole output. A night may *pass over* such a job only if it undoes nothing of it. Its changes are then
-//! right whether or not she has applied that one. If it does undo an unconfirmed delivery or an aside, it lists those labels too.
-//! Where it cannot, the night is refused, or the late delivery is.
 
 use crate::cohort::{MemberKey, Store, StoreId, cohort_of};
 use crate::protocol::{
-    Baseline, ContentHash, Fact, Input, JobId, JobSpec, MemberId, Members, NamedBy, Refusal,
-    Remarks, Since,
+    ContentHash, Fact, JobId, JobSpec, MemberId, Members, NamedBy, Refusal, Remarks, Since,
 };
 use crate::{DatasetEdit, JobRecord, MetaState, hash_of};
 use rustc_hash::FxHashSet;
@@ -20,26 +10,19 @@ use serde::{Deserialize, Serialize};
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
-/// What a job's record keeps for the changes of later nights. It outlasts the job's output.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Handover {
-    /// A hash of the job's remarks, unless an earlier release has accepted it.
     pub remarks: Option<ContentHash>,
-    /// Whether its user has begun to have its changes delivered.
     pub has_begun: bool,
-    /// Whether it was told to count from before her last changes, and may undo some of those unseen.
     pub is_aside: bool,
-    /// Only the job that the next changes count from has this, and the later ones that its user may have.
     pub version: Option<Arc<DeliveredVersion>>,
 }
 
-/// Enough of a version to tell the changes since, once its output is removed. It keeps nobody from being erased.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct DeliveredVersion {
     pub store: StoreId,
     pub members: Members,
     pub remarks: Option<Arc<Remarks>>,
-    /// The files and the labels of the members that withdrawals have taken since.
     pub former: BTreeMap<MemberId, (MemberKey, Vec<String>)>,
 }
 
@@ -52,7 +35,6 @@ impl JobRecord {
         self.tells_changes() && (self.is_delivered || self.handover.has_begun)
     }
 
-    /// Whether its user is known to have exactly its cohort, once she has taken it in.
     fn is_settled(&self) -> bool {
         self.is_delivered && !self.handover.is_aside
     }
@@ -61,12 +43,10 @@ impl JobRecord {
         self.spec.program.labels.names
     }
 
-    /// Whether the two give any one file the same labels.
     fn names_like(&self, other: &JobRecord) -> bool {
         self.names() == other.names() && self.names() != NamedBy::Unrecorded
     }
 
-    /// Whether no label differs between the two.
     fn has_cohort_of(&self, other: &JobRecord) -> bool {
         self.names_like(other)
             && self.fingerprint.datasets.first() == other.fingerprint.datasets.first()
@@ -79,15 +59,12 @@ fn files_of(store: &Store, members: &Members) -> FxHashSet<MemberKey> {
     files.filter(|(member, _)| members.contains(*member)).map(|(_, key)| *key).collect()
 }
 
-const START_AGAIN: &str = "or give --since none, and replace what you have by its samples";
-
 impl MetaState {
     pub fn new_handover(&self, spec: &JobSpec) -> Handover {
         let cohort = cohort_of(spec).filter(|_| !self.replays(6));
         Handover { remarks: cohort.map(|cohort| hash_of(&cohort.remarks)), ..Handover::default() }
     }
 
-    /// A user's jobs over any data set of this name.
     fn nights<'a>(
         &'a self,
         user: &'a str,
@@ -99,7 +76,6 @@ impl MetaState {
         })
     }
 
-    /// A user's last changes of some lineage before this job, or else her last whole output.
     pub fn last_delivered(
         &self,
         user: &str,
@@ -112,8 +88,6 @@ impl MetaState {
         delivered.max_by_key(|(_, record)| record.tells_changes()).map(|(job, _)| *job)
     }
 
-    /// The job from which those changes count. If a whole output has another cohort than the changes with other
-    /// options before it, they count from those.
     fn start_of(
         &self,
         (user, dataset): (&str, &str),
@@ -135,7 +109,6 @@ impl MetaState {
         Some(start)
     }
 
-    /// The jobs that the next changes over a present data set go by. They must not be forgotten.
     pub fn last_deliveries(&self) -> impl Iterator<Item = JobId> {
         let mut last = BTreeMap::new();
         for (job, record) in self.jobs.iter().filter(|(_, record)| record.may_be_applied()) {
@@ -155,93 +128,10 @@ impl MetaState {
         last.into_values()
     }
 
-    /// Refuses a night that would start from nothing unasked, though its user has had changes, or whose user
-    /// has last had changes that the log has lost.
-    pub fn check_start(&self, spec: &JobSpec, job: JobId) -> Result<(), Refusal> {
-        let [Input::Dataset(name)] = &spec.inputs[..] else { return Ok(()) };
-        let last = self.memos.latest.iter().rev().find_map(|memo| match &memo.fact {
-            Fact::Delivery { user, dataset, job } if *user == spec.user && dataset == name => {
-                Some(job)
-            }
-            _ => None,
-        });
-        if let Some(lost) = last.filter(|last| self.is_of_lost_history(**last)) {
-            return Err(Refusal::invalid(format!(
-                "you may have the changes of job {lost}, which the schedulers have lost in a restore \
-                 or a rollback; give --since a job whose samples you have, {START_AGAIN}"
-            )));
-        }
-        if self.last_delivered(&spec.user, self.lineage(spec), job).is_some() {
-            return Ok(());
-        }
-        let mut earlier = self.nights(&spec.user, name).filter(|(other, _)| *other < job);
-        match earlier.rfind(|(_, record)| record.is_delivered && record.tells_changes()) {
-            None => Ok(()),
-            Some((last, record)) if record.handover.is_aside => Err(Refusal::invalid(format!(
-                "your last changes, those of job {last}, went back behind some that were for other \
-                 options, and may hide a change; give --since a job whose samples you have, {START_AGAIN}"
-            ))),
-            Some((last, _)) => Err(Refusal::invalid(format!(
-                "your last changes, those of job {last}, were for other options or an earlier \
-                 data:{name}; give --since {last} to carry on from them, {START_AGAIN}"
-            ))),
-        }
-    }
-
     pub fn is_of_lost_history(&self, job: JobId) -> bool {
         !self.jobs.get(&job).is_some_and(JobRecord::is_committed)
     }
 
-    /// The job that `Since::LastDelivered` means for an unfinished one, unless that has none. The night may
-    /// also have to count from other members than that job's.
-    pub fn default_since(
-        &self,
-        job: JobId,
-        spec: &JobSpec,
-        members: &Members,
-    ) -> Result<(Option<JobId>, Option<Members>), Refusal> {
-        self.check_start(spec, job)?;
-        let [Input::Dataset(name)] = &spec.inputs[..] else { return Ok((None, None)) };
-        let lineage = self.lineage(spec);
-        let since = self.start_of((&spec.user, name), lineage, job);
-        // Her first changes may follow the last whole output with any options.
-        let is_first = since.is_none_or(|since| !self.jobs[&since].tells_changes());
-        let mut lineages = BTreeSet::new();
-        let mut may_have = |record: &JobRecord| {
-            let program = &record.spec.program;
-            let is_alike = program.kind == spec.program.kind && !program.labels.is_subset;
-            record.may_be_applied()
-                || record.is_delivered
-                    && (record.lineage == lineage
-                        || is_first && is_alike && lineages.insert(record.lineage))
-        };
-        let between = self
-            .nights(&spec.user, name)
-            .rev()
-            .filter(|(other, record)| since < Some(*other) && *other < job && may_have(record));
-        let mut amended = None;
-        for (other, _) in
-            between.filter(|(other, _)| !self.is_harmless(since, *other, job, members))
-        {
-            amended = since.and_then(|since| self.amend([since, other, job], amended, members));
-            if amended.is_none() {
-                // To count from before her last changes would make an aside, and the next night would ask again.
-                let last = self.nights(&spec.user, name).rfind(|(later, record)| {
-                    *later < job && record.is_settled() && record.tells_changes()
-                });
-                let last = last.map_or(other, |(last, _)| last.max(other));
-                return Err(Refusal::invalid(format!(
-                    "it is not known whether you have applied the output of job {other}, and some of \
-                     its changes may have been undone since; give --since {last} if you have applied \
-                     job {last}, or else the last job that you have applied, such as --since {}",
-                    since.map_or("none".into(), |job| job.to_string())
-                )));
-            }
-        }
-        Ok((since, amended))
-    }
-
-    /// As `MetaState::may_pass_over`, for a night whose members are known.
     fn is_harmless(
         &self,
         since: Option<JobId>,
@@ -257,7 +147,6 @@ impl MetaState {
             }
     }
 
-    /// See `Handover::is_aside`.
     fn is_aside(&self, job: JobId) -> bool {
         let record = &self.jobs[&job];
         let Some(Since::Job(since)) = record.spec.changes else { return false };
@@ -275,8 +164,6 @@ impl MetaState {
         })
     }
 
-    /// Whether a night with the members `now` keeps all that the second job has changed since the first. This needs
-    /// the output of neither.
     fn undoes_nothing(&self, jobs: [JobId; 3], now: &Members) -> bool {
         let [first, middle, last] = jobs.map(|job| &self.jobs[&job]);
         [first, last].iter().any(|end| end.handover.remarks == middle.handover.remarks)
@@ -296,7 +183,6 @@ impl MetaState {
         Some(is_told && !brings_back && between.difference(old).difference(now).is_empty())
     }
 
-    /// Whether the files of each of these jobs begin with all of those of the one before.
     fn has_only_grown(&self, jobs: [&JobRecord; 3]) -> bool {
         let counted = jobs[2].counted.as_ref();
         let Some(entry) = counted.and_then(|of| self.datasets.get(&of.name)) else { return false };
@@ -308,7 +194,6 @@ impl MetaState {
         })
     }
 
-    /// Those of a version, whether it is kept or only remembered.
     fn members_of(&self, job: JobId) -> Option<(&Store, &Members)> {
         self.version_of(job).map(|(store, version)| (store, &version.members)).or_else(|| {
             let version = self.jobs.get(&job)?.handover.version.as_ref()?;
@@ -316,32 +201,6 @@ impl MetaState {
         })
     }
 
-    /// Members to count from in the place of the first job's, so that a night with the members `now` also lists the
-    /// labels in which it undoes an unconfirmed delivery or an aside. They may have been amended `so_far` for another.
-    fn amend(&self, jobs: [JobId; 3], so_far: Option<Members>, now: &Members) -> Option<Members> {
-        let [first, middle, last] = jobs.map(|job| &self.jobs[&job]);
-        let ((store, old), (same, version)) =
-            (self.version_of(jobs[0])?, self.version_of(jobs[1])?);
-        let (gained, lost) =
-            (now.difference(&version.members), old.members.difference(&version.members));
-        // A file that is back as another member may have its old labels again, or any others.
-        let gained_files = files_of(store, &gained);
-        // One that was only read again is not undone, and is still new to whoever lacks that delivery.
-        let undone = version.members.difference(now).difference(&old.members);
-        let files = store.batches_of(&undone).flat_map(|batch| batch.files());
-        let read_again =
-            files.filter(|(member, key)| undone.contains(*member) && gained_files.contains(key));
-        let read_again =
-            Members::from_iter(BTreeSet::from_iter(read_again.map(|(member, _)| member)));
-        let is_plain = files_of(store, &lost.difference(now)).is_disjoint(&gained_files)
-            && (read_again.is_empty() || middle.names_like(last))
-            && [first, last].iter().any(|end| end.handover.remarks == middle.handover.remarks);
-        let members = so_far.as_ref().unwrap_or(&old.members).difference(&gained);
-        (is_plain && !middle.is_settled() && store.id == same.id && store.is_made_by(&last.spec))
-            .then(|| members.union(&undone.difference(&read_again)))
-    }
-
-    /// Refuses to begin or to repeat the first delivery of changes that a later night has passed over, and may undo.
     pub fn check_handover(&self, job: JobId) -> Result<(), Refusal> {
         let record = self.jobs.get(&job).ok_or_else(|| MetaState::no_job(job))?;
         let Some(counted) = record.counted.as_ref().filter(|_| !record.is_delivered) else {
@@ -378,7 +237,6 @@ impl MetaState {
         Ok(())
     }
 
-    /// Whether the changes from one job to a night are also right for whoever has those of a job between them.
     fn may_pass_over(&self, since: Option<JobId>, between: JobId, night: JobId) -> bool {
         let Some((middle, last)) = self.jobs.get(&between).zip(self.jobs.get(&night)) else {
             return false;
@@ -392,7 +250,6 @@ impl MetaState {
                 && self.keeps_edits(since, between, night) == Some(true)
     }
 
-    /// Whether a night has every member of an earlier version, and so calls its files the same.
     fn keeps_members(&self, earlier: JobId, night: JobId) -> Option<bool> {
         let ((store, version), spec) = (self.version_of(earlier)?, &self.jobs[&night].spec);
         let members = match self.version_of(night) {
@@ -406,7 +263,6 @@ impl MetaState {
         Some(version.members.difference(&members).is_empty())
     }
 
-    /// Whether a night has every file of the job between, and none that this had lost since the first.
     fn keeps_edits(&self, since: Option<JobId>, between: JobId, night: JobId) -> Option<bool> {
         let (middle, last) = (self.files_counted(between)?, self.files_counted(night)?);
         let brings_back = match since {
@@ -425,7 +281,6 @@ impl MetaState {
         Some(middle.is_subset(&last) && !brings_back)
     }
 
-    /// The files of an unfinished job, or of a version whose members are all still there.
     fn files_counted(&self, job: JobId) -> Option<FxHashSet<MemberKey>> {
         let record = self.jobs.get(&job)?;
         let Some((store, members)) = self.members_of(job) else {
@@ -433,54 +288,6 @@ impl MetaState {
             return files?.into_iter().map(MemberKey::of).collect();
         };
         members.difference(store.held()).is_empty().then(|| files_of(store, members))
-    }
-
-    /// What the changes of an unfinished job with these members count from, if the earlier one's output is gone.
-    pub fn remembered_baseline(
-        &self,
-        earlier: JobId,
-        job: JobId,
-        now_members: &Members,
-    ) -> Result<Baseline, Refusal> {
-        let found = || {
-            let (then, now) = (self.jobs.get(&earlier)?, self.jobs.get(&job)?);
-            if then.has_cohort_of(now) {
-                return Some(Baseline::Version(earlier, now_members.clone(), None));
-            }
-            let version = then.handover.version.as_ref()?;
-            let store = self.store_for(&now.spec).filter(|store| store.id == version.store)?;
-            // A night that was accepted before the withdrawal still has her member.
-            let erased =
-                Members::from_iter(version.former.keys().copied()).difference(store.held());
-            let members = version.members.difference(&erased);
-            let remarks = match then.handover.remarks == now.handover.remarks {
-                true => None,
-                false => Some(version.remarks.clone()?),
-            };
-            let files = store.batches().iter().flat_map(|batch| batch.files());
-            // Another sheet may give the same names to other read groups.
-            let may_be_back = !erased.is_empty() && then.names_like(now);
-            let present = files.filter(|(member, _)| may_be_back && now_members.contains(*member));
-            let present = BTreeMap::from_iter(present.map(|(member, key)| (key, member)));
-            let former = version.former.iter().filter(|(member, _)| erased.contains(**member));
-            let former = former
-                .map(|(_, (key, labels))| (labels.clone(), present.get(key).copied()))
-                .collect();
-            let is_whole = members.difference(store.held()).is_empty();
-            is_whole.then_some(Baseline::Remembered { job: earlier, members, former, remarks })
-        };
-        found().ok_or_else(|| {
-            Refusal::invalid(format!(
-                "the samples of job {earlier}, which was delivered last, are no longer known, so \
-                 nothing tells who has left since; give --since a job whose samples you have and \
-                 whose output is kept, {START_AGAIN}"
-            ))
-        })
-    }
-
-    /// Whether this job's samples may be known without its output.
-    pub fn remembers_version(&self, job: JobId) -> bool {
-        self.jobs.get(&job).is_some_and(|record| record.handover.version.is_some())
     }
 
     pub fn begin_handover(&mut self, job: JobId) {
@@ -536,7 +343,6 @@ impl MetaState {
         }
     }
 
-    /// An earlier release has remembered no version. This makes up for it just before the first withdrawal since.
     pub fn remember_old_deliveries(&mut self, edit: &DatasetEdit) {
         let entry = self.datasets.get(&edit.added.name).filter(|_| edit.consent.is_some());
         let Some(entry) = entry.filter(|_| !self.replays(6)) else { return };
@@ -557,8 +363,6 @@ impl MetaState {
         }
     }
 
-    /// Keeps the labels of the files that a withdrawal takes, until the next changes are delivered. They hold for
-    /// every job with the sheet of the one that gave them, and for every version with the same member.
     pub fn remember_former_labels(&mut self, edit: &DatasetEdit) {
         let Some(consent) = &edit.consent else { return };
         let (witness, names, taken) = &consent.taken;

@@ -1,12 +1,4 @@
 //! Edits of data sets, and the earlier versions that unfinished jobs read.
-//!
-//! An edit is one entry of the log, so it takes effect whole or not at all, and before or after each
-//! submission. A job reads its data sets as they were when it was accepted, under every leader. The
-//! catalog holds only the newest list of files, and with it what is needed to undo each edit that
-//! came after an unfinished job. When that job ends, the files that the edits took out are let go.
-//! An upload that is added again takes the place of its earlier self, and has the same blobs. It gets
-//! new ones only if those date from before a cold start and seem to be gone. Nobody has removed them,
-//! and a backup may know where they are, so they are then only set aside.
 
 use super::file_index::take_out;
 use super::limits::{MAX_DATASET_ITEMS, MAX_REMEMBERED_DROPS, MAX_REMEMBERED_EDITS};
@@ -17,59 +9,37 @@ use serde::{Deserialize, Serialize};
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
 
-/// A page of a listing ends with the file that takes it past this size.
-const PAGE_BYTES: u64 = 8 << 20;
-
-/// A request to edit a data set.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct DatasetEdit {
-    /// The data set's name and its copies, with the files that it gains.
     pub added: Dataset,
-    /// Whose it was when the request was allowed.
     pub owner: String,
-    /// What else happens to it.
     pub edit: Edit,
-    /// Requests with one token are one edit.
     pub token: String,
-    /// A hash of the request, which tells a repeat from another use of the token.
     pub request: ContentHash,
-    /// Who was absent, if it adopts all of a folder.
     pub absences: Absences,
-    /// The labels that it withdraws or readmits. Its added files are then those that are marked anew.
     pub consent: Option<ConsentChange>,
 }
 
-/// What is remembered of a data set's edits, the oldest first.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct History {
-    /// The hashes of the token and of the request of each of the latest.
     pub made: VecDeque<(ContentHash, ContentHash)>,
     pub undo: VecDeque<Undo>,
-    /// The `name_hash` of each [tail](tails) of the names of the files that were dropped. The names
-    /// themselves are not kept, since a file may be dropped for privacy.
     pub dropped: VecDeque<u64>,
-    /// The *depleted* files, which were adopted again with fewer copies than before. By its hash, each has
-    /// its length and the number of copies that it had.
     #[serde(with = "encoding::since::Field::<7>")]
     pub depleted: BTreeMap<ContentHash, (u64, usize)>,
-    /// Whether it dates from before version 6, when two copies were the default.
     #[serde(with = "encoding::since::Field::<7>")]
     pub predates_third_copies: bool,
 }
 
-/// An edit takes some files out of the list, and appends the new ones.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Undo {
-    /// The last job that was accepted before it.
     pub last_job: JobId,
-    /// With their places in the list, in ascending order.
     pub removed: Vec<(usize, DataFile)>,
     pub added: usize,
     pub absences: Absences,
 }
 
 impl Undo {
-    /// Turns the list of files after its edit into the one before. Returns those that the edit added.
     fn revert<'a>(&'a self, files: &mut Vec<&'a DataFile>) -> Vec<&'a DataFile> {
         let added = files.split_off(files.len() - self.added);
         let mut kept = std::mem::take(files).into_iter();
@@ -83,35 +53,25 @@ impl Undo {
 }
 
 impl Entry {
-    /// The files that only unfinished jobs still have.
     pub fn retired_files(&self) -> impl Iterator<Item = &DataFile> {
         self.history.undo.iter().flat_map(|undo| &undo.removed).map(|(_, file)| file)
     }
 
-    /// Every file that has to be kept for it.
     pub fn kept_files(&self) -> impl Iterator<Item = &DataFile> {
         self.dataset.files.iter().chain(self.retired_files())
     }
 
-    /// How many copies its blobs get.
     pub fn copies(&self) -> Copies {
         let has_old_default = self.history.predates_third_copies
             && self.dataset.copies == Copies::Exactly(Copies::MIN);
         if has_old_default { Copies::Default } else { self.dataset.copies }
     }
 
-    /// How many copies of its own an adopted file should have. No later listing lowers that.
     pub fn wanted_copies(&self, file: &DataFile) -> usize {
         let earlier = file.hash.and_then(|hash| self.history.depleted.get(&hash));
         file.adopted_copies().count().max(earlier.map_or(0, |(_, copies)| *copies))
     }
 
-    /// The length and the hash of each file that should have more copies than it lists.
-    pub fn depleted(&self) -> impl Iterator<Item = (u64, ContentHash)> {
-        self.history.depleted.iter().map(|(hash, (bytes, _))| (*bytes, *hash))
-    }
-
-    /// Hands the wanted copies of the files that an edit takes out to those that it brings in their places.
     fn keep_wanted_copies(&mut self, removed: &[(usize, DataFile)], added: &[DataFile]) {
         let (mut by_hash, mut unhashed) = (BTreeMap::new(), BTreeMap::new());
         for (_, file) in removed {
@@ -138,7 +98,6 @@ impl Entry {
         Arc::make_mut(&mut self.dataset).files.iter_mut().chain(retired.map(|(_, file)| file))
     }
 
-    /// The blocks of those.
     pub fn kept_blocks(&self) -> impl Iterator<Item = &Block> {
         let present = if self.totals().blocks > 0 { &self.dataset.files[..] } else { &[] };
         blocks(present.iter().chain(self.retired_files())).map(|(_, block)| block)
@@ -153,7 +112,6 @@ impl Entry {
         names.into_iter().flat_map(of_name).collect()
     }
 
-    /// Those of its files that have these names. An edit concerns few files, so it looks at no others.
     pub fn files_named<'n>(
         &self,
         names: impl IntoIterator<Item = &'n String>,
@@ -162,50 +120,10 @@ impl Entry {
         named.map(|file| (&file.name, file)).collect()
     }
 
-    /// The same entry with only the files of these names, and the retired ones.
-    pub fn excerpt(&self, names: &[String]) -> Entry {
-        let Dataset { name, files, copies } = &*self.dataset;
-        let files =
-            self.places_named(names).into_iter().map(|place| files[place].clone()).collect();
-        Entry {
-            index: Default::default(),
-            dataset: Arc::new(Dataset { name: name.clone(), files, copies: *copies }),
-            ..self.clone()
-        }
-    }
-
-    /// As many of its files as one reply takes, from this place on.
-    pub fn page(&self, from: usize) -> DatasetPage {
-        let (Dataset { name, files, copies }, mut bytes) = (&*self.dataset, 0);
-        let has_room = |file: &&DataFile| {
-            let had_room = bytes < PAGE_BYTES;
-            bytes += encoded_size(file);
-            had_room
-        };
-        let some = Vec::from_iter(files.iter().skip(from).take_while(has_room).cloned());
-        DatasetPage {
-            is_last: from + some.len() >= files.len(),
-            dataset: Dataset { name: name.clone(), files: some, copies: *copies },
-            program: if let Origin::Job { program, .. } = &self.origin {
-                Some(program.clone())
-            } else {
-                None
-            },
-            state: hash_of(&(self.id(), self.identity, self.history.made.back())),
-        }
-    }
-
-    /// How many of its edits are remembered.
     pub fn edits(&self) -> usize {
         self.history.made.len() + self.history.undo.len()
     }
 
-    /// The `name_hash` of each path that matches a file which its owner has dropped.
-    pub fn dropped(&self) -> impl ExactSizeIterator<Item = u64> {
-        self.history.dropped.iter().copied()
-    }
-
-    /// Its files as they were when this unfinished job was accepted, or else as they are.
     pub fn files_for(&self, job: Option<JobId>) -> Vec<&DataFile> {
         let mut files = Vec::from_iter(&self.dataset.files);
         let is_later = |undo: &&Undo| job.is_some_and(|job| job <= undo.last_job);
@@ -215,7 +133,6 @@ impl Entry {
         files
     }
 
-    /// The files that it has lost since this unfinished job was accepted, and those that it has gained.
     pub fn edited_since(&self, job: Option<JobId>) -> (Vec<&DataFile>, &[DataFile]) {
         let later =
             self.history.undo.iter().filter(|undo| job.is_some_and(|job| job <= undo.last_job));
@@ -230,12 +147,10 @@ impl Entry {
         (lost, &self.dataset.files[staying..])
     }
 
-    /// What the latest edit took out of which places, and how many files it appended.
     pub fn latest_edit(&self) -> Option<(&[(usize, DataFile)], usize)> {
         self.history.undo.back().map(|undo| (&undo.removed[..], undo.added))
     }
 
-    /// For each edit that can be undone, the names of the files that it only uploaded again.
     fn uploaded_again(&self) -> VecDeque<BTreeSet<String>> {
         if blocks(self.retired_files()).next().is_none() {
             return VecDeque::new();
@@ -252,15 +167,6 @@ impl Entry {
         all
     }
 
-    /// The workers whose files those may lack.
-    pub fn absent_for(&self, job: Option<JobId>) -> Absent {
-        let undo = self.history.undo.iter().find(|it| job.is_some_and(|job| job <= it.last_job));
-        let mut all = Absent::default();
-        undo.map_or(&self.absences, |it| &it.absences).values().for_each(|it| all.absorb(it));
-        all
-    }
-
-    /// Whether this request is among its latest edits. It is refused if another has used its token.
     fn has_had(&self, token: &str, request: ContentHash) -> Result<bool, Refusal> {
         let token = hash_of(&token);
         match self.history.made.iter().find(|(other, _)| *other == token) {
@@ -276,8 +182,6 @@ impl Entry {
         ))
     }
 
-    /// The names of the files that an edit takes out, given the names and the identities of those
-    /// that it brings. A file may always take the place of one with the same content.
     pub fn displaced_by<'a>(
         &self,
         edit: &'a Edit,
@@ -304,7 +208,6 @@ impl Entry {
     }
 }
 
-/// The identity of a data set that has gained or lost this file. An edit that undoes another restores it.
 pub fn toggle(identity: ContentHash, file: &DataFile) -> ContentHash {
     let of_file = hash_of(&(&file.name, file.labels.countable(file.identity())));
     ContentHash(std::array::from_fn(|at| identity.0[at] ^ of_file.0[at]))
@@ -318,8 +221,6 @@ impl DatasetEdit {
 }
 
 impl MetaState {
-    /// The data set of this name, unless it is a job's output or an attachment. An on-demand file may
-    /// be edited, but only by the leader, which so replaces its lost blocks.
     pub fn editable(&self, name: &str) -> Result<&Entry, Refusal> {
         let entry = self.entry(name)?;
         let is_fixed = Attachment::is_dataset(name) && !name.starts_with(OnDemand::DATASET_PREFIX);
@@ -330,9 +231,6 @@ impl MetaState {
         Ok(entry)
     }
 
-    /// Whether this request has edited a data set. It is refused if another has used its token. So it
-    /// is if it edited an earlier data set of the name: to make it again might undo a later decision,
-    /// and to call it done would say what is not true of this one.
     pub fn has_had(&self, name: &str, token: &str, request: ContentHash) -> Result<bool, Refusal> {
         let entry = self.editable(name)?;
         match self.receipts.edit_with_token(entry, token) {
@@ -346,8 +244,6 @@ impl MetaState {
         }
     }
 
-    /// An edit without the adopted files that would take the place of equal uploaded ones. Those stay
-    /// as they are, since only they are replicated and repaired. Nor does it bring back what was withdrawn.
     pub fn sparing_uploads(&self, edit: &DatasetEdit) -> Result<DatasetEdit, Refusal> {
         let Dataset { name, files: added, .. } = &edit.added;
         if self.has_had(name, &edit.token, edit.request)? {
@@ -405,7 +301,6 @@ impl MetaState {
         }
     }
 
-    /// Makes an edit that has passed its check, unless it is a repeat.
     pub fn edit(&mut self, edit: &DatasetEdit) {
         let Dataset { name, files: added, .. } = &edit.added;
         let (is_of_an_old_log, keeps_wanted_copies) = (self.replays(5), !self.replays(6));
@@ -451,7 +346,6 @@ impl MetaState {
         self.forget_old_versions(name);
     }
 
-    /// Lets go of the versions of a data set that are older than its oldest unfinished reader.
     pub fn forget_old_versions(&mut self, name: &str) {
         if self.datasets.get(name).is_none_or(|entry| entry.history.undo.is_empty()) {
             return;

@@ -1,8 +1,4 @@
 //! What is known of a data set's files without going over them.
-//!
-//! A cohort may have a million files, and the leader has one thread. So an edit finds its files by name, and a
-//! submission is judged by sums. Both follow from the list, and neither is stored: each is made when it is first
-//! needed, follows every edit, and is dropped by any other change to the files.
 
 use crate::limits::{plan_size, weight};
 use crate::protocol::{ContentHash, DataFile, FileKind, Location, PlainFile, Unproved};
@@ -16,7 +12,6 @@ pub struct FileIndex {
     pub places: OnceLock<Arc<Places>>,
 }
 
-/// It adds nothing to the list that it is of.
 impl PartialEq for FileIndex {
     fn eq(&self, _: &FileIndex) -> bool {
         true
@@ -36,7 +31,6 @@ impl FileIndex {
         self.places.get_or_init(|| Places::of(files).into())
     }
 
-    /// Follows an edit that took files out of these ascending places, and appended others.
     pub fn edit(&mut self, removed: &[(usize, DataFile)], added: &[DataFile]) {
         if let Some(totals) = self.totals.get_mut().map(Arc::make_mut) {
             removed.iter().for_each(|(_, file)| totals.count(file, -1));
@@ -48,7 +42,6 @@ impl FileIndex {
         }
     }
 
-    /// Follows a change to the file in one place.
     pub fn replace(&mut self, place: usize, before: &DataFile, after: &DataFile) {
         if let Some(totals) = self.totals.get_mut().map(Arc::make_mut) {
             totals.count(before, -1);
@@ -61,33 +54,20 @@ impl FileIndex {
     }
 }
 
-/// Sums over a data set's files.
 #[derive(Clone, Debug, Default, PartialEq)]
 pub struct Totals {
     pub bytes: u128,
-    /// The blocks of the uploaded files, and the number of the other files.
     pub blocks: u64,
     pub adopted: u64,
-    /// See `plan_size` and `weight`.
     pub plan_size: u64,
     pub weight: u64,
-    /// The files of which a lazy adoption has left something open.
     pub unsettled: u64,
-    /// The files that may be duplicates whatever their hashes say, since they have none or are gzipped.
     pub doubtful: u64,
-    /// How many adopted copies lie in each folder, leaving out those that an operator has adopted.
     pub folders: BTreeMap<String, u64>,
-    /// Each list of workers that have a file's copies, and for how many files, by a hash of that list.
     pub holders: BTreeMap<u64, (Vec<String>, u64)>,
 }
 
 impl Totals {
-    /// The workers that have the copies of an adopted file, and of how many. A list comes only once.
-    pub fn holders(&self) -> impl Iterator<Item = (&[String], u64)> {
-        self.holders.values().map(|(workers, files)| (&workers[..], *files))
-    }
-
-    /// Adds a file if the `sign` is 1, and takes it out if that is -1.
     fn count(&mut self, file: &DataFile, sign: i64) {
         let add = |sum: &mut u64, term: u64| {
             *sum = sum.wrapping_add(term.wrapping_mul(sign.cast_unsigned()));
@@ -118,23 +98,17 @@ impl Totals {
     }
 }
 
-/// Finds files by their names, their content and where they lie. Each has a serial number, which outlasts a shift of its place.
 #[derive(Clone, Debug, Default)]
 pub struct Places {
-    /// The number of the file in each place. They ascend.
     pub serials: Vec<u64>,
-    /// Each file's number, after a hash of its name, of its content, or of its holders. Two may collide.
     pub names: BTreeSet<(u64, u64)>,
     pub contents: BTreeSet<(ContentKey, u64)>,
     pub holders: BTreeSet<(u64, u64)>,
-    /// The files that have an adopted copy in each folder, and those with a copy that is not of alignments.
     pub folders: BTreeMap<String, BTreeSet<u64>>,
     pub unaligned: BTreeSet<u64>,
-    /// How many of the files have the content of an earlier one.
     pub repeats: usize,
 }
 
-/// A length, and a short hash.
 pub type ContentKey = (u64, u64);
 
 fn content_key(bytes: u64, hash: Option<ContentHash>) -> ContentKey {
@@ -185,7 +159,6 @@ impl Places {
         serials.filter_map(|serial| self.serials.binary_search(serial).ok())
     }
 
-    /// The places of the files that may have this name.
     pub fn of_name(&self, name: &str) -> impl Iterator<Item = usize> + use<'_> {
         self.of_name_key(name_key(name))
     }
@@ -198,24 +171,8 @@ impl Places {
         self.places_of(serials_of(&self.contents, content_key(bytes, Some(hash))))
     }
 
-    pub fn of_length(&self, bytes: u64) -> impl Iterator<Item = usize> {
-        let alike = self.contents.range(((bytes, 0), 0)..=((bytes, u64::MAX), u64::MAX));
-        self.places_of(alike.map(|(_, serial)| serial))
-    }
-
     fn of_holders(&self, key: u64) -> impl Iterator<Item = usize> {
         self.places_of(serials_of(&self.holders, key))
-    }
-
-    pub fn of_unaligned(&self) -> impl Iterator<Item = usize> {
-        self.places_of(self.unaligned.iter())
-    }
-
-    /// The folders of adopted copies in order, from this one on, each with the place of a file that has one there.
-    pub fn one_in_each_folder(&self, from: &str) -> impl Iterator<Item = (&str, usize)> + use<'_> {
-        self.folders.range(from.to_owned()..).filter_map(|(folder, serials)| {
-            Some((folder.as_str(), self.places_of(serials.iter()).next()?))
-        })
     }
 
     fn has_content_of(&self, file: &DataFile) -> bool {
@@ -269,7 +226,6 @@ impl Places {
     }
 }
 
-/// Takes the items in these ascending places out of a list, and keeps the order of the others.
 pub fn take_out<T>(
     list: &mut Vec<T>,
     places: impl Iterator<Item = usize> + Clone,
@@ -290,8 +246,6 @@ impl crate::Entry {
         self.index.places(&self.dataset.files)
     }
 
-    /// Its files whose adopted copies are on exactly one of these lists of workers, or that have one of these
-    /// lengths and hashes. A few others may be among them.
     pub fn files_by_holders_or_content<'a>(
         &self,
         holders: impl Iterator<Item = &'a [String]>,
@@ -303,19 +257,8 @@ impl crate::Entry {
         BTreeSet::from_iter(held.chain(equal)).into_iter().map(|place| &self.dataset.files[place])
     }
 
-    /// Its files, for any change but an edit.
     pub fn files_mut(&mut self) -> &mut Vec<DataFile> {
         self.index = FileIndex::default();
         &mut Arc::make_mut(&mut self.dataset).files
-    }
-
-    /// Whether two of its files may be [duplicates](crate::duplicates).
-    pub fn may_have_duplicates(&self) -> bool {
-        self.totals().doubtful > 0 || self.places().repeats > 0
-    }
-
-    /// Whether one of its files may be this one, or have its content.
-    pub fn may_have(&self, file: &DataFile) -> bool {
-        file.hash.is_none() || self.totals().doubtful > 0 || self.places().has_content_of(file)
     }
 }

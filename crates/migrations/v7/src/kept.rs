@@ -36,8 +36,6 @@ struct KeptSegment {
 
 #[derive(Serialize, Deserialize)]
 pub struct ChunksRead {
-    /// The stretches of whole chunks, in the order of their reading.
     stretches: Vec<Range<u64>>,
-    /// Stands for the hashes of those chunks, in that order.
     digest: ContentHash,
 }

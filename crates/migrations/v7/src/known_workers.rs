@@ -1,11 +1,4 @@
 //! The roster: every worker that has ever joined, with the roots and the mounts that it has had.
-//!
-//! An adoption of a whole folder must hear from all of them, since only a worker knows what lies on it.
-//! So only an operator takes a worker off the roster. Neither a drain nor time does.
-//!
-//! A worker is *gone* once it has left and nothing that it sent or received can still be crossing the
-//! switch. It gets no session until the log says that it is back. So a new leader has to hold slots
-//! only for the others.
 
 use crate::protocol::Storage;
 use serde::{Deserialize, Serialize};
@@ -19,29 +12,22 @@ pub struct KnownWorkers {
     pub stated_size: Option<StatedSize>,
 }
 
-/// Where a worker is. What it states is the whole machine's, so it also holds for neighbours that
-/// state nothing.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Place {
     pub machine: String,
     pub rack: Option<String>,
-    /// In bytes a second.
     pub port_rate: Option<u64>,
 }
 
-/// How many workers an operator has said that there are.
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 pub struct StatedSize {
     pub workers: u32,
-    /// What the leader's `--expect-workers` was then.
     pub in_place_of: u32,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum RosterChange {
-    /// This worker has, or has had, this storage.
     Storage(String, Storage),
-    /// Takes a worker off the roster, unless it may be back.
     Forget(String),
     Size(StatedSize),
 }
@@ -60,7 +46,6 @@ impl KnownWorkers {
         self.gone.contains(name)
     }
 
-    /// The log has lost this worker's first joining.
     pub fn recall(&mut self, name: &str) {
         self.all.insert(name.into());
     }
@@ -78,22 +63,6 @@ impl KnownWorkers {
             RosterChange::Size(size) => self.stated_size = Some(*size),
             RosterChange::Storage(..) | RosterChange::Forget(_) => {}
         }
-    }
-
-    pub fn storage_of(&self, name: &str) -> Storage {
-        self.storage.get(name).cloned().unwrap_or_default()
-    }
-
-    /// How many workers there are, counting those that have never joined, if anybody has said. Of the
-    /// setting and an operator's statement the later holds, so a restore does not undo a new setting.
-    pub fn size(&self, expect_workers: u32) -> Option<u32> {
-        let stated = self.stated_size.filter(|size| size.in_place_of == expect_workers);
-        Some(stated.map_or(expect_workers, |size| size.workers)).filter(|workers| *workers > 0)
-    }
-
-    /// Those that may be in a transfer.
-    pub fn not_gone(&self) -> impl Iterator<Item = &String> {
-        self.all.difference(&self.gone)
     }
 }
 

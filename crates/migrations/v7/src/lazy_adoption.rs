@@ -1,14 +1,5 @@
 //! Data sets that are adopted lazily: they gain their files as the workers list them, and their
 //! hashes later still.
-//!
-//! ```text
-//! Begin ─► Listed, as workers come ─► Seal ─► Listed, with further copies only ─► Close
-//!                                 └─► Fail
-//! ```
-//!
-//! Files are only appended, so every leader numbers them alike. A job can start on such a data set,
-//! but cannot commit before the seal says that no file is missing. Each copy is
-//! [unproved](Unproved) until it has been hashed.
 
 use super::limits::{MAX_LAZY_FILES, MAX_NOTED_DIFFERENCES, MAX_REMEMBERED_READERS};
 use super::{Change, Entry, MetaState, Origin, dataset_names, hash_of};
@@ -18,20 +9,15 @@ use serde::{Deserialize, Serialize};
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
-/// A lazy adoption that may still hear from workers, or that has failed.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct LazyAdoption {
     pub folder: String,
     pub options: AdoptOptions,
-    /// Whether the data set's owner asked as an operator, who may read all of the workers' roots.
     pub by_operator: bool,
-    /// The workers whose listings are in the data set.
     pub answered: BTreeSet<String>,
     pub state: AdoptionState,
-    /// Set by the first edit of the data set.
     #[serde(with = "since::Field::<7>")]
     pub edited: Option<Edited>,
-    /// Those that have answered, but may have further copies on a disk that is away.
     #[serde(with = "since::Field::<7>")]
     pub in_part: BTreeSet<String>,
 }
@@ -42,12 +28,9 @@ impl LazyAdoption {
     }
 }
 
-/// What an adoption must know in order to go on beside edits.
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Edited {
-    /// The data set's identity before them, by which the steps go on naming it.
     pub identity: ContentHash,
-    /// How many of the adopted files are left. They come before all that edits have added.
     pub files: usize,
 }
 
@@ -55,52 +38,34 @@ pub struct Edited {
 pub enum AdoptionState {
     Growing,
     Sealed,
-    /// The data set is kept only to give this reason, and another may take its name.
     Failed(String),
 }
 
-/// The files that each of some workers has found.
 pub type Listings = BTreeMap<String, Vec<FoundFile>>;
 
-/// One step of a lazy adoption. Those that follow `Begin` name the data set by its identity, so that
-/// none can reach a later data set of the same name.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-#[allow(missing_docs, reason = "each variant describes its fields")]
 #[allow(clippy::large_enum_variant, reason = "a change holds its step in a box")]
 pub enum AdoptionStep {
-    /// Adds a data set without files, unless its name is taken.
     Begin { name: String, owner: String, token: String, adoption: LazyAdoption },
-    /// Takes in some workers' listings.
     Listed(ContentHash, Listings),
-    /// The data set has all of its files.
     Seal(ContentHash),
-    /// It never will, for this reason.
     Fail(ContentHash, String),
-    /// No more workers are asked.
     Close(ContentHash),
-    /// These workers have hashed these copies, of whichever data sets.
     Hashed(Vec<(String, HashedCopy)>),
-    /// A job is about to commit. It has read these of its files, by their numbers, from these workers.
     Read(JobId, Vec<(u32, String)>),
-    /// The adoption does without these workers too. Only version 5 wrote this.
     Without((ContentHash, Absent)),
-    /// Takes in listings that may lack files, so that their workers are asked again.
     ListedInPart(ContentHash, Listings),
 }
 
-/// The name of a data set that is only supposed to exist, and what had that name before.
 #[must_use]
 pub struct Supposed(pub Option<(String, Option<Entry>)>);
 
 impl Entry {
-    /// What the steps of its adoption call it.
     pub fn adopted_as(&self) -> ContentHash {
         let edited = self.adoption.as_ref().and_then(|adoption| adoption.edited);
         edited.map_or(self.identity, |edited| edited.identity)
     }
 
-    /// An edit is about to take out the files in these places. A worker that answers only later may have
-    /// them as they were, so it is asked only about the others.
     pub fn narrow_adoption(&mut self, places: impl Iterator<Item = usize>) {
         let (Some(adoption), files) = (&mut self.adoption, &self.dataset.files) else { return };
         let unedited = Edited { identity: self.identity, files: files.len() };
@@ -114,12 +79,10 @@ impl Entry {
         }
     }
 
-    /// Whether it may yet gain files.
     pub fn is_growing(&self) -> bool {
         self.adoption.as_ref().is_some_and(|it| it.state == AdoptionState::Growing)
     }
 
-    /// Why its adoption has failed, if it has.
     pub fn failure(&self) -> Option<&String> {
         match &self.adoption.as_ref()?.state {
             AdoptionState::Failed(reason) => Some(reason),
@@ -127,13 +90,11 @@ impl Entry {
         }
     }
 
-    /// Whether copies of its files may yet be found to differ.
     pub fn is_in_doubt(&self) -> bool {
         self.adoption.is_some()
             || self.unsettled_files().any(|file| !file.unproved.copies.is_empty())
     }
 
-    /// Those of its kept files of which a lazy adoption has left something open.
     pub fn unsettled_files(&self) -> impl Iterator<Item = &DataFile> {
         let present = if self.totals().unsettled > 0 { &self.dataset.files[..] } else { &[] };
         present
@@ -142,7 +103,6 @@ impl Entry {
             .filter(|file| file.unproved != Default::default())
     }
 
-    /// Refuses what needs all of its files.
     pub fn check_whole(&self) -> Result<(), Refusal> {
         let name = &self.dataset.name;
         match self.failure() {
@@ -155,7 +115,6 @@ impl Entry {
         }
     }
 
-    /// What a job's fingerprint gains when one of these files has no more room to list it as a reader.
     fn mark_for_readers(&self) -> Option<ContentHash> {
         Some(hash_of(&self.id()))
     }
@@ -212,7 +171,6 @@ impl Entry {
         }
     }
 
-    /// The first of a seal and a failure stands, since a job may have acted on it.
     fn stop_growing(&mut self, end: AdoptionState) {
         if let Some(LazyAdoption { state: state @ AdoptionState::Growing, .. }) = &mut self.adoption
         {
@@ -221,14 +179,12 @@ impl Entry {
     }
 }
 
-/// Whether a worker's copy of a file is known, whatever has been found of it.
 pub fn was_listed_by(file: &DataFile, worker: &String) -> bool {
     file.adopted_copies().any(|(holder, _)| holder == worker)
         || file.unproved.differing.contains(worker)
         || file.unproved.rewritten.iter().any(|(holder, ..)| holder == worker)
 }
 
-/// Compares a copy with the others, now that it is hashed.
 fn prove(file: &mut DataFile, worker: String, copy: &HashedCopy, has_others: bool) {
     let HashedCopy { listed, found, bytes, hash, id, may_be_written } = copy;
     let real_path = file.ids.get(&worker).and_then(|id| id.real_path.clone());
@@ -255,7 +211,6 @@ fn prove(file: &mut DataFile, worker: String, copy: &HashedCopy, has_others: boo
     }
 }
 
-/// The first copy to come here gives the file its hash.
 fn compare(file: &mut DataFile, (worker, copy, hash): (String, PlainFile, ContentHash)) {
     match &mut file.location {
         Location::Adopted(proved) if *file.hash.get_or_insert(hash) == hash => {
@@ -265,7 +220,6 @@ fn compare(file: &mut DataFile, (worker, copy, hash): (String, PlainFile, Conten
     }
 }
 
-/// Judges the copies that were written, once the file has a hash or no copy is left to give it one.
 fn judge_rewritten(file: &mut DataFile) {
     let Unproved { copies, differing, rewritten, .. } = &mut file.unproved;
     if file.hash.is_some() {
@@ -288,7 +242,6 @@ impl MetaState {
         entry.adoption.as_ref().is_none_or(is_same).then_some(()).ok_or(entry.token_conflict())
     }
 
-    /// The data set that an adoption begins with.
     fn begun(&self, name: &str, owner: &str, token: &str, adoption: &LazyAdoption) -> Entry {
         let copies = if self.replays(5) { Copies::Exactly(2) } else { Copies::Default };
         let dataset = Dataset { name: name.into(), files: vec![], copies };
@@ -303,8 +256,6 @@ impl MetaState {
         Entry { identity, absences, adoption: Some(adoption.clone()), ..entry }
     }
 
-    /// Puts the data set that a change would begin in the catalog, so that a job on it can be judged.
-    /// It must be withdrawn before anything else happens.
     pub fn suppose(&mut self, begin: &Change) -> Result<Supposed, Refusal> {
         self.check(begin)?;
         if let Change::Adoption(step) = begin
@@ -418,7 +369,6 @@ impl MetaState {
         }
     }
 
-    /// A night has committed. Its store does not say from which copies it was filled.
     pub fn note_night(&mut self, job: JobId, name: &str) {
         let entry = self.datasets.get(name).filter(|entry| entry.is_in_doubt() && !self.replays(6));
         if let Some((entry, record)) = entry.zip(self.jobs.get_mut(&job)) {
@@ -427,8 +377,6 @@ impl MetaState {
         }
     }
 
-    /// Tells the committed readers of a data set which of their files have copies that differ, and
-    /// forgets the readers of files that can no longer turn out to have any.
     pub fn review_readers(&mut self, name: &str) {
         let Some(entry) = self.datasets.get_mut(name) else { return };
         if entry
@@ -471,13 +419,11 @@ impl MetaState {
         }
     }
 
-    /// The data set among these inputs that may yet gain files. A job has one at most.
     pub fn growing_input(&self, spec: &JobSpec) -> Option<&Entry> {
         let mut entries = dataset_names(&spec.inputs).filter_map(|name| self.datasets.get(name));
         entries.find(|entry| entry.is_growing())
     }
 
-    /// Refuses input that a job could only count by guessing, or by leaving some of it out.
     pub fn check_countable(&self, job: Option<JobId>, spec: &JobSpec) -> Result<(), Refusal> {
         let growing = self.growing_input(spec).map(|entry| &entry.dataset.name);
         for name in dataset_names(&spec.inputs) {

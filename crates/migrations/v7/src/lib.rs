@@ -25,7 +25,6 @@ pub mod kept;
 pub mod known_workers;
 pub mod lazy_adoption;
 pub mod limits;
-pub mod links;
 pub mod memos;
 pub mod missed_copies;
 pub mod profiles;
@@ -42,15 +41,13 @@ pub mod witnesses;
 
 pub use bases::Provenance;
 pub use edits::DatasetEdit;
-pub use file_index::Totals;
-pub use known_workers::{KnownWorkers, Place, RosterChange, StatedSize};
-pub use lazy_adoption::{AdoptionState, Listings, Supposed, was_listed_by};
+pub use known_workers::{Place, RosterChange};
+pub use lazy_adoption::AdoptionState;
 pub use lazy_adoption::{AdoptionStep, LazyAdoption};
-pub use memos::{Doubt, Seen};
+pub use memos::Doubt;
 pub use missed_copies::{CopySearch, SearchStep};
 pub use profiles::Profiles;
 pub use receipts::{Asker, Requested};
-pub use receipts::{MadeEdit, stamps};
 pub use rereads::FilesReread;
 pub use stand_ins::{StandIn, StandInBlobs, StandIns};
 
@@ -61,7 +58,6 @@ use crate::cohort::{Fate, NewVersion, Store, StoreChange, StoreId};
 use crate::limits::InputSize;
 use crate::protocol::encoding::Version;
 use crate::protocol::*;
-use rand::Rng;
 use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
 use std::collections::{BTreeMap, BTreeSet};
@@ -69,20 +65,15 @@ use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::sync::Arc;
 use std::time::Duration;
 
-/// So many ended jobs are remembered besides those whose outputs are still kept.
 const REMEMBERED_JOBS: usize = 10_000;
 
-/// The replicated state.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct MetaState {
     pub cluster: Option<u128>,
     pub last_job: u64,
-    /// The term and the offset of the latest `Change::ColdStart`.
     pub cold_start_term: Option<Term>,
     pub id_offset: u64,
-    /// The offsets that it had before.
     pub earlier_epochs: BTreeSet<u64>,
-    /// The blobs that users have removed, and those that have left the catalog by no user's wish.
     pub removed_blobs: BlobRanges,
     pub expired_blobs: BlobRanges,
     pub jobs: BTreeMap<JobId, JobRecord>,
@@ -90,28 +81,21 @@ pub struct MetaState {
     pub slots: Option<u32>,
     pub keep_outputs: Option<Option<Duration>>,
     pub draining: BTreeSet<String>,
-    /// Every worker that has ever joined, so that a new leader knows who is missing.
     pub workers: known_workers::KnownWorkers,
     pub uploads: Vec<PendingUpload>,
     pub access: AccessLists,
     pub audit: AuditLog,
     pub revoked: BTreeMap<Serial, Role>,
     pub revoked_holders: BTreeSet<RevokedHolder>,
-    /// What committed jobs have measured.
     pub profiles: Profiles,
     pub receipts: receipts::Receipts,
-    /// A random mark for each restore that has led to this state.
     pub restores: Vec<u128>,
-    /// The mark of each `Change::ColdStart` since the last of those.
     pub cold_starts: Vec<u64>,
     pub rereads: rereads::Rereads,
-    /// The last job number that the latest `Change::ColdStart` has skipped.
     pub skipped_to: JobId,
-    /// For how long each output has existed at least, by `Change::Elapsed`.
     pub output_ages: BTreeMap<JobId, Duration>,
     pub memos: memos::Memos,
     pub seen_draining: BTreeMap<String, SeenWorker>,
-    /// Where each worker is that has stated a rack or a rate.
     pub places: BTreeMap<String, Place>,
     pub uplinks: Uplinks,
     pub stores: BTreeMap<StoreId, Store>,
@@ -122,27 +106,21 @@ pub struct MetaState {
     pub stand_in_blobs: StandInBlobs,
     #[serde(with = "crate::protocol::encoding::since::Field::<7>")]
     pub fills: cohort::Fills,
-    /// Those of the removed blobs that were removed since the latest `Change::ColdStart`.
     #[serde(with = "crate::protocol::encoding::since::Field::<7>")]
     pub lately_removed_blobs: BlobRanges,
-    /// Those that no history can confirm again, since they are a store's or were never committed.
     #[serde(with = "crate::protocol::encoding::since::Field::<7>")]
     pub erased_blobs: BlobRanges,
     #[serde(with = "crate::protocol::encoding::since::Field::<7>")]
     pub abandoned: abandoned::Abandoned,
     #[serde(with = "crate::protocol::encoding::since::Field::<7>")]
     pub removed_hashes: removed_hashes::RemovedHashes,
-    /// The version of the change that is being applied, while that is one of an old log.
     #[serde(skip)]
     pub replayed: Option<Version>,
 }
 
-/// What leaders have seen of a draining worker, and the catalog cannot tell.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct SeenWorker {
-    /// It is empty if no leader has met the worker since it was told to drain.
     pub machine: String,
-    /// Whether it is known, since the latest `Change::ColdStart`, to hold no blob that is set aside.
     pub has_nothing_aside: bool,
 }
 
@@ -150,46 +128,32 @@ pub struct SeenWorker {
 pub struct JobRecord {
     pub spec: Arc<JobSpec>,
     pub submitted_unix_ms: u64,
-    /// Outlasts the spec, which is emptied when the job ends.
     pub fingerprint: Fingerprint,
-    /// Its `MetaState::lineage`, as of its submission.
     pub lineage: Option<ContentHash>,
     pub counted: Option<topics::Counted>,
     pub plan: Option<Arc<JobPlan>>,
     pub checkpoint: checkpoint::Checkpoint,
     pub end: Option<(JobState, Option<String>, JobReport)>,
-    /// Whether its own user is known to have got what it was submitted for: its changes, or else its whole
-    /// output. Only such a job is `Since::LastDelivered`, so a delivery that fails loses no sample.
     pub is_delivered: bool,
-    /// The [ids](Entry::id) of those of its data sets that its user owns, or of all if she is an operator.
     #[serde(with = "encoding::since::OptionalField::<7>")]
     pub speaks_for: BTreeSet<String>,
     #[serde(with = "encoding::since::OptionalField::<7>")]
     pub handover: deliveries::Handover,
 }
 
-/// What decides a job's output. The rest of what its token stands for stays in its spec.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Fingerprint {
-    /// A hash of the program, the names of the data sets, and the shared files with their times.
     pub request: ContentHash,
-    /// The `Entry::countable_identity` of each data set, unless there is none of its name. Any further ones
-    /// are not compared: each is an `Entry::mark_for_readers`.
     pub datasets: Vec<Option<ContentHash>>,
 }
 
 impl Fingerprint {
-    /// Whether a submission with this fingerprint repeats an `earlier` one. A data set may have
-    /// been removed since, but not replaced by other content.
     fn repeats(&self, earlier: &Fingerprint) -> bool {
         let mut datasets = self.datasets.iter().zip(&earlier.datasets);
         self.request == earlier.request && datasets.all(|(now, then)| now.is_none() || now == then)
     }
 }
 
-/// The options of a job that its fingerprint leaves out. They do not change its output, but whoever
-/// changes one wants to see the job run that way: `--reuse none` is a check of what was reused.
-/// A repeat that leaves the size of the pieces to the planner is content with any.
 fn runs_as(spec: &JobSpec, earlier: &JobSpec) -> bool {
     let how = |it: &JobSpec| (it.reuse, it.priority, it.reducers, it.stages, it.waves, it.changes);
     how(spec) == how(earlier)
@@ -197,33 +161,24 @@ fn runs_as(spec: &JobSpec, earlier: &JobSpec) -> bool {
         && spec.partition_bytes.or(earlier.partition_bytes) == earlier.partition_bytes
 }
 
-/// Who was absent from the latest adoption of all of a folder, by the folder.
 pub type Absences = BTreeMap<String, Absent>;
 
-/// A data set in the catalog.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Entry {
     pub dataset: Arc<Dataset>,
-    /// Stands for its files or, from a lazy adoption until the first edit, for that request. It is their
-    /// `identity` until they are edited.
     pub identity: ContentHash,
     pub owner: String,
     pub origin: Origin,
     pub history: edits::History,
     pub adoption: Option<LazyAdoption>,
-    /// For an output on which later jobs may build, what it was made from.
     pub provenance: Option<Arc<Provenance>>,
     pub making: Option<receipts::Making>,
     pub absences: Absences,
-    /// For an output, where the input lay that a delivery could replace.
     pub input_paths: Vec<String>,
     #[serde(skip)]
     pub index: file_index::FileIndex,
-    /// For an output, the [ids](Entry::id) of the data sets that it was made from, also by way of other
-    /// outputs. Earlier releases did not record them.
     pub sources: Option<BTreeSet<String>>,
     pub withdrawals: Arc<withdrawals::Withdrawals>,
-    /// The searches for copies on workers that were down at an adoption, the oldest first.
     pub searches: Vec<Arc<CopySearch>>,
 }
 
@@ -233,33 +188,25 @@ pub enum Origin {
     Job { program: Program, committed_unix_ms: u64 },
 }
 
-/// What the metadata records of an unfinished upload. Its blobs have consecutive ids.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct PendingUpload {
     pub owner: String,
-    /// A hash of the request, which includes the hash of every block.
     pub request: ContentHash,
     pub first: BlobId,
     pub blocks: u64,
 }
 
-impl PendingUpload {
-    pub fn blobs(&self) -> impl Iterator<Item = BlobId> + use<> {
-        (self.first.0..self.first.0 + self.blocks).map(BlobId)
-    }
-}
-
-/// One entry of the replicated log.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-#[allow(missing_docs, reason = "each variant describes its fields")]
 pub enum Change {
-    /// Names the cluster, unless it has a name.
     Found(u128),
-    /// Accepts a job, unless its user has submitted its token before.
-    Submit { spec: Arc<JobSpec>, unix_ms: u64 },
-    /// Fixes a job's plan, unless it has one.
-    Plan { job: JobId, plan: Arc<JobPlan> },
-    /// Ends a job, unless it has ended.
+    Submit {
+        spec: Arc<JobSpec>,
+        unix_ms: u64,
+    },
+    Plan {
+        job: JobId,
+        plan: Arc<JobPlan>,
+    },
     End {
         job: JobId,
         ending: Ending,
@@ -268,95 +215,63 @@ pub enum Change {
         provenance: Option<Arc<Provenance>>,
         profile: Option<Arc<Profile>>,
     },
-    /// Adds a data set, unless its name is taken.
-    Add { dataset: Arc<Dataset>, owner: String, token: String, absences: Absences },
-    /// Removes a data set, unless a job has yet to read it or it is an attachment in use.
+    Add {
+        dataset: Arc<Dataset>,
+        owner: String,
+        token: String,
+        absences: Absences,
+    },
     Remove(String),
-    /// Records which workers now hold these blobs.
     Holders(Vec<(BlobId, Vec<String>)>),
-    /// Changes a setting.
     Configure(Setting),
-    /// Reserves blob ids for an upload.
     BeginUpload(PendingUpload),
-    /// Gives up the upload with this first blob, or forgets it now that it is a data set.
     EndUpload(BlobId),
-    /// Notes a worker that has joined for the first time, or that was gone and is back.
     RegisterWorker(String),
-    /// Made by the first leader after a time when most schedulers were not running.
-    ///
-    /// Their disks may have been rolled back meanwhile, and nothing on those disks could say so.
-    /// Workers and clients may then remember ids from a history that the log has lost. The leader
-    /// therefore skips `job_gap` job numbers and adds `id_offset` to all other ids, and chooses
-    /// both at random, so that no id recurs. The random `mark` tells this history from the one that
-    /// may have been lost. Earlier releases left it zero.
-    ColdStart { term: Term, job_gap: u64, id_offset: u64, mark: u64 },
-    /// Takes the place of `Change::Found`: the cluster carries on from this backup, unless it has
-    /// a name. A `Change::ColdStart` must follow.
+    ColdStart {
+        term: Term,
+        job_gap: u64,
+        id_offset: u64,
+        mark: u64,
+    },
     Restore(Box<MetaState>),
-    /// Shares a resource, if it exists.
     Share(Sharing),
-    /// Undoes that.
     Unshare(Sharing),
-    /// Appends to the audit log. This comes before whatever the entries record.
     Audit(Vec<AuditEntry>),
-    /// Revokes credentials, and perhaps any others that their holder has been issued.
     Revoke(Vec<Credential>, Option<RevokedHolder>),
-    /// Edits a data set, unless the same request has done so.
     Edit(Arc<DatasetEdit>),
-    /// Takes a step of a lazy adoption.
     Adoption(Arc<AdoptionStep>),
-    /// Adds a division to a job's plan, unless it does not fit.
     Divide((JobId, Division)),
-    /// Does all that a client's request asks, unless an earlier try has.
     Requested(Arc<Requested>),
-    /// Retires what other jobs have made of some files so far.
     Reread(Arc<FilesReread>),
-    /// Takes a data set out of the catalog like `Change::Remove`, but by no user's wish. A history
-    /// that was lost may still want its blobs, so they only go to the trash.
     Expire(String),
-    /// At least this much time has passed since the last such change, by a monotonic clock.
     Elapsed(Duration),
-    /// Does again what these say, as far as the log has lost it.
     Recall(Vec<Memo>),
-    /// Since the latest `Change::ColdStart`, the workers have shown what was withdrawn.
     RightsChecked(()),
-    /// These workers have left, and no bytes of theirs can still be crossing the switch.
     WorkersGone(Vec<String>),
-    /// Has the workers remember that this one is on the roster.
     NoteOnRoster(String),
-    /// Stands in an old log for a kind of `Memo` that is no longer kept. Memos are numbered in the
-    /// order of the log, and the workers hold the later ones by the numbers that they got then.
     NumberSkipped,
-    /// Notes what is known of these workers, if they are draining.
     SeenDraining(Vec<(String, SeenWorker)>),
-    /// Notes the rack and the rate that a worker has stated, or that it states neither.
     Place((String, Option<Place>)),
-    /// Notes that a committed job's user has had it delivered.
     Delivered(JobId),
-    /// Changes the roster of workers.
     Roster(RosterChange),
-    /// Changes a cohort store.
     Store(StoreId, Arc<StoreChange>),
-    /// Brings a job's checkpoint up to date, unless the job has ended.
     Checkpoint(JobId, Arc<checkpoint::CheckpointUpdate>),
-    /// Names blobs that stand in for copies of adopted files, and gives others up.
-    StandIns { added: Vec<StandIn>, dropped: BTreeSet<BlobId> },
-    /// Takes a step of a search for further copies of this data set's files.
+    StandIns {
+        added: Vec<StandIn>,
+        dropped: BTreeSet<BlobId>,
+    },
     Search(String, Arc<SearchStep>),
-    /// Notes that a committed job's user begins to have its changes delivered, unless it is too late for them.
     Delivering(JobId),
-    /// Has the workers remember that the data set with this id relies on these stand-ins.
-    StandInsServe { dataset: String, blobs: Vec<BlobId> },
-    /// These stand-ins are no longer spared for the data sets of lost histories.
+    StandInsServe {
+        dataset: String,
+        blobs: Vec<BlobId>,
+    },
     EndClaims(BTreeSet<BlobId>),
-    /// Enough workers have stored so many of the oldest changes of the roster.
     RosterStored(u64),
-    /// Dooms the unfinished jobs of a user who has been revoked.
     Dismiss(String, Role),
 }
 
 impl Change {
-    /// The name and the token of the data set that it adds, if it adds one.
     pub fn new_dataset(&self) -> Option<(&String, &String)> {
         match self {
             Change::Add { dataset, token, .. } => Some((&dataset.name, token)),
@@ -368,16 +283,11 @@ impl Change {
     }
 }
 
-/// How a job ends.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum Ending {
-    /// With these parts, each on as many machines as the job asked for.
     Committed(Vec<DataFile>),
-    /// For this reason.
     Failed(String),
-    /// By a client's wish.
     Cancelled,
-    /// Committed, with a version of a cohort store as its output.
     Version(Box<NewVersion>),
 }
 
@@ -385,12 +295,10 @@ pub fn output_name(job: JobId) -> String {
     format!("job-{job}")
 }
 
-/// If the hash is stored, the value must be encoded alike by every release: see `earlier::hashes`.
 pub fn hash_of(value: &impl Serialize) -> ContentHash {
     ContentHash::of(&postcard::to_stdvec(value).unwrap_or_default())
 }
 
-/// A hash of the names and the contents of some files, in whatever order they come.
 pub fn identity<'a>(files: impl Iterator<Item = (&'a String, ContentHash)>) -> ContentHash {
     hash_of(&BTreeMap::from_iter(files))
 }
@@ -399,7 +307,6 @@ fn dataset_identity(dataset: &Dataset) -> ContentHash {
     identity(dataset.files.iter().map(|file| (&file.name, file.identity())))
 }
 
-/// Whether it has no adopted files.
 fn is_stored(dataset: &Dataset) -> bool {
     dataset.files.iter().all(|file| matches!(file.location, Location::Blocks(_)))
 }
@@ -425,7 +332,6 @@ impl Entry {
         }
     }
 
-    /// Refuses a request that has the token of the one that added this data set, but other files.
     pub fn token_conflict(&self) -> Refusal {
         Refusal::conflict(format!(
             "a data set {} exists, and this token added it with other files or options, such as the \
@@ -436,65 +342,15 @@ impl Entry {
 }
 
 impl MetaState {
-    /// The cluster's identity, once it is founded.
-    pub fn cluster(&self) -> Option<u128> {
-        self.cluster
-    }
-
-    /// What tells this state's log from others: the cluster's identity followed by the mark of each
-    /// restore, and the marks of the cold starts since.
     pub fn history(&self) -> (Vec<u128>, Vec<u64>) {
         (self.cluster.iter().chain(&self.restores).copied().collect(), self.cold_starts.clone())
     }
 
-    /// What tells this state from those before its latest cold start or restore, whichever release made
-    /// that. A restored state does not pass for its backup, even before the cold start that follows.
     pub fn epoch(&self) -> Option<u64> {
         let is_started = self.cold_start_term.is_some();
         self.cluster.map(|_| if is_started { self.id_offset } else { !self.id_offset })
     }
 
-    /// The credentials that have been revoked.
-    pub fn revoked(&self) -> Vec<Serial> {
-        self.revoked.keys().copied().collect()
-    }
-
-    /// The next change that the leader of `term` must commit before it serves, if any. Enough
-    /// schedulers have been running at every moment since the term `running_since`. A cluster without
-    /// an identity takes that of the `backup`, or else a new one.
-    pub fn next_step_to_serve(
-        &self,
-        term: Term,
-        running_since: Term,
-        backup: Option<&MetaState>,
-        rng: &mut impl Rng,
-    ) -> Option<Change> {
-        let is_cold = self.cold_start_term.is_none_or(|latest| latest < running_since.min(term));
-        match (self.cluster, backup) {
-            (None, Some(backup)) => {
-                let mut restored = MetaState { cold_starts: Vec::new(), ..backup.clone() };
-                restored.restores.push(rng.random());
-                restored.memos.doubt = Some(Doubt::Restore);
-                Some(Change::Restore(Box::new(restored)))
-            }
-            // A new cluster has a new identity, so no earlier id can be taken for one of its own.
-            (None, None) if is_cold => {
-                Some(Change::ColdStart { term, job_gap: 0, id_offset: 0, mark: 0 })
-            }
-            (None, None) => Some(Change::Found(rng.random())),
-            (Some(_), _) if !is_cold => None,
-            (Some(_), _) => Some(Change::ColdStart {
-                term,
-                // Job numbers stay below 2^53, where JSON is exact, for thousands of cold starts.
-                job_gap: 10_000 * rng.random_range(1..100_000_000),
-                id_offset: rng.random_range(1 << 60..1 << 63),
-                mark: rng.random_range(1..=u64::MAX),
-            }),
-        }
-    }
-
-    /// Carries on from a backup. Nothing that the backup had planned is carried out, because it may
-    /// have been done or called off since.
     fn restore(&mut self, backup: &MetaState) {
         let spares_stores = !self.replays(6);
         *self = MetaState { cold_start_term: None, uploads: Vec::new(), ..backup.clone() };
@@ -514,18 +370,12 @@ impl MetaState {
         self.stand_in_blobs.given_up.clear();
     }
 
-    /// Makes a change, if it is allowed.
-    ///
-    /// A committed change is applied again at every start, so a panic here would stop every scheduler
-    /// for good. If a bug causes one, the change ends at that point, which is the same on all of them.
     pub fn apply(&mut self, change: &Change) {
         if catch_unwind(AssertUnwindSafe(|| self.apply_if_allowed(change))).is_err() {
             tracing::error!("a change in the log could not be completed; please report this bug");
         }
     }
 
-    /// Ends an upload in the entry that brings its files, whether or not those are taken. A later leader
-    /// would otherwise resume it, perhaps after their removal, and commit ids that count as removed.
     fn end_upload_of(&mut self, change: &Change) {
         let files = match change {
             Change::Add { dataset, .. } => &dataset.files,
@@ -685,8 +535,6 @@ impl MetaState {
         self.settle_stores();
     }
 
-    /// Why `MetaState::apply` would refuse a change. A repeat of one that was made is not
-    /// refused.
     pub fn check(&self, change: &Change) -> Result<(), Refusal> {
         match change {
             Change::Submit { spec, .. } if self.repeated_job(spec)?.is_none() => {
@@ -744,15 +592,12 @@ impl MetaState {
         }
     }
 
-    /// The job that an earlier submission of this spec became.
     pub fn job_of(&self, spec: &JobSpec) -> Option<JobId> {
         let same =
             |record: &JobRecord| record.spec.token == spec.token && record.spec.user == spec.user;
         self.jobs.iter().rev().find(|(_, record)| same(record)).map(|(job, _)| *job)
     }
 
-    /// Like `MetaState::job_of`, but refuses a token that was used with other options or other
-    /// content, because that job's output would be a wrong answer.
     pub fn repeated_job(&self, spec: &JobSpec) -> Result<Option<JobId>, Refusal> {
         let repeats = |earlier: &JobRecord| {
             self.fingerprint(spec).repeats(&earlier.fingerprint) && runs_as(spec, &earlier.spec)
@@ -788,8 +633,6 @@ impl MetaState {
         Fingerprint { request: earlier::hashes::of_job(spec), datasets }
     }
 
-    /// The data set that an earlier request with this token added, or a refusal if another request
-    /// has taken the name. The caller must check that the files are the same.
     pub fn added_by(&self, name: &str, token: &str) -> Result<Option<&Entry>, Refusal> {
         match self.datasets.get(name) {
             None => Ok(None),
@@ -805,14 +648,11 @@ impl MetaState {
         }
     }
 
-    /// Whether a data set of this name is only what a failed adoption has left.
     fn is_vacant(&self, name: &str) -> bool {
         let has_failed = self.datasets.get(name).is_some_and(|entry| entry.failure().is_some());
         has_failed && self.first_reader(name).is_none()
     }
 
-    /// Adds a data set, unless its name is taken. The repeat of a failed adoption leaves it as it is,
-    /// so that its job is found again.
     fn add(&mut self, mut entry: Entry) {
         if !self.replays(6) {
             Arc::make_mut(&mut entry.withdrawals).no_sheet_until = Some(JobId(self.last_job));
@@ -836,19 +676,11 @@ impl MetaState {
         Refusal::not_found(format!("there is no job {job}; `sluice jobs` lists them"))
     }
 
-    /// The oldest unfinished job that reads a data set.
     fn first_reader(&self, name: &str) -> Option<JobId> {
         let input = Input::Dataset(name.into());
         self.jobs.iter().find(|(_, job)| job.spec.inputs.contains(&input)).map(|(job, _)| *job)
     }
 
-    /// The files that a job would read if it were accepted now.
-    pub fn files<'a>(&'a self, spec: &'a JobSpec) -> Result<Vec<&'a DataFile>, Refusal> {
-        self.files_for(None, spec)
-    }
-
-    /// A job's input as it was when the job was accepted, in the order by which splits name their
-    /// files. A forecast's job has not been accepted.
     pub fn input_of<'a>(
         &'a self,
         job: JobId,
@@ -873,7 +705,6 @@ impl MetaState {
         Ok(files)
     }
 
-    /// How much a job would read if it were accepted now. Input that no job can read is refused.
     pub fn input_size(&self, spec: &JobSpec) -> Result<InputSize, Refusal> {
         let (mut size, mut seen) = (InputSize::default(), BTreeSet::new());
         for input in &spec.inputs {
@@ -954,7 +785,6 @@ impl MetaState {
         }
     }
 
-    /// Forgets the oldest job of the user who has most, if too many jobs are no longer needed.
     fn forget_a_job(&mut self) {
         // A log from before there were receipts made no difference between users.
         let tells_users = !self.replays(5) || self.receipts.are_kept();
@@ -1059,7 +889,6 @@ impl MetaState {
         }
     }
 
-    /// Returns the entry, unless its blobs are a store's.
     fn take_out(&mut self, name: &str, fate: Fate) -> Option<Entry> {
         let entry = self.datasets.remove(name)?;
         self.access.forget(&Resource::Dataset(name.into()));
@@ -1070,7 +899,6 @@ impl MetaState {
         (!self.take_out_of_stores(name, fate)).then_some(entry)
     }
 
-    /// The outputs in the catalog, with their jobs.
     pub fn outputs(&self) -> impl Iterator<Item = (JobId, &Entry)> {
         self.datasets.iter().filter_map(|(name, entry)| match Resource::in_catalog(name) {
             Resource::Job(job) if matches!(entry.origin, Origin::Job { .. }) => Some((job, entry)),
@@ -1091,34 +919,12 @@ impl MetaState {
         self.erased_blobs.note_runs(runs);
     }
 
-    /// The content of a blob that a user has removed, if that is remembered.
-    pub fn removed_hash(&self, blob: BlobId) -> Option<ContentHash> {
-        self.removed_hashes.get(blob)
-    }
-
-    /// Whether a user is known to have removed the blob.
     pub fn was_removed(&self, blob: BlobId) -> bool {
         self.removed_blobs.contains(blob)
     }
 
-    /// Whether no history that is lost can have confirmed it again after that.
-    pub fn was_removed_for_good(&self, blob: BlobId) -> bool {
-        self.lately_removed_blobs.contains(blob) || self.erased_blobs.contains(blob)
-    }
-
-    /// The ids of removed blobs, the latest to be removed first.
-    pub fn removed_runs(&self) -> impl Iterator<Item = std::ops::Range<BlobId>> {
-        self.removed_blobs.latest()
-    }
-
-    /// Whether it is known to have left the catalog by a `Change::Expire`.
     pub fn has_expired(&self, blob: BlobId) -> bool {
         self.expired_blobs.contains(blob)
-    }
-
-    /// Whether this has ever been the `MetaState::id_offset` in this history.
-    pub fn has_had_epoch(&self, epoch: u64) -> bool {
-        epoch == self.id_offset || self.earlier_epochs.contains(&epoch)
     }
 
     fn record_holders(&mut self, moves: &[(BlobId, Vec<String>)]) {
@@ -1144,12 +950,10 @@ impl MetaState {
     }
 }
 
-/// The data sets among a job's inputs.
 pub fn dataset_names(inputs: &[Input]) -> impl Iterator<Item = &String> {
     inputs.iter().filter_map(|it| if let Input::Dataset(name) = it { Some(name) } else { None })
 }
 
-/// Every block of some files, with its file.
 pub fn blocks<'a>(
     files: impl IntoIterator<Item = &'a DataFile>,
 ) -> impl Iterator<Item = (&'a DataFile, &'a Block)> {

@@ -1,15 +1,4 @@
 //! Revocations, withdrawn shares and withdrawn labels, which must outlast a restore or a rollback of the schedulers.
-//!
-//! Each is numbered and sent to every worker as a `Memo`. A worker shows its copies whenever it joins.
-//! Any that the log has never seen are from a history that it has lost, and are made again before
-//! that worker is let in. One that it has seen is not, so a share that was given back stays. The same
-//! keeps a worker on the roster that has joined, or was undrained, in that history, and keeps its rack.
-//!
-//! After a cold start, then, the rights are in `Doubt` until the workers have been heard.
-//!
-//! Where it cannot be known what was withdrawn, too much is taken away rather than too little: if an
-//! owner's older withdrawals were summed up, all of her shares go. Workers are believed, as they are
-//! about all else. They can only take rights away.
 
 use super::{Change, MetaState, Place};
 use crate::protocol::{
@@ -23,36 +12,26 @@ pub struct Memos {
     pub seen: Seen,
     pub latest: Vec<Memo>,
     pub doubt: Option<Doubt>,
-    /// The withdrawals and readmissions that have been recalled during the doubt. They wait for its end, since a
-    /// worker that was away may know of a withdrawal, and not that it was undone.
     #[serde(with = "crate::protocol::encoding::since::Field::<7>")]
     pub waiting: Vec<Memo>,
     #[serde(with = "crate::protocol::encoding::since::OptionalField::<7>")]
     pub witnesses: crate::witnesses::Witnesses,
-    /// The jobs over files' paths that were unfinished when a label was withdrawn.
     #[serde(with = "crate::protocol::encoding::since::OptionalField::<7>")]
     pub path_readers: BTreeSet<JobId>,
-    /// The unfinished jobs of users who have been revoked.
     #[serde(with = "crate::protocol::encoding::since::OptionalField::<7>")]
     pub dismissed_jobs: BTreeSet<JobId>,
-    /// The workers that have entered or left service, in order, until [enough](MetaState::half_that_lacks) have stored that.
     #[serde(with = "crate::protocol::encoding::since::OptionalField::<7>")]
     pub roster_changes: Vec<(String, crate::witnesses::RosterStep)>,
-    /// The drained workers that were gone when the last one left service. They do not count even if all are drained.
     #[serde(with = "crate::protocol::encoding::since::OptionalField::<7>")]
     pub retired: BTreeSet<String>,
 }
 
-/// Why the log may lack a withdrawal that the workers have yet to show.
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 pub enum Doubt {
-    /// Most schedulers were down at once, so their disks may be older ones.
     ColdStart,
-    /// They have carried on from a backup.
     Restore,
 }
 
-/// The highest number in each epoch.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Seen(pub BTreeMap<u64, u64>);
 
@@ -69,24 +48,10 @@ impl Seen {
 }
 
 impl Memos {
-    /// Those that were made after a moment.
-    pub fn since(&self, then: &Seen) -> Vec<Memo> {
-        let changed = if *then == self.seen { &[] } else { &self.latest[..] };
-        changed.iter().filter(|memo| then.lacks(memo)).cloned().collect()
-    }
-
-    /// Those that a worker does not hold.
-    pub fn missing_from(&self, held: &[Memo]) -> Vec<Memo> {
-        let held = BTreeSet::from_iter(held.iter().map(|memo| memo.id));
-        self.latest.iter().filter(|memo| !held.contains(&memo.id)).cloned().collect()
-    }
-
-    /// Those of a worker's that the log has never seen.
     pub fn forgotten(&self, held: &[Memo]) -> Vec<Memo> {
         held.iter().filter(|memo| self.seen.lacks(memo)).cloned().collect()
     }
 
-    /// The recalled ones whose withdrawals are made again with this change.
     pub fn due_with(&self, change: &Change) -> Vec<Memo> {
         match change {
             Change::Recall(held) if self.doubt.is_none() => self.forgotten(held),
@@ -95,54 +60,14 @@ impl Memos {
         }
     }
 
-    /// Whether a withdrawal has been recalled, and is yet to be made again.
-    pub fn has_waiting(&self) -> bool {
-        !self.waiting.is_empty()
-    }
-
     pub fn has(&self, fact: &Fact) -> bool {
         self.latest.iter().any(|memo| memo.fact == *fact)
-    }
-
-    pub fn doubt(&self) -> Option<Doubt> {
-        self.doubt
-    }
-}
-
-impl Change {
-    /// What it revokes.
-    pub fn revocations(&self) -> Vec<Revocation> {
-        match self.parts() {
-            [Change::Revoke(all, holder)] => {
-                let serials = all.iter().map(|credential| Revocation::Serial(credential.serial));
-                serials.chain(holder.clone().map(Revocation::Holder)).collect()
-            }
-            [Change::Recall(memos)] => {
-                Vec::from_iter(memos.iter().filter_map(|memo| match &memo.fact {
-                    Fact::Withdrawn(Right::Credential(serial, _)) => {
-                        Some(Revocation::Serial(*serial))
-                    }
-                    Fact::Withdrawn(Right::Holder(holder)) => {
-                        Some(Revocation::Holder(holder.clone()))
-                    }
-                    _ => None,
-                }))
-            }
-            _ => Vec::new(),
-        }
     }
 }
 
 impl MetaState {
-    /// All that the schedulers refuse.
     pub fn revocations(&self) -> Vec<Revocation> {
         self.revocations_where(|_| true)
-    }
-
-    /// What a worker has to know of those. Schedulers are all that it authenticates.
-    pub fn revocations_for_workers(&self) -> Option<crate::protocol::FromLeader> {
-        let revoked = self.revocations_where(|role| role == Role::Scheduler);
-        (!revoked.is_empty()).then_some(crate::protocol::FromLeader::Revoked(revoked))
     }
 
     fn revocations_where(&self, is_wanted: fn(Role) -> bool) -> Vec<Revocation> {
@@ -160,7 +85,6 @@ impl MetaState {
         self.remember(rights.chain(holder.clone().map(Right::Holder)).map(Fact::Withdrawn));
     }
 
-    /// Dooms a user's unfinished jobs up to this one.
     pub fn dismiss_jobs(&mut self, user: &str, role: Role, last: JobId) {
         let earlier = std::mem::take(&mut self.memos.dismissed_jobs);
         let doomed = self.jobs.iter().filter(|(job, record)| {
@@ -170,7 +94,6 @@ impl MetaState {
         self.memos.dismissed_jobs = doomed.map(|(job, _)| *job).collect();
     }
 
-    /// A folder is unshared together with those below it.
     pub fn unshare(&mut self, sharing @ Sharing { resource, with }: &Sharing) {
         self.unshare_one(sharing);
         let shared = self.access.iter().map(|(other, _)| other).filter(|_| !self.replays(6));
@@ -202,7 +125,6 @@ impl MetaState {
         }
     }
 
-    /// Notes the jobs that may yet keep pileups of a label that these facts withdraw.
     fn note_path_readers<'a>(&mut self, facts: impl IntoIterator<Item = &'a Fact>) {
         let withdraws = |fact: &Fact| matches!(fact, Fact::Consent { files: Some(_), .. });
         if !self.replays(6) && facts.into_iter().any(withdraws) {
@@ -234,7 +156,6 @@ impl MetaState {
         }
     }
 
-    /// Follows a worker that is off the roster. If it comes back, that is news again.
     pub fn forget_worker(&mut self, worker: &str) {
         self.places.remove(worker);
         self.memos.retired.remove(worker);

@@ -1,79 +1,41 @@
 //! The copies that an adoption may have missed, because their workers were down.
-//!
-//! An adoption that names its files needs only one copy of each. It leaves a *search* for the others, which each
-//! absent worker answers when it is back. A copy is taken only if it has the hash of the file that then has its
-//! name. So a search never changes what a data set holds, however late it ends.
 
-use crate::file_index::name_key;
 use crate::protocol::{ContentHash, DataFile, FoundFile, Location};
 use crate::{Entry, MetaState, StandIns};
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
-/// Beyond so many searches of one data set, or so many files in them, the oldest are given up, and their files keep their stand-ins.
 const MAX_SEARCHES: usize = 256;
 const MAX_FILES: usize = 50_000;
-/// A copy is compared with each file of equal content, so it is left out if there are more.
 const MAX_EQUAL_FILES: usize = 64;
-/// Searches of the same places are joined up to this size.
 const MAX_JOINED_FILES: usize = 1000;
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct CopySearch {
     pub number: u64,
     pub folder: String,
-    /// Whether an operator has adopted the files. Otherwise the workers look with the owner's rights.
     pub by_operator: bool,
-    /// Those that have yet to answer.
     pub workers: BTreeSet<String>,
-    /// Hashes of the files' names, since a file may be dropped for privacy.
     pub names: Vec<u64>,
-    /// So many expected workers had never joined. The next newcomers are asked in their places.
     #[serde(with = "crate::protocol::encoding::since::Field::<7>")]
     pub vacancies: usize,
 }
 
 impl CopySearch {
-    pub fn new(
-        number: u64,
-        folder: String,
-        workers: BTreeSet<String>,
-        files: &[&DataFile],
-    ) -> Self {
-        let names = files.iter().map(|file| name_key(&file.name)).collect();
-        let by_operator = files.iter().all(|file| file.by_operator);
-        CopySearch { number, folder, by_operator, workers, names, vacancies: 0 }
-    }
-
     fn places(&self) -> impl PartialEq {
         (&self.folder, self.by_operator, &self.workers, self.vacancies)
     }
 }
 
-/// What a `Change::Search`(crate::Change::Search) does.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum SearchStep {
-    /// Begins a search, if the data set has this owner.
     Begin { owner: String, search: CopySearch },
-    /// Takes in a worker's answer to the search with this number.
     Answered { search: u64, worker: String, found: Vec<FoundFile> },
-    /// The same for an answer that may lack files, so that the worker is asked again.
     AnsweredInPart { search: u64, worker: String, found: Vec<FoundFile> },
 }
 
-impl SearchStep {
-    /// The copies that it may add.
-    pub fn found(&self) -> &[FoundFile] {
-        match self {
-            SearchStep::Answered { found, .. } | SearchStep::AnsweredInPart { found, .. } => found,
-            SearchStep::Begin { .. } => &[],
-        }
-    }
-}
-
 impl Entry {
-    /// The files of a search of which this worker may have a further copy.
     pub fn sought_on(&self, search: &CopySearch, worker: &str) -> impl Iterator<Item = &DataFile> {
         self.files_of(search).filter(move |file| may_gain_copy(file, search, worker))
     }
@@ -83,7 +45,6 @@ impl Entry {
         places.map(|place| &self.dataset.files[place])
     }
 
-    /// What to record of these files, so that those with one copy keep the stand-ins that they have.
     fn second_copies<'a>(
         &self,
         files: impl Iterator<Item = &'a DataFile>,
@@ -185,7 +146,6 @@ impl MetaState {
         });
     }
 
-    /// A worker is about to be registered.
     pub fn seek_on_newcomer(&mut self, worker: &String) {
         let entries = self.datasets.values_mut().filter(|_| !self.workers.contains(worker));
         for search in
@@ -197,7 +157,6 @@ impl MetaState {
         }
     }
 
-    /// A worker will never say which copies it had. The files that have stand-ins for its sake keep those.
     pub fn stop_seeking_on(&mut self, worker: &String) {
         let contents = || self.stand_ins.iter().map(|own| (own.bytes, own.hash));
         for entry in self.datasets.values_mut() {

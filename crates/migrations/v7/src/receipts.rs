@@ -1,108 +1,64 @@
 //! What is remembered of requests, so that a repeat is judged by what was asked and not by how
 //! things are now.
-//!
-//! | a repeat by | is known by | and gets |
-//! |---|---|---|
-//! | the same command | its `Nonce` | the answer of the try that took effect |
-//! | a new command | its token | the same, if it asks for the same and its content is the same |
-//!
-//! All that one request does is one entry of the log, together with its receipt. Only such entries
-//! add to what is kept here, so a log from before they existed replays as it always did.
-//!
-//! When a token's record is pushed out, eight bytes of its hash stay, so that its repeat is refused. Only
-//! the leader looks at those, before it proposes, and so they do not change how a log replays either.
 
 use super::{Change, DatasetEdit, Entry, MetaState, dataset_identity, hash_of};
 use crate::protocol::*;
 use serde::{Deserialize, Serialize};
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
-/// The most that one `Ledger` holds, for all users together.
 const MAX_LEDGER_WEIGHT: u64 = 100_000;
-/// A user who has had so many tokens pushed out of one `Ledger`, which take 19 MB, has no more of them kept.
-/// From then on, only a token that its command has made up itself, and cannot have spent, is certainly new.
 const MAX_SPENT: usize = 2_000_000;
-/// So many marks of files weigh as much as one record.
 const MARKS_PER_WEIGHT: usize = 16;
 
-/// One command of one user.
 pub type Asker = (String, Nonce);
 
-/// All that one request does. It takes effect whole and once, or not at all.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Requested {
-    /// The command, if the request named one.
     pub asker: Option<Asker>,
-    /// One change, or the beginning of an adoption and the submission of its job.
     pub changes: Vec<Change>,
 }
 
 impl Change {
-    /// The changes that this entry of the log holds: itself, or those of its request.
     pub fn parts(&self) -> &[Change] {
         match self {
             Change::Requested(requested) => &requested.changes,
             change => std::slice::from_ref(change),
         }
     }
-
-    pub fn asker(&self) -> Option<&Asker> {
-        if let Change::Requested(requested) = self { requested.asker.as_ref() } else { None }
-    }
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Receipts {
-    /// The commands that have taken effect, each with the job that it was about.
     pub commands: Ledger<(Nonce, Option<JobId>)>,
-    /// The hashes of the tokens of jobs. They outlast the jobs' records.
     pub jobs: Ledger<(ContentHash, JobId)>,
-    /// These outlast their data sets, and are kept under the data sets' owners.
     pub edits: Ledger<MadeEdit>,
-    /// For each data set that is gone, the hash of its name and of the token that made it.
     #[serde(with = "encoding::since::Field::<7>")]
     pub removed: Ledger<ContentId>,
 }
 
-/// An edit as it was asked for.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct MadeEdit {
     pub dataset: ContentHash,
     pub token: ContentHash,
     pub request: ContentHash,
-    /// Whether the data set that it edited is gone, though another may have its name.
     pub is_outlived: bool,
-    /// The `mark` of each file that it adopted, in ascending order.
     pub marks: Vec<ContentId>,
 }
 
-impl MadeEdit {
-    /// Whether the edit adopted this file, with this content.
-    pub fn has_adopted(&self, found: &FoundFile, is_hashed: bool) -> bool {
-        let hash = is_hashed.then_some(found.hash);
-        self.marks.binary_search(&mark(&found.name, found.bytes, hash, &found.file)).is_ok()
-    }
-}
-
-/// Stands for a copy's name and content or, if it was not hashed, for its name and its times.
 fn mark(name: &str, bytes: u64, hash: Option<ContentHash>, copy: &PlainFile) -> ContentId {
     let times = (&copy.path, copy.stamp.numbers());
     hash_of(&(name, bytes, hash.ok_or(times))).id()
 }
 
-/// The latest records of each user. Room is made at the cost of the user who has most, so a flood
-/// of requests pushes out only its own kind.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Ledger<T> {
     pub users: BTreeMap<String, Account<T>>,
     pub weight: u64,
-    /// For each user, the tokens whose records have been pushed out.
     pub spent: BTreeMap<String, BTreeSet<ContentId>>,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Account<T> {
-    /// Each with its weight, the oldest first.
     pub records: VecDeque<(u64, T)>,
     pub weight: u64,
 }
@@ -114,7 +70,6 @@ impl<T> Default for Ledger<T> {
 }
 
 impl<T> Ledger<T> {
-    /// `token` says what stays of a record that is pushed out.
     fn add(&mut self, user: &str, record: T, weight: u64, token: fn(&T) -> Option<ContentId>) {
         let empty = || Account { records: VecDeque::new(), weight: 0 };
         let account = self.users.entry(user.into()).or_insert_with(empty);
@@ -137,7 +92,6 @@ impl<T> Ledger<T> {
         }
     }
 
-    /// Refuses a token that has no record, unless it is certainly new.
     fn check_new(
         &self,
         user: &str,
@@ -164,41 +118,24 @@ impl<T> Ledger<T> {
 }
 
 impl Receipts {
-    /// Whether any entry of the log has left a receipt.
     pub fn are_kept(&self) -> bool {
         self.commands.weight > 0
     }
 
-    /// If this command has taken effect, the job that it was about, if any.
     pub fn of_command(&self, (user, nonce): &Asker) -> Option<Option<JobId>> {
         self.commands.of(user).find(|it| it.0 == *nonce).map(|it| it.1)
     }
 
-    /// The job that had this token, even if it is forgotten.
     pub fn job_with_token(&self, user: &str, token: &str) -> Option<JobId> {
         let token = hash_of(&token);
         self.jobs.of(user).find(|it| it.0 == token).map(|it| it.1)
     }
 
-    /// The edit that this token has made to a data set of this name and owner.
     pub fn edit_with_token(&self, entry: &Entry, token: &str) -> Option<&MadeEdit> {
         let key = (hash_of(&entry.dataset.name), hash_of(&token));
         self.edits.of(&entry.owner).find(|it| (it.dataset, it.token) == key)
     }
 
-    /// Refuses a job's token that is not known, unless it is certainly new.
-    pub fn check_new_job(&self, user: &str, token: &str, is_own: bool) -> Result<(), Refusal> {
-        self.jobs.check_new(user, hash_of(&token).id(), is_own, "a job")
-    }
-
-    /// Refuses an edit's token that is not known, unless it is certainly new.
-    pub fn check_new_edit(&self, entry: &Entry, token: &str, is_own: bool) -> Result<(), Refusal> {
-        let key = (hash_of(&entry.dataset.name), hash_of(&token));
-        self.edits.check_new(&entry.owner, hash_of(&key).id(), is_own, "an edit")
-    }
-
-    /// Refuses a token that has made a data set of this name which is gone. To make that again would undo its
-    /// removal, and to call it done would say that the files are stored.
     pub fn check_new_dataset(
         &self,
         (name, owner): (&str, &str),
@@ -215,7 +152,6 @@ impl Receipts {
         self.removed.check_new(owner, key, is_own, "a data set")
     }
 
-    /// Keeps the token of a data set that is gone. An attachment is rightly uploaded again when a job needs it.
     pub fn retire_token(&mut self, Entry { dataset, owner, origin, .. }: &Entry) {
         if let super::Origin::Client { token } = origin
             && !token.is_empty()
@@ -245,25 +181,18 @@ impl Receipts {
     }
 }
 
-/// How a data set came to be.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Making {
-    /// The command that made it, unless version 4 did, which kept no record of it.
     pub nonce: Option<Nonce>,
-    /// The identity of the files that it had then. A lazy adoption has none then, so its first edit
-    /// puts their `stamps` here.
     pub files: ContentHash,
 }
 
-/// Stands for copies as a lazy listing finds them, given their files' names and lengths.
 pub fn stamps<'a>(copies: impl Iterator<Item = (&'a String, u64, &'a PlainFile)>) -> ContentHash {
     let marks = copies.map(|(name, bytes, copy)| mark(name, bytes, None, copy));
     hash_of(&std::collections::BTreeSet::from_iter(marks))
 }
 
 impl Entry {
-    /// Notes what a lazy adoption has found, or what version 4 has stored, before an edit changes that.
-    /// Returns whether this is the first edit since a lazy adoption.
     pub fn note_first_files(&mut self) -> bool {
         let none = super::identity(std::iter::empty());
         if self.making.is_none() && self.edits() == 0 {
@@ -279,12 +208,10 @@ impl Entry {
         true
     }
 
-    /// The identity of the files that it was made with, whatever edits have come since.
     pub fn first_files(&self) -> ContentHash {
         self.making.map_or(self.identity, |it| it.files)
     }
 
-    /// Tells it from any earlier or later data set of its name. An edit does not change it.
     pub fn id(&self) -> String {
         let token = if let super::Origin::Client { token } = &self.origin { token } else { "" };
         let nonce = self.making.and_then(|making| making.nonce);
@@ -294,14 +221,6 @@ impl Entry {
 }
 
 impl MetaState {
-    /// Like `MetaState::check`, for an entry of the log that may have several parts.
-    pub fn judge(&mut self, change: &Change) -> Result<(), Refusal> {
-        match change {
-            Change::Requested(requested) => self.check_requested(requested),
-            change => self.check(change),
-        }
-    }
-
     fn check_requested(&mut self, Requested { asker, changes }: &Requested) -> Result<(), Refusal> {
         if asker.as_ref().is_some_and(|it| self.receipts.of_command(it).is_some()) {
             return Err(Refusal::conflict("this request has been carried out already"));
@@ -380,7 +299,6 @@ impl MetaState {
         }
     }
 
-    /// The job that a change submits or ends, once it is made.
     pub fn job_in(&self, change: &Change) -> Option<JobId> {
         match change {
             Change::Submit { spec, .. } => self.job_of(spec),

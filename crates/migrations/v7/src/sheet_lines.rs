@@ -1,22 +1,17 @@
 //! Keeps a job from counting a withdrawn person under another's name, where a file's header may be wrong and the file
 //! has no `SheetLines` of its own.
 
-use crate::cohort::may_write;
 use crate::protocol::{
-    Attachment, DataFile, HER_LINES_ARE_GONE, JobSpec, LabelRules, NamedBy, OLD_WITHDRAWAL,
-    Program, Refusal, SheetLines, TracedFile, name_hash,
+    Attachment, DataFile, HER_LINES_ARE_GONE, LabelRules, NamedBy, Program, SheetLines, TracedFile,
+    name_hash,
 };
-use crate::{Entry, MetaState, Origin, dataset_names};
-use std::cell::LazyCell;
+use crate::{Entry, MetaState, Origin};
 use std::collections::{BTreeMap, BTreeSet};
 
-/// The only kind of job that could have a sample sheet in version 6, and how its options then said so.
 const OLD_KIND: &str = "variants";
 const OLD_SHEET_OPTION: &str = r#""sample_sheet":""#;
 
 impl Entry {
-    /// The lines of a withdrawn label for each file that has taken the place of a shared one of hers, after the hashes of that
-    /// file's name and of the label. Such a file has the old one's name, or else declares her and the same others.
     pub fn inherited_sheet_lines(&self) -> Vec<(u64, u64, &SheetLines)> {
         let (mut by_name, mut by_header) =
             (BTreeMap::<_, Vec<_>>::new(), BTreeMap::<_, Vec<_>>::new());
@@ -55,8 +50,6 @@ impl Entry {
         all
     }
 
-    /// The files that declare her among others, if version 6 has withdrawn this label from them and her own lines are not
-    /// recorded. One that has no mark comes with such a file that has left the data set, and whose place it may have taken.
     pub fn files_without_lines(&self, label: u64) -> Vec<(&DataFile, Option<&TracedFile>)> {
         let old = self.withdrawals.current.get(&label).filter(|hers| !hers.traces_absent);
         let traced = old.map_or(&[][..], |hers| &hers.files);
@@ -84,7 +77,6 @@ impl Entry {
         shared.map(|file| (file, gone.filter(|_| !is_marked(&file)))).collect()
     }
 
-    /// Takes for such files the lines that a job's client has `found`.
     pub fn take_old_lines(&self, found: &LabelRules, rules: &mut LabelRules) {
         for &label in BTreeSet::from_iter(found.sheet_lines.values().flat_map(BTreeMap::keys)) {
             for (file, _) in self.files_without_lines(label) {
@@ -102,46 +94,13 @@ fn lines_in<'a>(rules: &'a LabelRules, file: &DataFile, label: u64) -> Option<&'
     rules.sheet_lines.get(&name_hash(&file.name))?.get(&label)
 }
 
-/// What the catalog shows of a data set's sample sheet.
 pub enum OldSheet {
     None,
-    /// Only a client can look into attached options.
     Possible,
     Certain,
 }
 
 impl MetaState {
-    /// Refuses a job that would go by a header which the sheet of a withdrawal by version 6 may have corrected.
-    pub fn check_old_withdrawals(&self, spec: &JobSpec) -> Result<(), Refusal> {
-        if spec.program.labels.names != NamedBy::Files || spec.program.kind != OLD_KIND {
-            return Ok(());
-        }
-        for entry in dataset_names(&spec.inputs).filter_map(|name| self.datasets.get(name)) {
-            let sheet = LazyCell::new(|| self.old_sheet(entry));
-            let rules = LazyCell::new(|| self.label_rules(&spec.program, [&entry.dataset.name]));
-            for &label in entry.withdrawals.current.keys() {
-                for (file, _) in entry.files_without_lines(label) {
-                    let has_looked = lines_in(&spec.program.labels, file, label).is_some();
-                    match *sheet {
-                        OldSheet::None => {}
-                        OldSheet::Possible if has_looked && may_write(spec, &entry.owner) => {}
-                        _ if lines_in(&rules, file, label).is_some() => {}
-                        _ => {
-                            return Err(Refusal::invalid(format!(
-                                "{OLD_WITHDRAWAL} {}, and this job cannot tell which reads are hers; \
-                                 give the --sample-sheet with her lines, or first repeat her `sluice \
-                                 data withdraw` while an output with that sheet is kept",
-                                file.name
-                            )));
-                        }
-                    }
-                }
-            }
-        }
-        Ok(())
-    }
-
-    /// See `Descendants::stored_options`(crate::protocol::Descendants::stored_options).
     pub fn old_stored_options(&self, entry: &Entry) -> impl Iterator<Item = (String, Attachment)> {
         let programs = self.stores_of(&entry.dataset.name).map(|store| &store.spec.program);
         programs.filter(|program| program.labels.names == NamedBy::Unrecorded).filter_map(
@@ -152,7 +111,6 @@ impl MetaState {
         )
     }
 
-    /// Whether a job, an output or a store of this data set has a sheet, unless a withdrawal has ruled that out since.
     pub fn old_sheet(&self, entry: &Entry) -> OldSheet {
         let id = entry.id();
         let has_sheet = |program: &Program| program.options.contains(OLD_SHEET_OPTION);

@@ -1,7 +1,4 @@
 //! Which jobs have said whose a data set's files are.
-//!
-//! A job's sample sheet overrules the files' headers, and only its output has the names that it gave. The job's
-//! record outlasts that output. So a withdrawal knows that the headers prove nothing, also when no output is left.
 
 use crate::cohort::may_write;
 use crate::protocol::{
@@ -16,12 +13,10 @@ impl JobRecord {
         matches!(self.end, Some((JobState::Committed, ..)))
     }
 
-    /// Whether it is its data set's owner's or an operator's, and has counted all of that.
     pub fn stands_for_dataset(&self) -> bool {
         self.counted.as_ref().is_some_and(|counted| counted.is_named_by_it)
     }
 
-    /// The ids of the data sets that it has read for their owner, or for an operator.
     pub fn spoken_for(&self) -> impl Iterator<Item = &String> {
         let counted = self.counted.iter().filter(|counted| counted.is_named_by_it);
         self.speaks_for.iter().chain(counted.map(|counted| &counted.id))
@@ -31,17 +26,14 @@ impl JobRecord {
         matches!(self.spec.program.labels.names, NamedBy::Sheet(_))
     }
 
-    /// Whether its names are to be reckoned with, even without its output.
     fn has_named_files(&self) -> bool {
         self.is_committed() && (self.has_sheet() || self.stands_for_dataset())
     }
 
-    /// Whether it has committed under a release that did not record sheets.
     fn may_have_had_sheet(&self) -> bool {
         self.is_committed() && self.spec.program.labels.names == NamedBy::Unrecorded
     }
 
-    /// Whether it has read data sets, and does not say which.
     fn has_unnamed_input(&self) -> bool {
         self.counted.is_none()
             && self.speaks_for.is_empty()
@@ -49,10 +41,8 @@ impl JobRecord {
     }
 }
 
-/// What the audit log says of the input of old jobs. Their records name a data set only if version 6 ran them on that alone.
 pub struct AuditedInputs<'a> {
     pub by_time: BTreeMap<u64, Vec<&'a AuditEntry>>,
-    /// Whether each user has ever submitted a job as an operator.
     pub is_operator: BTreeMap<&'a String, bool>,
 }
 
@@ -66,7 +56,6 @@ impl<'a> AuditedInputs<'a> {
         all
     }
 
-    /// Whether a job may have read this data set for its owner or an operator. It may if the log lacks any of its input.
     fn may_speak_for(&self, job: &JobRecord, entry: &Entry) -> bool {
         let reads = self.by_time.get(&job.submitted_unix_ms).map_or(&[][..], Vec::as_slice);
         let (user, name) = (&job.spec.user, Resource::in_catalog(&entry.dataset.name).to_string());
@@ -80,14 +69,12 @@ impl<'a> AuditedInputs<'a> {
 }
 
 impl MetaState {
-    /// The `JobRecord::speaks_for` of a job that is accepted now.
     pub fn spoken_for_by(&self, spec: &JobSpec) -> BTreeSet<String> {
         let entries = dataset_names(&spec.inputs).filter_map(|name| self.datasets.get(name));
         let own = entries.filter(|entry| !self.replays(6) && may_write(spec, &entry.owner));
         own.map(|entry| entry.id()).collect()
     }
 
-    /// The latest sheet of the data set with this id that the workers know of, and the first job that had it.
     fn remembered_sheet(&self, id: &str) -> Option<(JobId, NamedBy)> {
         self.memos.latest.iter().rev().find_map(|memo| match &memo.fact {
             Fact::Sheet { dataset, job, sheet, .. } if dataset == id => {
@@ -97,7 +84,6 @@ impl MetaState {
         })
     }
 
-    /// Has the workers remember the sheet of a job that has just committed, if that is news.
     pub fn remember_sheet(&mut self, job: JobId) {
         let record = &self.jobs[&job];
         let names @ NamedBy::Sheet(sheet) = record.spec.program.labels.names else { return };
@@ -109,8 +95,6 @@ impl MetaState {
         self.remember(Vec::from_iter(facts));
     }
 
-    /// The last of some jobs over the data set with this id that had a sample sheet, or may have had one. It may
-    /// have yet to end, or have been lost in a restore.
     pub fn latest_sheet(
         &self,
         id: &str,
@@ -135,7 +119,6 @@ impl MetaState {
         None
     }
 
-    /// See `Descendants::unrecorded`(crate::protocol::Descendants::unrecorded).
     pub fn possible_old_sheets(
         &self,
         entry: &Entry,
@@ -164,7 +147,6 @@ impl MetaState {
         by_options.into_values().collect()
     }
 
-    /// The jobs that `MetaState::latest_sheet` goes by, for all data sets. They must not be forgotten.
     pub fn naming_jobs(&self) -> impl Iterator<Item = JobId> {
         let ids = BTreeSet::from_iter(self.datasets.values().map(|entry| entry.id()));
         let mut latest = BTreeMap::new();

@@ -1,15 +1,4 @@
 //! Which blobs stand in for missing copies of adopted files.
-//!
-//! A *stand-in* is one blob with all of a file's content, so it has the file's hash. It is no part of any
-//! data set, and changes nothing by which a file is known. It serves only files that have the very copy
-//! for which it was first made, so whoever reads it could have read that copy. The leader decides when to
-//! make and drop one, and logs who holds it.
-//!
-//! Its id follows from its content. So a catalog that has forgotten it, as one from an older backup has,
-//! still knows which file it is of.
-//!
-//! An older catalog may have that content in another data set, and would delete the stand-in with it. So the workers
-//! [remember](Fact::StandInsServe) who relies on such a one, and the data sets of a lost history then *claim* it.
 
 use crate::protocol::{BlobId, ContentHash, DataFile, Fact, Memo, PlainFile};
 use crate::{Entry, MetaState, hash_of};
@@ -17,7 +6,6 @@ use serde::{Deserialize, Serialize};
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 
-/// So many of the stand-ins that were dropped are remembered, and so many of the files that were removed.
 const MAX_FORMER: usize = 1 << 20;
 
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
@@ -25,15 +13,12 @@ pub struct StandIn {
     pub blob: BlobId,
     pub bytes: u64,
     pub hash: ContentHash,
-    /// Stands for the worker and the path of one adopted copy.
     pub origin: ContentHash,
 }
 
 impl StandIn {
-    /// The ids that follow from contents. Version 6 gave its stand-ins higher ones.
     pub const IDS: Range<BlobId> = BlobId(5 << 61)..BlobId(6 << 61);
 
-    /// Whether a blob of the catalog is a stand-in.
     pub fn has_id(blob: BlobId) -> bool {
         blob >= StandIn::IDS.start
     }
@@ -41,38 +26,18 @@ impl StandIn {
     pub fn id_of(content: ContentHash) -> BlobId {
         content.stand_in()
     }
-
-    /// One for this file, if a worker has hashed that.
-    pub fn new(blob: BlobId, file: &DataFile) -> Option<StandIn> {
-        let origin = origin_of(file.proved_copies().first()?);
-        Some(StandIn { blob, bytes: file.bytes, hash: file.hash?, origin })
-    }
 }
 
 fn origin_of((worker, copy): &(String, PlainFile)) -> ContentHash {
     hash_of(&(worker, &copy.path))
 }
 
-/// By their hashes.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct StandIns(pub BTreeMap<ContentHash, Vec<StandIn>>);
 
 impl StandIns {
-    pub fn is_empty(&self) -> bool {
-        self.0.is_empty()
-    }
-
-    /// Those of equal files at different paths may share a blob.
     pub fn iter(&self) -> impl Iterator<Item = &StandIn> {
         self.0.values().flatten()
-    }
-
-    /// One for each blob with this content. Only version 6 made several.
-    pub fn with_hash(&self, hash: ContentHash) -> &[StandIn] {
-        match self.0.get(&hash).map_or(&[][..], Vec::as_slice) {
-            all @ [first, ..] if StandIn::IDS.contains(&first.blob) => &all[..1],
-            all => all,
-        }
     }
 
     pub fn of(&self, file: &DataFile) -> Option<&StandIn> {
@@ -81,13 +46,6 @@ impl StandIns {
         origins.find_map(|origin| alike.iter().find(|stand_in| stand_in.origin == origin))
     }
 
-    /// One that could be added for a file. It has the blob of any other with that content.
-    pub fn new_for(&self, file: &DataFile) -> Option<StandIn> {
-        let equal = self.with_hash(file.hash?).first().map(|stand_in| stand_in.blob);
-        StandIn::new(equal.unwrap_or(StandIn::id_of(file.hash?)), file)
-    }
-
-    /// Of two for one copy, as when data sets share a file, only the first is added.
     fn change(&mut self, added: &[StandIn], dropped: &BTreeSet<BlobId>) {
         self.0.retain(|_, alike| {
             alike.retain(|stand_in| !dropped.contains(&stand_in.blob));
@@ -107,22 +65,15 @@ impl StandIns {
     }
 }
 
-/// Where the stand-ins lie, and which there were.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct StandInBlobs {
     pub holders: BTreeMap<BlobId, Vec<String>>,
-    /// Those that were dropped, each with the id that follows from its content.
     pub former: BTreeMap<BlobId, BlobId>,
-    /// The ids that follow from the contents of which a file was removed, or a stand-in dropped, since the latest
-    /// restore. Each has the epoch in which that last happened.
     pub given_up: BTreeMap<BlobId, u64>,
-    /// The present uses of which the workers have been told.
     pub noted: Uses,
-    /// Those in histories that were lost.
     pub claims: Uses,
 }
 
-/// For each data set's [id](Entry::id), the ids by content of some stand-ins that serve it.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Uses(pub BTreeMap<String, BTreeSet<BlobId>>);
 
@@ -131,7 +82,6 @@ impl Uses {
         self.0.entry(dataset.into()).or_default().extend(blobs);
     }
 
-    /// Ends those of one data set, or else of all.
     fn end(&mut self, dataset: Option<&str>, contents: &BTreeSet<BlobId>) {
         self.0.retain(|user, blobs| {
             if dataset.is_none_or(|dataset| dataset == user) {
@@ -143,45 +93,16 @@ impl Uses {
 }
 
 impl StandInBlobs {
-    pub fn holders(&self, blob: BlobId) -> &[String] {
-        self.holders.get(&blob).map_or(&[], Vec::as_slice)
-    }
-
-    /// Whether a blob was once a stand-in in this history.
-    pub fn has_had(&self, blob: BlobId) -> bool {
-        self.former.contains_key(&blob)
-    }
-
-    /// The epoch in which a file or a stand-in with this content last left the catalog, unless a restore has followed.
-    pub fn given_up_in(&self, id_by_content: BlobId) -> Option<u64> {
-        self.given_up.get(&id_by_content).copied()
-    }
-
     fn give_up(&mut self, dataset: Option<&str>, contents: &BTreeSet<BlobId>, epoch: u64) {
         self.noted.end(dataset, contents);
         remember(&mut self.given_up, contents.iter().map(|content| (*content, epoch)).collect());
     }
 
-    /// Whether a data set of a lost history relied on a stand-in with this content.
-    pub fn is_claimed(&self, id_by_content: BlobId) -> bool {
-        self.claims.0.values().any(|blobs| blobs.contains(&id_by_content))
-    }
-
-    pub fn claimed(&self) -> impl Iterator<Item = BlobId> {
-        self.claims.0.values().flatten().copied()
-    }
-
     pub fn end_claims(&mut self, contents: &BTreeSet<BlobId>) {
         self.claims.end(None, contents);
     }
-
-    /// The id that follows from the content of a stand-in which is not in use.
-    pub fn id_by_content(&self, blob: BlobId) -> Option<BlobId> {
-        if StandIn::IDS.contains(&blob) { Some(blob) } else { self.former.get(&blob).copied() }
-    }
 }
 
-/// Adds entries, at the cost of older ones if there are too many.
 fn remember<T>(all: &mut BTreeMap<BlobId, T>, new: BTreeMap<BlobId, T>) {
     let excess = (all.len() + new.len()).saturating_sub(MAX_FORMER);
     all.extract_if(.., |_, _| true).take(excess).for_each(drop);
@@ -189,7 +110,6 @@ fn remember<T>(all: &mut BTreeMap<BlobId, T>, new: BTreeMap<BlobId, T>) {
 }
 
 impl MetaState {
-    /// Notes the adopted files that have left a data set. A worker may have stand-ins of them that this log never had.
     pub fn note_removed_adoptions(&mut self, name: &str, files: &[DataFile]) {
         let adopted = || files.iter().filter(|file| file.adopted_copies().next().is_some());
         let names = adopted().map(|file| &file.name);
@@ -213,27 +133,6 @@ impl MetaState {
         }
     }
 
-    /// Of the data sets that have these contents, the ids of those whose uses the workers have yet to be told.
-    pub fn unnoted_users_of_stand_ins(
-        &self,
-        users: &BTreeMap<ContentHash, BTreeSet<&String>>,
-    ) -> BTreeMap<String, Vec<BlobId>> {
-        let (blobs, mut by_name) = (&self.stand_in_blobs, BTreeMap::<_, Vec<_>>::new());
-        for (hash, names) in users {
-            let content = StandIn::id_of(*hash);
-            if names.len() > 1 || blobs.given_up_in(content).is_some() {
-                names.iter().for_each(|name| by_name.entry(*name).or_default().push(content));
-            }
-        }
-        let unnoted = by_name.into_iter().filter_map(|(name, mut contents)| {
-            let dataset = self.datasets.get(name)?.id();
-            let noted = blobs.noted.0.get(&dataset);
-            contents.retain(|content| noted.is_none_or(|noted| !noted.contains(content)));
-            (!contents.is_empty()).then_some((dataset, contents))
-        });
-        unnoted.collect()
-    }
-
     pub fn note_use_of_stand_ins(&mut self, dataset: &str, blobs: &[BlobId]) {
         self.stand_in_blobs.noted.add(dataset, blobs);
         self.remember([Fact::StandInsServe { dataset: dataset.into(), blobs: blobs.into() }]);
@@ -247,7 +146,6 @@ impl MetaState {
         }
     }
 
-    /// Takes in the claims of a lost history, but for those that it has ended by a removal or a withdrawal.
     pub fn recall_claims(&mut self, held: &[Memo]) {
         let claims = &mut self.stand_in_blobs.claims;
         for memo in self.memos.forgotten(held) {

@@ -1,28 +1,14 @@
 //! Which output a [look-up](crate::protocol::Topic) is about, and what may be read behind its rows.
-//!
-//! A data set's name stands for its newest output that counts all of it, that its owner or an operator has
-//! made, and that the caller may read. So nobody else can put an answer in an analyst's way.
-//!
-//! An ordinary output has only its rows. But a cohort store is filled after its job, and the head that this
-//! leaves is the output's *twin*: it has the same rows, and the records too.
 
-use crate::access::Caller;
-use crate::cohort::{Store, Version, may_write};
-use crate::protocol::{
-    Action, Dataset, Input, JobId, JobSpec, Parts, Reach, Refusal, Resource, StoredRecords,
-    TopicOutput,
-};
-use crate::{Entry, MetaState, Origin, output_name};
+use crate::cohort::may_write;
+use crate::protocol::{Input, JobId, JobSpec};
+use crate::{Entry, MetaState};
 use serde::{Deserialize, Serialize};
-use std::sync::Arc;
 
-/// The data set that is a job's only input.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Counted {
     pub name: String,
-    /// Its `Entry::id`.
     pub id: String,
-    /// Whether that name may stand for the job's output.
     pub is_named_by_it: bool,
 }
 
@@ -34,117 +20,14 @@ impl MetaState {
         Some(Counted { name: name.clone(), id: entry.id(), is_named_by_it })
     }
 
-    /// The data set that was a job's only input, unless it has been removed.
     pub fn dataset_counted_by(&self, job: JobId) -> Option<&Entry> {
         let Counted { name, id, .. } = self.jobs.get(&job)?.counted.as_ref()?;
         self.datasets.get(name).filter(|entry| entry.id() == *id)
     }
 
-    /// Whether that data set has other files or withdrawals now than the job has counted.
     pub fn is_outdated(&self, job: JobId) -> bool {
         self.dataset_counted_by(job).is_some_and(|entry| {
             self.jobs[&job].fingerprint.datasets.first() != Some(&Some(entry.countable_identity()))
         })
-    }
-
-    /// The job that is meant by the name of an output or of a data set.
-    pub fn topic(&self, caller: &Caller, name: &str) -> Result<JobId, Refusal> {
-        let dataset = match Resource::in_catalog(name) {
-            Resource::Job(job) => return Ok(job),
-            dataset => dataset,
-        };
-        let meant = Counted { name: name.into(), id: self.entry(name)?.id(), is_named_by_it: true };
-        let jobs = self.jobs.iter().rev().filter(|(_, job)| job.counted.as_ref() == Some(&meant));
-        let mut outputs =
-            jobs.map(|(job, _)| *job).filter(|job| self.datasets.contains_key(&output_name(*job)));
-        let may_read = |job: &JobId| caller.may(self, Action::Read, &Resource::Job(*job));
-        if let Some(job) = outputs.clone().find(may_read) {
-            return Ok(job);
-        }
-        caller.check(self, Action::List, &dataset)?;
-        Err(match outputs.next() {
-            Some(job) => Refusal::forbidden(format!(
-                "no output of {dataset} is shared with {}; ask {} to share its job",
-                caller.user, self.jobs[&job].spec.user
-            )),
-            None => Refusal::not_found(format!(
-                "{dataset} has no output that counts all of it, and that its owner or an operator \
-                 has made; name a job instead, also if an earlier release ran it, or use `sluice data \
-                 get` for its own files"
-            )),
-        })
-    }
-
-    /// The version that an export of this output reads, unless it reads ordinary parts.
-    pub fn version_within(&self, output: &str, reach: Reach) -> Option<(&Store, &Arc<Version>)> {
-        let Resource::Job(job) = Resource::in_catalog(output) else { return None };
-        let heads = self.stores.values().filter_map(|store| Some((store, store.head()?)));
-        let mut twins = heads.filter(|(_, head)| head.twin == Some(job));
-        self.version_of(job).or_else(|| twins.next().filter(|_| reach == Reach::Records))
-    }
-
-    /// What an export of this output reads besides that output, and so needs a right to.
-    pub fn also_read(&self, output: &str, reach: Reach) -> Result<Option<Resource>, Refusal> {
-        match (Resource::in_catalog(output), reach) {
-            (_, Reach::Rows) => Ok(None),
-            (_, Reach::Since(earlier)) => Ok(Some(Resource::Job(earlier))),
-            (Resource::Job(job), Reach::Records)
-                if let Some(entry) = self.dataset_counted_by(job) =>
-            {
-                Ok(Some(Resource::in_catalog(&entry.dataset.name)))
-            }
-            (_, Reach::Records) => {
-                Err(Refusal::not_found(format!("{output} belongs to no data set")))
-            }
-        }
-    }
-
-    /// What a caller can ask of a job's output. `is_filling` says that it is about to get a twin.
-    pub fn topic_output(
-        &self,
-        caller: &Caller,
-        job: JobId,
-        is_filling: bool,
-    ) -> Option<TopicOutput> {
-        let Entry { dataset, origin, .. } = self.datasets.get(&output_name(job))?;
-        let Origin::Job { program, .. } = origin else { return None };
-        let store = self.version_of(job).map(|(store, _)| store);
-        let own_bounds = self.base(job).map(|(_, provenance)| &provenance.layout.bounds);
-        let bounds = store.map(|store| &store.ranges).or(own_bounds).cloned();
-        let mut program = program.clone();
-        caller.withhold_options(self, &dataset.name, Some(&mut program));
-        Some(TopicOutput {
-            program,
-            parts: Parts { dataset: Dataset::clone(dataset), bounds },
-            store: store.map(|store| store.id.0),
-            records: self.records_of(caller, job, dataset, is_filling),
-        })
-    }
-
-    fn records_of(
-        &self,
-        caller: &Caller,
-        job: JobId,
-        Dataset { name, copies, .. }: &Dataset,
-        is_filling: bool,
-    ) -> StoredRecords {
-        let Ok(Some(input)) = self.also_read(name, Reach::Records) else {
-            return StoredRecords::Lacking(match self.jobs[&job].counted {
-                Some(_) => "its data set has been removed".into(),
-                None => "its input was not one data set".into(),
-            });
-        };
-        match self.version_within(name, Reach::Records) {
-            _ if !caller.may(self, Action::Read, &input) => StoredRecords::Withheld,
-            Some((store, version)) => StoredRecords::In(Parts {
-                dataset: Dataset { name: name.clone(), files: version.files(), copies: *copies },
-                bounds: Some(store.ranges.clone()),
-            }),
-            None if self.is_outdated(job) => {
-                StoredRecords::Lacking(format!("{input} has changed since"))
-            }
-            None if is_filling => StoredRecords::Coming,
-            None => StoredRecords::Lacking(format!("no cohort store of {input} has its options")),
-        }
     }
 }

@@ -1,8 +1,4 @@
 //! The labels that are [withdrawn](crate::protocol::Consent) from a data set.
-//!
-//! A withdrawal outlasts every later edit. A file that it dropped is known by its content, and is left out
-//! whenever it is added again. A file that it marked gets the same mark again. The keys by which outputs
-//! know those files are kept too, so that the outputs can be traced after the files are gone.
 
 pub mod expired;
 pub mod recall;
@@ -11,8 +7,8 @@ use crate::bases::FileKeys;
 use crate::cohort::MemberKey;
 use crate::protocol::encoding::since;
 use crate::protocol::{
-    Attachment, Consent, ContentHash, DataFile, Fact, FileKey, FileLabels, JobId, LabelRules,
-    Location, Marked, NamedBy, Program, Refusal, TracedFile, name_hash,
+    Attachment, ContentHash, DataFile, Fact, FileKey, FileLabels, JobId, LabelRules, Location,
+    Marked, NamedBy, Program, Refusal, TracedFile, name_hash,
 };
 use crate::{DatasetEdit, Entry, MetaState};
 use rustc_hash::FxHashMap;
@@ -22,26 +18,18 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::ops::RangeInclusive;
 use std::sync::Arc;
 
-/// Their hashes go to every worker with each job.
 const MAX_WITHDRAWN: usize = 50_000;
 const MAX_FORMER_FILES: usize = 10_000;
 const MAX_HASHED_LABELS: usize = 10_000_000;
 
-/// Those of one data set.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Withdrawals {
-    /// By the hashes of their labels.
     pub current: BTreeMap<u64, Withdrawal>,
-    /// The latest `MAX_WITHDRAWN` that were undone: each label's hash, and the jobs that were accepted meanwhile.
     pub ended: VecDeque<(u64, RangeInclusive<JobId>)>,
-    /// The latest `MAX_FORMER_FILES` that any edit has taken out, each after the hashes of the labels that it declared.
     #[serde(with = "since::OptionalField::<7>")]
     pub former: VecDeque<(Vec<u64>, TracedFile)>,
-    /// No job of an earlier release up to this one had a sheet that still counts. A withdrawal has settled that, or
-    /// the data set is newer.
     #[serde(with = "since::OptionalField::<7>")]
     pub no_sheet_until: Option<JobId>,
-    /// Whether one was [made again](recall) while the data set could not be edited.
     #[serde(with = "since::OptionalField::<7>")]
     pub has_unedited_files: bool,
     #[serde(with = "since::OptionalField::<7>")]
@@ -50,30 +38,23 @@ pub struct Withdrawals {
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Withdrawal {
-    /// The last job that was accepted before it.
     pub last_job: JobId,
     pub files: Vec<TracedFile>,
-    /// Whether the files that it dropped were also traced under the others who were absent. Version 6 did not do that.
     #[serde(with = "since::OptionalField::<7>")]
     pub traces_absent: bool,
 }
 
 pub type FilesByLabel = BTreeMap<u64, Vec<TracedFile>>;
 
-/// What an edit does to the withdrawals.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct ConsentChange {
-    /// The `Entry::state` that it was worked out in.
     pub state: ContentHash,
     pub withdrawn: FilesByLabel,
     pub readmitted: Vec<u64>,
-    /// All labels of the files that it drops or marks, after the job that gave them and its sheet.
     #[serde(with = "since::OptionalField::<7>")]
     pub taken: (Option<JobId>, NamedBy, BTreeMap<MemberKey, Vec<String>>),
-    /// See `Withdrawals::no_sheet_until`.
     #[serde(with = "since::OptionalField::<7>")]
     pub no_sheet_until: Option<JobId>,
-    /// See `Withdrawal::traces_absent`.
     #[serde(with = "since::OptionalField::<7>")]
     pub traces_absent: bool,
 }
@@ -94,14 +75,11 @@ impl ConsentChange {
     }
 }
 
-/// All by which a file's content can be recognized. One that is not hashed is known by its copies.
 fn contents(file: &DataFile) -> impl Iterator<Item = ContentHash> {
     let copies = file.adopted_copies().map(|copy| file.identity_of_copy(copy));
     [file.identity()].into_iter().chain(copies)
 }
 
-/// What stands for an upload's content. Workers have verified the hashes of its blocks, but that of the whole
-/// file is only its client's claim.
 pub fn identity_of_upload(file: &DataFile) -> Option<ContentHash> {
     let Location::Blocks(blocks) = &file.location else { return None };
     let blocks = Vec::from_iter(blocks.iter().map(|block| (block.range.end, block.hash)));
@@ -116,7 +94,6 @@ fn keys_of(entry: &Entry, file: &DataFile) -> Vec<FileKey> {
     file.identities().chain(file.unproved_identities()).map(key).collect()
 }
 
-/// All that an ordinary output may have called some files. Those of version 4 went by the name and the identity alone.
 pub fn aliases(
     files: &[&DataFile],
     keys: &impl Fn(&[&DataFile]) -> FileKeys,
@@ -144,7 +121,6 @@ fn trace(
 }
 
 impl Withdrawals {
-    /// Those of the former files that had a label which is now withdrawn.
     pub fn former_files_of(
         &self,
         label: u64,
@@ -160,8 +136,6 @@ impl Withdrawals {
         })
     }
 
-    /// The names and contents of those of them that are not known to have had anybody else, and the former names
-    /// of her dropped files. What the data set has `kept` under any name is somebody else's.
     fn former_files_of_only(
         &self,
         label: u64,
@@ -213,7 +187,6 @@ impl Withdrawals {
         }
     }
 
-    /// The labels with whom version 6 has dropped this file, while another that it declares was absent who is back now.
     fn wrongly_barring(&self, file: &DataFile) -> Vec<u64> {
         let declared = Vec::from_iter(file.labels.declared.iter().map(|label| name_hash(label)));
         let bars = |Withdrawal { last_job, files, traces_absent }: &Withdrawal| {
@@ -231,8 +204,6 @@ impl Withdrawals {
         declared.iter().copied().filter(|label| self.current.get(label).is_some_and(bars)).collect()
     }
 
-    /// Leaves out those of some new files that were dropped, and marks the others. A file that `entry`
-    /// has already stays, and gains only the marks of `change`: one with the same bytes may be another's.
     pub fn admit(&self, files: &mut Vec<DataFile>, entry: &Entry, change: Option<&ConsentChange>) {
         let names = files.iter().filter(|_| !self.current.is_empty()).map(|file| file.name.clone());
         let names = Vec::from_iter(names);
@@ -265,12 +236,10 @@ impl Withdrawals {
 }
 
 impl Entry {
-    /// The keys by which ordinary outputs know some of its files.
     pub fn file_keys(&self, files: &[&DataFile]) -> FileKeys {
         FileKeys::of(files.iter().map(|&file| (file, keys_of(self, file), Default::default())))
     }
 
-    /// Stands for what a job over it would count. A file that was added after a withdrawal has no mark of that.
     pub fn countable_identity(&self) -> ContentHash {
         self.with_withdrawals(self.identity)
     }
@@ -282,7 +251,6 @@ impl Entry {
         }
     }
 
-    /// Its countable identity, then that without its last file, and so on for as long as that is cheap.
     pub fn identities_of_prefixes(&self) -> impl Iterator<Item = ContentHash> {
         let shorter = self.dataset.files.iter().rev().scan(self.identity, |identity, file| {
             Some(std::mem::replace(identity, crate::edits::toggle(*identity, file)))
@@ -291,7 +259,6 @@ impl Entry {
         shorter.take(limit).map(|identity| self.with_withdrawals(identity))
     }
 
-    /// Stands for its files and their order.
     pub fn state(&self) -> ContentHash {
         crate::hash_of(&(self.identity, self.dataset.files.len(), self.history.made.back()))
     }
@@ -303,98 +270,6 @@ impl Entry {
         (state == self.state()).then_some(()).ok_or_else(edited)
     }
 
-    /// What a request changes, and the files that it marks anew. `keys` gives those of the data set's files.
-    pub fn plan_consent(
-        &self,
-        consent: &Consent,
-        keys: impl Fn(&[&DataFile]) -> FileKeys,
-    ) -> Result<(ConsentChange, Vec<DataFile>), Refusal> {
-        let mut change = ConsentChange {
-            state: self.state(),
-            withdrawn: BTreeMap::new(),
-            readmitted: Vec::new(),
-            taken: Default::default(),
-            no_sheet_until: None,
-            traces_absent: true,
-        };
-        let marked = match consent {
-            Consent::Withdraw {
-                state,
-                labels,
-                dropped,
-                taken: (job, names, taken),
-                has_no_old_sheet,
-                sheet_lines,
-            } => {
-                self.check_state(*state)?;
-                change.no_sheet_until = job.filter(|_| *has_no_old_sheet);
-                let mut files = self.files_named(labels.values().flatten());
-                let named = |(name, file): (&&String, &&DataFile)| {
-                    ((*name).clone(), trace(file, dropped.contains(*name), &keys))
-                };
-                let traced = BTreeMap::from_iter(files.iter().map(named));
-                for (label, names) in labels {
-                    let hers = names.iter().filter_map(|name| {
-                        let mut file = traced.get(name)?.clone();
-                        let lines = sheet_lines.get(label).and_then(|files| files.get(name));
-                        file.sheet_lines =
-                            lines.filter(|_| !file.is_dropped).cloned().unwrap_or_default();
-                        Some(file)
-                    });
-                    // A repeat adds the lines that version 6 did not keep.
-                    let recorded = self.withdrawals.current.get(&name_hash(label));
-                    let open = self.files_without_lines(name_hash(label)).into_iter();
-                    let late = open.filter_map(|(file, replaced)| {
-                        let sheet_lines = sheet_lines.get(label)?.get(&file.name)?.clone();
-                        let traced = replaced.cloned().unwrap_or_else(|| trace(file, false, &keys));
-                        let traced =
-                            TracedFile { name: name_hash(&file.name), sheet_lines, ..traced };
-                        (!recorded?.files.contains(&traced)).then_some(traced)
-                    });
-                    change.withdrawn.insert(name_hash(label), hers.chain(late).collect());
-                }
-                // A file that came during somebody's absence must be let in again when she is readmitted.
-                for (name, file) in files.iter().filter(|(name, _)| dropped.contains(**name)) {
-                    let declared = &file.labels.declared;
-                    let is_renamed = taken
-                        .get(*name)
-                        .is_none_or(|own| own.iter().any(|label| !declared.contains(label)));
-                    let absent =
-                        declared.iter().filter(|label| !is_renamed && !labels.contains_key(*label));
-                    for label in absent.map(|label| name_hash(label)) {
-                        if self.withdrawals.current.contains_key(&label) {
-                            change.withdrawn.entry(label).or_default().push(traced[*name].clone());
-                        }
-                    }
-                }
-                let labelled = |(name, file): (&&String, &&DataFile)| {
-                    MemberKey::of(file).zip(taken.get(*name).cloned())
-                };
-                change.taken = (*job, *names, files.iter().filter_map(labelled).collect());
-                files.retain(|name, _| !dropped.contains(*name));
-                files.into_values().cloned().collect()
-            }
-            Consent::Readmit(labels) => {
-                if let Some(label) = labels
-                    .iter()
-                    .find(|label| !self.withdrawals.current.contains_key(&name_hash(label)))
-                {
-                    return Err(Refusal::not_found(format!(
-                        "{label} is not withdrawn from {}",
-                        self.dataset.name
-                    )));
-                }
-                change.readmitted = labels.iter().map(|label| name_hash(label)).collect();
-                let is_marked = |file: &&DataFile| {
-                    file.labels.withdrawn.iter().any(|label| change.readmitted.contains(label))
-                };
-                self.dataset.files.iter().filter(is_marked).cloned().collect()
-            }
-        };
-        Ok((change, marked))
-    }
-
-    /// Its withdrawals, once this edit has been made after that job.
     pub fn withdrawals_after(
         &self,
         edit: &DatasetEdit,
@@ -421,7 +296,6 @@ impl Entry {
 }
 
 impl MetaState {
-    /// The rules under which a program would read these data sets now.
     pub fn label_rules<'a>(
         &self,
         program: &Program,
@@ -472,8 +346,6 @@ impl MetaState {
         rules.into()
     }
 
-    /// Keeps the keys of the files that an edit is about to drop or replace. A later withdrawal finds by them
-    /// the outputs that have her reads, and do not name her.
     pub fn trace_former_files(&mut self, DatasetEdit { added, edit, .. }: &DatasetEdit) {
         let is_kept = !self.replays(6) && !Attachment::is_dataset(&added.name);
         let Some(entry) = self.datasets.get_mut(&added.name).filter(|_| is_kept) else { return };
@@ -499,8 +371,6 @@ impl MetaState {
         }
     }
 
-    /// Has the workers remember how a data set's withdrawals differ from these. Version 6 made no memos, so its
-    /// withdrawals are news when they are `asked` for again.
     pub fn remember_consents(&mut self, name: &str, before: &Arc<Withdrawals>, asked: &[u64]) {
         let has_news =
             |entry: &&Entry| !Arc::ptr_eq(&entry.withdrawals, before) && !self.replays(6);
@@ -535,7 +405,6 @@ impl MetaState {
         self.remember(facts);
     }
 
-    /// Has the blocks deleted of the uploads that an edit has left out.
     pub fn discard_withdrawn_uploads(&mut self, DatasetEdit { added, .. }: &DatasetEdit) {
         let Some(entry) =
             self.datasets.get(&added.name).filter(|entry| !entry.withdrawals.current.is_empty())

@@ -1,7 +1,4 @@
 //! The members that have the last records of others besides a withdrawn person.
-//!
-//! A withdrawal marks a file that she shares, which then lacks a member. The file may have been archived, and a
-//! reader's night cannot add it anyway. So its old member is kept until a new one has been *carved* out of that: a copy of its records without hers.
 
 use super::{MemberKey, Store};
 use crate::protocol::{DataFile, Input, JobId, MemberId, Members};
@@ -12,41 +9,29 @@ use std::collections::{BTreeMap, BTreeSet};
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Carvings {
-    /// By the keys of the files that lack a member.
     pub originals: BTreeMap<MemberKey, Original>,
     pub carved: Members,
 }
 
-/// The member that a file had under other marks.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Original {
     pub member: MemberId,
     pub withdrawn: BTreeSet<u64>,
-    /// The key and the marks of the member that is to be carved out of it. If it lacks somebody who was readmitted,
-    /// they are those that the file has once she is withdrawn again, and that member becomes the original.
     pub next: Option<(MemberKey, BTreeSet<u64>)>,
 }
 
 impl Store {
-    /// The files whose members are yet to be carved, each with the member that it had.
     pub fn to_carve(&self) -> impl Iterator<Item = (MemberKey, MemberId)> {
         let originals = self.carvings.originals.values();
         originals.filter_map(|original| Some((original.next.as_ref()?.0, original.member)))
     }
 
-    /// The labels that the member which is carved for each key is to lack.
-    pub fn marks_to_carve(&self) -> impl Iterator<Item = &(MemberKey, BTreeSet<u64>)> {
-        self.carvings.originals.values().filter_map(|original| original.next.as_ref())
-    }
-
-    /// The key that a file has in the data set, given that or the one for which it is to be carved.
     pub fn listed_key(&self, key: MemberKey) -> MemberKey {
         let mut all = self.carvings.originals.iter();
         let found = all.find(|(_, it)| it.next.as_ref().is_some_and(|(next, _)| *next == key));
         found.map_or(key, |(listed, _)| *listed)
     }
 
-    /// Follows an append of files as they were before a withdrawal marked them.
     pub fn keep_late_originals(&mut self, entry: &Entry) {
         let present = entry.files_named(entry.retired_files().map(|file| &file.name));
         for old in entry.retired_files() {
@@ -63,13 +48,6 @@ impl Store {
             && MemberKey::of(file).is_some_and(|key| !self.carvings.originals.contains_key(&key))
     }
 
-    /// The originals that have nobody left to erase, and that are kept only until a night reads their files again.
-    pub fn resting_originals(&self) -> Members {
-        let resting = self.carvings.originals.values().filter(|original| original.next.is_none());
-        self.without_kept(&resting.map(|original| original.member).collect())
-    }
-
-    /// Keeps the originals of the files that version 6 has marked, if it still has them.
     pub fn keep_old_originals(&mut self, files: &[DataFile]) {
         for file in files {
             if !self.lacks_original(file) {
@@ -86,7 +64,6 @@ impl Store {
         }
     }
 
-    /// The members that were carved. They lack their files' counters.
     pub fn carved(&self) -> &Members {
         &self.carvings.carved
     }
@@ -95,7 +72,6 @@ impl Store {
         self.carvings.originals.values().map(|original| original.member).collect()
     }
 
-    /// Follows an edit, which may have marked some files anew.
     pub fn keep_originals(&mut self, removed: &[(usize, DataFile)], added: &[DataFile]) {
         let removed = FxHashMap::from_iter(removed.iter().map(|(_, file)| (&file.name, file)));
         for file in added {
@@ -118,7 +94,6 @@ impl Store {
         Some(Original { member, withdrawn, next })
     }
 
-    /// Notes that these members were carved for these keys.
     pub fn note_carved(&mut self, members: &Members, keys: &[MemberKey]) {
         self.carvings.carved = self.carvings.carved.union(members);
         let carved = FxHashMap::from_iter(keys.iter().copied().zip(members.iter()));
@@ -137,7 +112,6 @@ impl Store {
         self.carvings.originals = originals;
     }
 
-    /// Lets go of the originals whose files have a member, or have left the data set and are not `awaited`.
     pub fn prune_originals(&mut self, awaited: &Awaited) {
         if !self.carvings.originals.is_empty() {
             let lacking = self.files.lacking_keys();
@@ -150,11 +124,9 @@ impl Store {
     }
 }
 
-/// The keys of the marked files that a data set no longer has so, each with an unfinished job that does.
 pub type Awaited = BTreeMap<MemberKey, JobId>;
 
 impl MetaState {
-    /// Those of this data set. A night that is accepted between two withdrawals needs a member that lacks only the first.
     pub fn awaited_carvings(&self, name: &str) -> Awaited {
         let is_marked = |file: &DataFile| !file.labels.withdrawn.is_empty();
         let entry = self.datasets.get(name).filter(|entry| entry.retired_files().any(is_marked));
@@ -172,7 +144,6 @@ impl MetaState {
         awaited
     }
 
-    /// Follows the end of a job that has read this data set.
     pub fn prune_originals(&mut self, name: &str) {
         let awaited = self.awaited_carvings(name);
         let stores = self.stores.values_mut().filter(|store| store.dataset == name);

@@ -11,20 +11,20 @@ use crate::protocol::{
     BasePart, BatchLabel, Block, DataFile, JobId, JobSpec, Legend, Location, MemberId, Members,
     Partition, Refusal,
 };
-use crate::{Change, Ending, MetaState, output_name};
+use crate::{MetaState, output_name};
 use rustc_hash::FxHashSet;
 use serde::{Deserialize, Serialize};
 use std::ops::Range;
 use std::sync::Arc;
 
-/// What a `Change::Store` does.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum StoreChange {
-    /// Makes the store that this job can use. If it exists, this only renews `Store::spec`.
     Open(Arc<JobSpec>),
-    /// Reserves ids for the blobs of a job, which will have these members. They may be new ones.
-    Begin { ids: Range<u64>, members: Members, sources: Vec<Source> },
-    /// Adds a batch. Its members supersede any that their files had.
+    Begin {
+        ids: Range<u64>,
+        members: Members,
+        sources: Vec<Source>,
+    },
     Append {
         first: MemberId,
         files: Vec<MemberKey>,
@@ -33,64 +33,38 @@ pub enum StoreChange {
         #[serde(with = "since::Field::<7>")]
         names: Vec<Names>,
     },
-    /// Replaces some batches by one, or by none if no member is left. Their other members leave the store.
-    Merge { replaced: Vec<BatchId>, members: Members, blobs: Vec<BasePart> },
-    /// Makes a new version the head.
+    Merge {
+        replaced: Vec<BatchId>,
+        members: Members,
+        blobs: Vec<BasePart>,
+    },
     Head(Arc<Version>),
-    /// Does without a head.
     DropHead,
-    /// Has the files of these members lack one again. The versions that have them keep them.
-    /// [Forgotten](Store::forgotten) ones are let go.
     Retire(Members),
-    /// Records where some ranges are.
     Placed(Vec<(Partition, Placement)>),
-    /// Removes a store that no version and no job uses.
     Remove,
-    /// Has these members read from a batch that a lost history has made, and that has this label.
-    Found { members: Members, label: BatchLabel, blobs: Vec<BasePart> },
-    /// Adds a batch of members that were [carved](Store::to_carve) for these files.
-    Carve { first: MemberId, files: Vec<MemberKey>, blobs: Vec<BasePart> },
-    /// Has these members made again by the next night that finds their files. One whose file is archived first still counts.
+    Found {
+        members: Members,
+        label: BatchLabel,
+        blobs: Vec<BasePart>,
+    },
+    Carve {
+        first: MemberId,
+        files: Vec<MemberKey>,
+        blobs: Vec<BasePart>,
+    },
     Renew(Members),
-    /// Lets go of members that nothing needs, and whose batch is lost. If that comes back, it is rewritten without them.
     Strike(Members),
 }
 
-impl StoreChange {
-    pub fn of(self, store: StoreId) -> Change {
-        Change::Store(store, Arc::new(self))
-    }
-}
-
-impl Change {
-    /// The blobs that it gives to a store.
-    pub fn store_blobs(&self) -> &[BasePart] {
-        match self {
-            Change::End { ending: Ending::Version(new), .. } => &new.version.summaries,
-            Change::Store(_, change) => match &**change {
-                StoreChange::Append { blobs, .. }
-                | StoreChange::Merge { blobs, .. }
-                | StoreChange::Found { blobs, .. }
-                | StoreChange::Carve { blobs, .. } => blobs,
-                StoreChange::Head(version) => &version.summaries,
-                _ => &[],
-            },
-            _ => &[],
-        }
-    }
-}
-
-/// The version with which a job ends.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct NewVersion {
     pub store: StoreId,
     pub version: Arc<Version>,
-    /// Whether the job is the owner's or an operator's.
     pub moves_head: bool,
 }
 
 impl Version {
-    /// The files of its output. The store records their holders, by range.
     pub fn files(&self) -> Vec<DataFile> {
         let file = |(range, &BasePart { blob, bytes, hash }): (usize, &BasePart)| {
             let block = Block { blob, hash, range: 0..bytes, holders: Vec::new() };
@@ -140,14 +114,12 @@ impl Store {
         self.next_member = new.iter().last().map_or(self.next_member, |last| last + 1);
     }
 
-    /// Returns the runs of a batch that it no longer has, and what becomes of them.
     pub fn give_up(&mut self, batch: &Batch) -> (Vec<Range<u64>>, Fate) {
         let fate =
             if self.has_erased_records(&batch.blobs) { Fate::Removed } else { Fate::Expired };
         (self.traces.give_up(&batch.blobs, fate), fate)
     }
 
-    /// Returns the runs of blobs that leave the catalog, and what becomes of them.
     fn merge(
         &mut self,
         replaced: &[BatchId],
@@ -290,7 +262,6 @@ impl MetaState {
         self.check_new_blobs(store, &version.summaries)
     }
 
-    /// Makes a change that has passed its check.
     pub fn change_store(&mut self, id: StoreId, change: &StoreChange) {
         let (last_job, is_of_an_old_log) = (self.last_job, self.replays(6));
         let twin = if let StoreChange::Head(version) = change { version.twin } else { None };
@@ -436,7 +407,6 @@ impl MetaState {
         self.survey_stores(name);
     }
 
-    /// Adds the version of a job that is ending, and returns the files of its output.
     pub fn add_version(&mut self, job: JobId, new: &NewVersion) -> Result<Vec<DataFile>, Refusal> {
         let NewVersion { store, version, moves_head } = new;
         self.check_version(self.store(*store)?, version)?;

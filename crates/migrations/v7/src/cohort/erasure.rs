@@ -1,81 +1,36 @@
 //! Which members are erased when they leave a store, and which are only *spared*, in the trash.
-//!
-//! A member leaves when nothing needs her any more, and that is often nobody's wish. This is the one place that
-//! decides whether a user has asked for her blobs to be unlinked:
-//!
-//! | her file | she is |
-//! |---|---|
-//! | was out of the data set at a withdrawal of consent, and is not [known](Names) to be others' | erased |
-//! | is still in the data set, as after a recount | spared |
-//! | has been taken out, and she is in an output that no user has removed | spared |
-//! | has been taken out, and so have all her outputs | erased |
-//!
-//! A spared member is remembered, and is erased as soon as that table says so. One who was being added at a cold start
-//! is spared too, since she may be in an output of a history that is lost.
 
 use super::{Fate, MemberKey, Source, Store, Version};
-use crate::protocol::{
-    BasePart, DataFile, Fact, JobId, JobState, MemberId, Members, Memo, name_hash,
-};
+use crate::protocol::{BasePart, Fact, JobId, JobState, MemberId, Members, Memo};
 use crate::{Entry, MetaState};
 use rustc_hash::FxHashSet;
 use serde::{Deserialize, Serialize};
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 
-/// A restored store leaves so many numbers to the members that it has forgotten.
 const MEMBERS_SKIPPED: MemberId = 1 << 20;
 
-/// The hashes of a member's labels, of those that her file declares, and of its name. It is empty if she may be anybody's.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Names(pub Box<[u64]>);
 
-impl Names {
-    pub fn of(file: &DataFile, labels: &BTreeSet<String>) -> Names {
-        let all = file.labels.declared.iter().chain(labels).chain([&file.name]);
-        let all = all.map(|name| name_hash(name)).filter(|_| !file.labels.declared.is_empty());
-        let counted = BTreeSet::from_iter(all.filter(|name| !file.labels.withdrawn.contains(name)));
-        Names(counted.into_iter().collect())
-    }
-}
-
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Erasures {
-    /// Those of the members that are held or spared.
     pub names: BTreeMap<MemberId, Names>,
     pub spared: BTreeMap<MemberId, MemberKey>,
-    /// The members of outputs that have expired, or that a restore may have forgotten.
     pub in_backups: Members,
-    /// Those who may be a withdrawn person's, or were purged.
     pub doomed: Members,
-    /// The doomed whom a lost history may have kept in an output. They are spared until a user withdraws them again.
     pub reprieved: Members,
-    /// Those who were being added at a cold start, until the jobs that were accepted up to this one have ended.
     pub awaited: Option<(JobId, Members)>,
-    /// The withdrawals that it has followed: the hash of each label, and how many files she had.
     pub withdrawals: BTreeSet<(u64, usize)>,
-    /// The first summary of the head, if that was an output which has expired.
     pub expired_head: Option<BasePart>,
 }
 
 impl Store {
-    /// Whether it has records that are due to leave it.
-    pub fn has_to_erase(&self) -> bool {
-        self.head_is_stale() || !self.unneeded().is_empty() || self.to_carve().next().is_some()
-    }
-
-    /// The members of outputs that no user has removed, but for those who are erased in any case.
-    pub fn in_backups(&self) -> Members {
-        let Erasures { in_backups, doomed, reprieved, .. } = &self.erasures;
-        in_backups.difference(&doomed.difference(reprieved))
-    }
-
     pub fn note_names(&mut self, members: &Members, names: &[Names]) {
         let all = members.iter().zip(names.iter().cloned());
         self.erasures.names.extend(all.filter(|(_, names)| !names.0.is_empty()));
     }
 
-    /// Has those of these members erased who are forgotten.
     pub fn purge(&mut self, members: &Members) {
         let purged = self.forgotten().intersection(members);
         self.erasures.doomed = self.erasures.doomed.union(&purged);
@@ -86,12 +41,10 @@ impl Store {
         self.erasures.doomed = self.erasures.doomed.union(&Members::from_iter([member]));
     }
 
-    /// Notes that a member is no longer held.
     pub fn spare(&mut self, member: MemberId, key: MemberKey) {
         self.erasures.spared.insert(member, key);
     }
 
-    /// Notes that a history is lost for certain. Its outputs may need what this one has begun, or is about to let go of.
     pub fn spare_for_lost_history(&mut self) {
         self.traces.outlive_nights();
         let leaving = self.held.difference(self.current()).union(&self.never_added());
@@ -103,7 +56,6 @@ impl Store {
         (*reprieved, *in_backups) = (reprieved.union(members), in_backups.union(members));
     }
 
-    /// Lets these members leave without a rewrite of their batches. Returns the runs that are erased with them.
     pub fn strike(&mut self, members: &Members) -> Vec<Range<u64>> {
         for (member, key) in self.keys(members) {
             self.files.erase(member, &key);
@@ -116,12 +68,10 @@ impl Store {
         self.erase_spared()
     }
 
-    /// The spared members who have been in no batch of this history.
     fn never_added(&self) -> Members {
         Members::from_iter(self.erasures.spared.keys().copied()).difference(&self.used)
     }
 
-    /// Notes that a member whom it does not hold is in a batch that was found, and returns her key.
     pub fn find_again(&mut self, member: MemberId) -> MemberKey {
         let key = self.erasures.spared.remove(&member);
         if key.is_none() && self.used.contains(member) {
@@ -130,7 +80,6 @@ impl Store {
         key.filter(|_| self.used.contains(member)).unwrap_or(MemberKey::FORGOTTEN)
     }
 
-    /// Erases the spared members for whom that is due, and returns the runs of all their blobs.
     pub fn erase_spared(&mut self) -> Vec<Range<u64>> {
         let Erasures { spared, in_backups, doomed, reprieved, awaited, names, .. } =
             &mut self.erasures;
@@ -158,18 +107,15 @@ impl Store {
         runs
     }
 
-    /// Whether a batch's blobs have the records of somebody who is erased.
     pub fn has_erased_records(&self, blobs: &[BasePart]) -> bool {
         !self.erased_members_in(blobs).is_empty()
     }
 
-    /// The erased members whose records a batch's blobs have.
     pub fn erased_members_in(&self, blobs: &[BasePart]) -> Members {
         let gone = self.traces.members_of(blobs[0].blob).difference(&self.held);
         gone.iter().filter(|member| !self.erasures.spared.contains_key(member)).collect()
     }
 
-    /// Notes any withdrawal from its data set since the last call.
     pub fn follow_withdrawals(&mut self, entry: &Entry) {
         let current = entry.withdrawals.current.iter();
         let current = BTreeSet::from_iter(current.map(|(label, hers)| (*label, hers.files.len())));
@@ -179,7 +125,6 @@ impl Store {
         self.erasures.withdrawals = current;
     }
 
-    /// The members whose files are out of the data set, and who may have one of these withdrawn labels.
     fn former_members_of(&self, entry: &Entry, labels: &[u64]) -> Members {
         if labels.is_empty() {
             return Members::default();
@@ -205,7 +150,6 @@ impl Store {
         out.iter().filter(|(_, key)| keys.contains(key)).map(|(member, _)| *member).collect()
     }
 
-    /// A carved member goes by the names of her original, but for those that she lacks.
     pub fn inherit_names(&mut self, member: MemberId, original: MemberId, marks: &BTreeSet<u64>) {
         if let Some(Names(names)) = self.erasures.names.get(&original) {
             let names = names.iter().copied().filter(|name| !marks.contains(name)).collect();
@@ -220,7 +164,6 @@ impl Store {
         }
     }
 
-    /// What becomes of the summaries of a head that is replaced, unless they are an output's.
     pub fn fate_of_head(&self, head: &Version) -> Fate {
         // No later erasure would look for a name among its changes.
         match head.names_withdrawn && self.erasures.expired_head.as_ref() != head.summaries.first()
@@ -232,7 +175,6 @@ impl Store {
 }
 
 impl MetaState {
-    /// Follows a cold start. What an unfinished job was making may be committed in the history that is lost.
     pub fn spare_unfinished_work(&mut self) {
         let is_read =
             |store: &&Store| !self.replays(6) && self.first_reader(&store.dataset).is_some();
@@ -244,7 +186,6 @@ impl MetaState {
         }
     }
 
-    /// Follows a cold start, which an upgrade is too.
     pub fn keep_old_originals(&mut self) {
         let is_of_an_old_log = self.replays(6);
         for store in self.stores.values_mut().filter(|store| store.is_attached && !is_of_an_old_log)
@@ -255,8 +196,6 @@ impl MetaState {
         }
     }
 
-    /// Comes before and after a withdrawal that is made again because the log has lost it. Those who are in no output here would be
-    /// erased at once, though they may be in one of the lost history that nobody has removed.
     pub fn reprieve_recalled(&mut self, name: &str) {
         for store in self.stores.values_mut().filter(|store| store.dataset == name) {
             let leaving = store.without_kept(&store.held).union(&store.never_added());
@@ -264,8 +203,6 @@ impl MetaState {
         }
     }
 
-    /// Follows the readmissions among a worker's memos that the log has lost. She stays withdrawn here, but a later
-    /// output of that history may have her old members.
     pub fn reprieve_readmitted(&mut self, held: &[Memo]) {
         for memo in self.memos.forgotten(held) {
             let Fact::Consent { owner, dataset, label, files: None, .. } = memo.fact else {
@@ -282,7 +219,6 @@ impl MetaState {
         }
     }
 
-    /// Follows a user's own withdrawal of these labels.
     pub fn end_reprieves(&mut self, name: &str, labels: &[u64]) {
         let Some(entry) = self.datasets.get(name) else { return };
         for store in self.stores.values_mut().filter(|store| store.dataset == name) {
@@ -292,7 +228,6 @@ impl MetaState {
         self.erase_for(name);
     }
 
-    /// Follows the end of a job over a data set.
     pub fn end_in_stores(&mut self, name: &str, job: JobId, state: JobState) {
         let reader = self.first_reader(name);
         for store in self.stores.values_mut().filter(|store| store.dataset == name) {
@@ -305,8 +240,6 @@ impl MetaState {
         self.erase_for(name);
     }
 
-    /// Prepares a backup's stores to carry on, before its unfinished jobs are ended. Those may have committed in
-    /// the history that is lost, with members and batches that this one is about to let go of.
     pub fn restore_stores(&mut self) {
         self.spare_unfinished_work();
         for store in self.stores.values_mut().filter(|store| store.is_attached) {
@@ -318,7 +251,6 @@ impl MetaState {
         self.follow_lost_history();
     }
 
-    /// Has the stores spare what the outputs of a history may need that is lost for certain.
     pub fn follow_lost_history(&mut self) {
         for id in Vec::from_iter(self.stores.keys().copied()) {
             let reader = self.first_reader(&self.stores[&id].dataset);

@@ -1,6 +1,4 @@
 //! The stores that are yet to be filled with what an ordinary job has counted.
-//!
-//! A job's spec is emptied when it ends. So it is kept here, for a new leader to take the fill up again.
 
 use super::{cohort_of, dataset_of, may_write};
 use crate::protocol::{JobId, JobSpec, Reuse};
@@ -9,12 +7,10 @@ use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-/// The latest such job over each data set.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Fills(pub BTreeMap<String, (JobId, Arc<JobSpec>)>);
 
 impl MetaState {
-    /// Whether a later night is likely to gain if the store of this ordinary job is filled.
     pub fn is_worth_filling(&self, spec: &JobSpec) -> bool {
         let entry = dataset_of(spec).and_then(|name| self.datasets.get(name));
         cohort_of(spec).is_some_and(|cohort| cohort.is_worth_filling)
@@ -22,11 +18,6 @@ impl MetaState {
             && entry.is_some_and(|entry| may_write(spec, &entry.owner))
     }
 
-    pub fn fills(&self) -> impl Iterator<Item = &(JobId, Arc<JobSpec>)> {
-        self.fills.0.values()
-    }
-
-    /// An ordinary job is about to commit.
     pub fn note_fill(&mut self, job: JobId) {
         let Some(spec) = self.jobs.get(&job).map(|record| &record.spec) else { return };
         if let Some(name) =
@@ -36,14 +27,12 @@ impl MetaState {
         }
     }
 
-    /// Forgets the fill of a store that has got a head, or is about to be removed.
     pub fn end_fill(&mut self, store: super::StoreId) {
         if let Some(store) = self.stores.get(&store) {
             self.fills.0.retain(|_, (_, spec)| !store.serves(spec));
         }
     }
 
-    /// Forgets that of a data set or an output that has left the catalog.
     pub fn forget_fill(&mut self, name: &str) {
         self.fills.0.retain(|dataset, (job, _)| dataset != name && output_name(*job) != name);
     }

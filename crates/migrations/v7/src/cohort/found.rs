@@ -1,17 +1,4 @@
 //! Batches that were made in a history which the log has lost.
-//!
-//! A backup names the batches of its time. Those may have been merged or rewritten since, and then be gone.
-//! Their successors have the same members' records, and say so themselves, by a
-//! [label](crate::protocol::BatchLabel). So a restored store can take those in their place.
-//!
-//! Two histories may give one number to different members. Each member therefore has a *mark*, which stands for
-//! her file and for the very append that made her.
-//!
-//! Such a batch may also have members who were appended in the lost history. They are *forgotten*, and a newer backup
-//! needs them. So they stay in the store, under the marks that they had, until an operator purges.
-//!
-//! A member that was [carved](Store::to_carve) there has taken the place of her original, which is erased. She is
-//! taken in by her file's key, once the withdrawal has been made again.
 
 use super::{Batch, Fate, MemberKey, Store};
 use crate::hash_of;
@@ -23,11 +10,9 @@ use std::ops::Range;
 use std::sync::Arc;
 
 impl MemberKey {
-    /// That of a member who was appended in a lost history.
     pub const FORGOTTEN: MemberKey = MemberKey([0xff; 16]);
 }
 
-/// What the labels of found batches have said of the members that this log had never had.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Finds {
     pub marks: BTreeMap<MemberId, u64>,
@@ -36,7 +21,6 @@ pub struct Finds {
 }
 
 impl Batch {
-    /// The same blobs, from which these members are no longer read.
     pub fn without(&self, members: &Members) -> Arc<Batch> {
         let members = self.members.difference(members);
         let files = self.files().filter(|(member, _)| members.contains(*member));
@@ -46,41 +30,16 @@ impl Batch {
 }
 
 impl Store {
-    /// The members that it keeps only for a newer backup.
     pub fn forgotten(&self) -> &Members {
         &self.finds.forgotten
     }
 
-    /// The label for a batch of these members, whom it holds.
-    pub fn label(&self, members: &Members) -> BatchLabel {
-        let carved = self.keys(&members.intersection(self.carved()));
-        let carved = carved.into_iter().map(|(member, key)| (member, key.0));
-        let found = self.finds.carved.iter().filter(|(member, _)| members.contains(**member));
-        BatchLabel {
-            store: self.id.0,
-            marks: self.marks(members).into_values().collect(),
-            carved: carved.chain(found.map(|(member, key)| (*member, *key))).collect(),
-        }
-    }
-
-    /// The label for a batch that is carved for these files.
-    pub fn label_to_carve(&self, first: MemberId, files: &[MemberKey]) -> BatchLabel {
-        let carved = (first..).zip(files.iter().map(|key| key.0)).collect();
-        BatchLabel {
-            store: self.id.0,
-            marks: files.iter().copied().map(mark_of_carved).collect(),
-            carved,
-        }
-    }
-
-    /// The carved members of a batch for whose files it has yet to carve one.
     pub fn wanted_carved(&self, label: &BatchLabel) -> BTreeMap<MemberId, MemberKey> {
         let mut wanted = FxHashSet::from_iter(self.to_carve().map(|(key, _)| key));
         let carved = label.carved.iter().map(|(member, key)| (*member, MemberKey(*key)));
         carved.filter(|(member, key)| !self.used.contains(*member) && wanted.remove(key)).collect()
     }
 
-    /// The marks of those of these members that it holds.
     fn marks(&self, members: &Members) -> BTreeMap<MemberId, u64> {
         let append = |member| self.appends.range(..=member).next_back().map(|(_, blob)| blob.0);
         let keys = self.keys(members).into_iter();
@@ -98,7 +57,6 @@ impl Store {
         files.map(|(member, key)| (member, *key)).collect()
     }
 
-    /// Whether it holds or wants some of these members, and holds none under another mark.
     pub fn recognizes(&self, members: &Members, label: &BatchLabel) -> bool {
         let (own, marks) = (self.marks(members), &label.marks);
         let agrees = |(member, mark)| own.get(&member).is_none_or(|own| own == mark);
@@ -107,7 +65,6 @@ impl Store {
             && members.iter().zip(marks).all(agrees)
     }
 
-    /// Has these members read from this batch from now on. Returns the runs of the batches that are left without any.
     pub fn take_found(
         &mut self,
         members: &Members,
@@ -148,7 +105,6 @@ impl Store {
     }
 }
 
-/// A carve labels its batch before it knows that batch's first blob.
 fn mark_of_carved(key: MemberKey) -> u64 {
     hash_of(&key.0).id().0
 }

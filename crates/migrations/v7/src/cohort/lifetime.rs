@@ -1,12 +1,8 @@
 //! How a store follows its data set and its outputs, and when it lets go of things.
-//!
-//! A member that ceases to be current, and a version that ceases to be an output or the head, are first
-//! *released*. They stay so while any job over the data set that was accepted before is unfinished. A
-//! store whose data set is removed loses its head, and lives for as long as its versions do.
 
 use super::{Fate, MemberKey, Source, Store, StoreId, Version};
 use crate::MetaState;
-use crate::protocol::{BlobId, JobId, Members, Resource};
+use crate::protocol::{JobId, Members, Resource};
 use rustc_hash::FxHashSet;
 use serde::{Deserialize, Serialize};
 use std::ops::Range;
@@ -14,7 +10,6 @@ use std::sync::Arc;
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Released {
-    /// The last job that was accepted before.
     pub last_job: JobId,
     pub what: Release,
 }
@@ -54,7 +49,6 @@ impl Store {
 }
 
 impl MetaState {
-    /// Follows the latest edit of a data set, which can still be undone.
     pub fn edit_stores(&mut self, name: &str) {
         let is_of_an_old_log = self.replays(6);
         let Some(entry) = self.datasets.get(name) else { return };
@@ -77,7 +71,6 @@ impl MetaState {
         self.erase_for(name);
     }
 
-    /// Erases what a change to a data set's files has made due.
     pub fn erase_for(&mut self, name: &str) {
         let (mut runs, is_of_an_old_log) = (Vec::new(), self.replays(6));
         let awaited = self.awaited_carvings(name);
@@ -95,7 +88,6 @@ impl MetaState {
         }
     }
 
-    /// Follows any other change to its files.
     pub fn survey_stores(&mut self, name: &str) {
         let files = self.datasets.get(name).map(|entry| &entry.dataset.files[..]);
         let is_its = |store: &&mut Store| store.is_attached && store.dataset == name;
@@ -111,8 +103,6 @@ impl MetaState {
         self.erase_for(name);
     }
 
-    /// Follows the removal of a data set or an output. Returns whether it was a version, whose blobs are
-    /// its store's to dispose of.
     pub fn take_out_of_stores(&mut self, name: &str, fate: Fate) -> bool {
         self.survey_stores(name);
         self.forget_fill(name);
@@ -145,7 +135,6 @@ impl MetaState {
         }
     }
 
-    /// Lets go of all that is released, and that no unfinished job can have seen.
     pub fn settle_stores(&mut self) {
         let unsettled = self.stores.values().filter(|store| !store.released.is_empty());
         let reader =
@@ -164,17 +153,6 @@ impl MetaState {
                 }
             }
         }
-    }
-
-    /// The ids of the blobs that jobs on stores may have made of something that has been removed since, and
-    /// have not committed.
-    pub fn withdrawn_scratch(&self) -> impl Iterator<Item = Range<BlobId>> {
-        self.stores.values().flat_map(|store| store.traces.withdrawn())
-    }
-
-    /// Whether this is one of those.
-    pub fn is_withdrawn_scratch(&self, blob: BlobId) -> bool {
-        self.stores.values().any(|store| store.traces.is_withdrawn(blob))
     }
 
     pub fn dispose(&mut self, runs: Vec<Range<u64>>, fate: Fate) {

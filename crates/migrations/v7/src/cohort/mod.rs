@@ -1,12 +1,4 @@
 //! The [cohort stores](crate::protocol::CohortSpec) in the catalog.
-//!
-//! Whatever changes are proposed, and in whatever order, these hold:
-//!
-//! - Each member is in one batch at most, and its number is never used again.
-//! - Every member of a kept version, of the head, and of a file of the data set is in a batch.
-//! - What a store lets go of stays until the jobs over its data set that were accepted before have
-//!   ended. So a job may rely on any member or summary that it has seen, without pinning it.
-//! - When a member is erased, which takes a user's wish, every blob that was ever made of her counts as removed by a user.
 
 pub mod carving;
 pub mod changes;
@@ -15,12 +7,11 @@ pub mod files;
 pub mod fills;
 pub mod found;
 pub mod lifetime;
-pub mod remade;
 pub mod traces;
 
 pub use changes::{NewVersion, StoreChange};
 pub use erasure::Names;
-pub use files::{Coverage, MemberKey};
+pub use files::MemberKey;
 pub use fills::Fills;
 pub use traces::Fate;
 pub use traces::Source;
@@ -29,16 +20,14 @@ use crate::MetaState;
 use crate::protocol::encoding::since;
 use crate::protocol::{
     BasePart, BlobId, CohortSpec, CohortUse, ContentHash, DataFile, Input, JobId, JobSpec,
-    MemberId, Members, Partition, PartitionBounds, Resource,
+    MemberId, Members, PartitionBounds, Resource,
 };
 use serde::{Deserialize, Serialize};
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 
-/// How many stores a data set may have.
 pub const MAX_STORES: usize = 4;
 
-/// A store's number, which no other ever has.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct StoreId(pub u64);
 
@@ -48,19 +37,14 @@ impl std::fmt::Display for StoreId {
     }
 }
 
-/// A batch is known by its first blob.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct BatchId(pub BlobId);
 
-/// The records of some members.
 #[derive(Debug, PartialEq, Serialize, Deserialize)]
 pub struct Batch {
     pub members: Members,
-    /// One for each range.
     pub blobs: Vec<BasePart>,
-    /// The size of those together.
     pub bytes: u64,
-    /// The file of each member, in order.
     pub files: Vec<MemberKey>,
 }
 
@@ -69,80 +53,57 @@ impl Batch {
         BatchId(self.blobs[0].blob)
     }
 
-    /// Each member, with its file.
     pub fn files(&self) -> impl Iterator<Item = (MemberId, &MemberKey)> {
         self.members.iter().zip(&self.files)
     }
 }
 
-/// Some members, and what their records add up to.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Version {
-    /// The user's job that made it, or that made the head with the same members and remarks which it has replaced.
     pub job: Option<JobId>,
-    /// The ordinary job whose output has the same rows, if it is the head that a fill has made.
     pub twin: Option<JobId>,
     pub members: Members,
-    /// The `CohortSpec::summary_key` of the job that made it.
     pub summary_key: ContentHash,
-    /// A hash of that job's `CohortSpec::remarks`.
     pub remarks: ContentHash,
-    /// One for each range.
     pub summaries: Vec<BasePart>,
-    /// Whether its [changes](crate::protocol::Changes) may name a label that was withdrawn.
     pub names_withdrawn: bool,
-    /// The members of the labels that its changes call added or changed.
     pub fresh: Members,
 }
 
-/// Where a range's blobs were last known to be.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Placement {
-    /// The workers that are to have all of them.
     pub homes: Vec<String>,
-    /// Any others that have some.
     pub others: Vec<String>,
 }
 
-/// The records of one data set's files, as jobs of one kind and [key](CohortSpec::key) map them.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Store {
     pub id: StoreId,
     pub dataset: String,
     pub owner: String,
     pub ranges: Arc<PartitionBounds>,
-    /// What internal jobs are made from: the spec of the latest job that wrote here, without what
-    /// concerned only its own input.
     pub spec: Arc<JobSpec>,
-    /// One for each range.
     pub placements: Vec<Placement>,
-    /// The members whose files gave no records.
     pub blank: Members,
-    /// Whether its data set still exists. A later one of the same name has stores of its own.
     pub is_attached: bool,
     pub batches: Vec<Arc<Batch>>,
-    /// The members of those.
     pub held: Members,
-    /// The members that have ever been in a batch.
     pub used: Members,
     pub next_member: MemberId,
     pub files: files::Files,
     pub head: Option<Arc<Version>>,
     pub versions: BTreeMap<JobId, Arc<Version>>,
-    /// The user of each of those that is neither the owner's nor an operator's.
     pub readers: BTreeMap<JobId, String>,
     pub released: VecDeque<lifetime::Released>,
     pub traces: traces::Traces,
     #[serde(with = "since::Field::<7>")]
     pub erasures: erasure::Erasures,
-    /// The first blob of each append since version 7, by its first member.
     #[serde(with = "since::Field::<7>")]
     pub appends: BTreeMap<MemberId, BlobId>,
     #[serde(with = "since::Field::<7>")]
     pub carvings: carving::Carvings,
     #[serde(with = "since::Field::<7>")]
     pub finds: found::Finds,
-    /// The members that are [to be made again](StoreChange::Renew).
     #[serde(with = "since::Field::<7>")]
     pub to_renew: Members,
 }
@@ -156,76 +117,39 @@ impl Store {
         self.is_attached
     }
 
-    /// The latest version that the owner or an operator has made.
-    pub fn head(&self) -> Option<&Arc<Version>> {
-        self.head.as_ref()
-    }
-
-    /// The versions that are kept as outputs.
     pub fn versions(&self) -> &BTreeMap<JobId, Arc<Version>> {
         &self.versions
     }
 
-    /// The versions whose summaries a job may bring up to date: the head, and then the newest first.
-    ///
-    /// Nothing proves that a job's keys stand for its options. So only a reader herself builds on hers.
-    pub fn trusted_by(&self, spec: &JobSpec) -> impl Iterator<Item = &Arc<Version>> {
-        let is_own = |reader: &String| *reader == spec.user && !may_write(spec, &self.owner);
-        let trusted =
-            self.versions.iter().filter(move |(job, _)| self.readers.get(job).is_none_or(is_own));
-        self.head.iter().chain(trusted.rev().map(|(_, version)| version))
-    }
-
-    /// Every version whose summaries must be kept. One may come twice.
     pub fn kept_versions(&self) -> impl Iterator<Item = &Arc<Version>> {
         let released = self.released.iter().filter_map(|released| released.version());
         self.head.iter().chain(self.versions.values()).chain(released)
     }
 
-    /// The batches, the oldest first. A merge takes the place of the oldest that it replaces.
     pub fn batches(&self) -> &[Arc<Batch>] {
         &self.batches
     }
 
-    /// The members that are in a batch.
     pub fn held(&self) -> &Members {
         &self.held
     }
 
-    pub fn has_erased(&self) -> bool {
-        self.used != self.held
-    }
-
-    /// The members of the files that the data set has now.
     pub fn current(&self) -> &Members {
         self.files.current()
-    }
-
-    /// The log has given out no member from this one on.
-    pub fn next_member(&self) -> MemberId {
-        self.next_member
     }
 
     pub fn member_of(&self, file: &DataFile) -> Option<MemberId> {
         self.files.member_of(file)
     }
 
-    /// How many of the data set's files have no member.
     pub fn lacking_files(&self) -> usize {
         self.files.lacking()
     }
 
-    /// The batches that have any of these members.
     pub fn batches_of<'a>(&'a self, members: &Members) -> impl Iterator<Item = &'a Arc<Batch>> {
         self.batches.iter().filter(move |batch| batch.members.intersects(members))
     }
 
-    /// A range's blob of each of those.
-    pub fn blobs_of(&self, members: &Members, range: Partition) -> Vec<BasePart> {
-        self.batches_of(members).map(|batch| batch.blobs[range as usize]).collect()
-    }
-
-    /// The members that a merge may leave out.
     pub fn unneeded(&self) -> Members {
         let released = self.released.iter().map(|released| released.members());
         let heads = self.head.iter().map(|head| &head.members);
@@ -235,36 +159,15 @@ impl Store {
         })
     }
 
-    /// Whether only the jobs that are still running keep some member from being erased.
-    pub fn keeps_members_for_jobs(&self) -> bool {
-        self.released.iter().any(|released| !self.without_kept(released.members()).is_empty())
-    }
-
-    /// How many files it remembers: its members, and those of the appends that were never committed.
-    pub fn remembered_files(&self) -> usize {
-        self.held.len() + self.traces.sources()
-    }
-
-    /// Whether only the head keeps somebody, or her name, from being erased.
-    pub fn head_is_stale(&self) -> bool {
-        self.head.as_ref().is_some_and(|head| {
-            !self.versions.values().rev().any(|version| version.is(head))
-                && (head.names_withdrawn || !self.without_kept(&head.members).is_empty())
-        })
-    }
-
-    /// Those of some members that neither the data set nor an output has.
     fn without_kept(&self, members: &Members) -> Members {
         let left = members.difference(self.current());
         self.versions.values().fold(left, |left, version| left.difference(&version.members))
     }
 
-    /// Whether a job makes just the records that it has, and so could add to it.
     pub fn is_made_by(&self, spec: &JobSpec) -> bool {
         self.has_key(spec, cohort_of(spec).map(|cohort| cohort.key))
     }
 
-    /// Whether it has more records than a job needs.
     pub fn is_wider_than(&self, spec: &JobSpec) -> bool {
         self.has_key(spec, cohort_of(spec).and_then(|cohort| cohort.wider_key))
     }
@@ -276,25 +179,17 @@ impl Store {
             && key == cohort_of(&self.spec).map(|cohort| cohort.key)
     }
 
-    /// A job that tells its changes keeps to its own store, since it must be able to add files.
     fn serves(&self, spec: &JobSpec) -> bool {
         self.is_made_by(spec) || spec.changes.is_none() && self.is_wider_than(spec)
-    }
-
-    /// Whether a job may add files to it, and move its head.
-    pub fn is_written_by(&self, spec: &JobSpec) -> bool {
-        self.is_made_by(spec) && may_write(spec, &self.owner)
     }
 }
 
 impl Version {
-    /// Whether the two are one. No blob is in two versions.
     pub fn is(&self, other: &Version) -> bool {
         self.summaries.first() == other.summaries.first()
     }
 }
 
-/// Whether the job is that of the data set's owner, or of an operator.
 pub fn may_write(spec: &JobSpec, owner: &str) -> bool {
     spec.program.folders.is_none() || spec.user == owner
 }
@@ -308,7 +203,6 @@ fn dataset_of(spec: &JobSpec) -> Option<&String> {
 }
 
 impl MetaState {
-    /// The store that a job could use: its own, or else a wider one.
     pub fn store_for(&self, spec: &JobSpec) -> Option<&Store> {
         let stores = self.stores.values().filter(|store| store.serves(spec));
         stores.max_by_key(|store| store.is_made_by(spec))
@@ -318,17 +212,10 @@ impl MetaState {
         self.stores.values().filter(move |store| store.is_attached && store.dataset == dataset)
     }
 
-    /// A job's output, if that is a version and is kept.
     pub fn version_of(&self, job: JobId) -> Option<(&Store, &Arc<Version>)> {
         self.stores.values().find_map(|store| Some((store, store.versions.get(&job)?)))
     }
 
-    /// The entry of this name, unless it is a version, whose blobs are its store's.
-    pub fn plain_entry(&self, name: &str) -> Option<&crate::Entry> {
-        self.datasets.get(name).filter(|_| self.version_named(name).is_none())
-    }
-
-    /// The version that is the output of this name.
     pub fn version_named(&self, name: &str) -> Option<(&Store, &Arc<Version>)> {
         if let Resource::Job(job) = Resource::in_catalog(name) {
             self.version_of(job)

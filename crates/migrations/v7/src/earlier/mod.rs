@@ -1,13 +1,8 @@
-//! Reads what versions 3 to 6 stored: logs, snapshots, backups and workers' files.
+//! Reads logs, snapshots, backups and workers' files of versions 3 to 7.
 //!
-//! The live types describe version 6. Older bytes are decoded into *frozen* types, which never change, and `Migrate` turns each of those
-//! into its live counterpart. So the live types need not remember their past. A type that has not
-//! changed since is not copied: the frozen ones name the live one. The test `golden` pins all that
-//! old bytes pass through, and fails if such a type changes. Freeze it here first.
-//!
-//! An old log must also lead to the state that it led to then. Where a rule has changed,
-//! `MetaState::apply` asks `MetaState::replays` whether the entry was written under the old one.
-//! Hashes that are stored must stay as they were too, and `hashes` takes those.
+//! The crate's types describe versions 6 and 7. Older bytes are decoded into the types of this module, and `Migrate`
+//! turns each into its successor, which is called "live" here. Where a rule has changed, `MetaState::apply` asks
+//! `MetaState::replays` whether the entry was written under the old one.
 
 pub mod changes;
 pub mod data;

@@ -2,207 +2,33 @@
 //! labels or all of its files. It is judged just before the commit, on a cluster as on one machine.
 
 use serde::{Deserialize, Serialize};
-use std::collections::{BTreeMap, BTreeSet, HashSet};
+use std::collections::{BTreeMap, BTreeSet};
 
-/// All that is to be judged.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Cautions {
-    /// What the user is told in any case.
     pub warnings: Vec<String>,
-    /// Lists of labels that the options have.
     pub rosters: Vec<Roster>,
-    /// Paths by which the options name input files. Each matches the files that it is a [tail](tails)
-    /// of. A data set drops the folders above its files, so a path may have missed one of those.
     pub paths: BTreeSet<String>,
-    /// The warning for those that match no file.
     pub if_unmatched: String,
-    /// Names that the options expect in the input, by the hash with which a mapper marks each.
     pub marks: BTreeMap<u64, String>,
-    /// The warning for those that no mapper has marked.
     pub if_unmarked: String,
-    /// If present, those two warnings fail the job, and this says what to do. A path of a file that
-    /// was dropped from its data set is known to be meant, and fails nothing.
     pub unless_meant: Option<String>,
 }
 
-/// A list of labels, and what to say if they are not the job's. An empty text says nothing.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Roster {
-    /// The labels.
     pub labels: BTreeSet<String>,
-    /// Why the job fails if it has none of them.
     pub if_none: String,
-    /// The warning for labels that only the job has.
     pub if_unlisted: String,
-    /// The warning for labels that only the list has.
     pub if_absent: String,
-    /// Whether those two warnings fail the job.
     pub needs_all: bool,
 }
 
-impl Cautions {
-    /// The most that a client may send.
-    pub const MAX_BYTES: usize = 32 << 20;
-    const MAX_TEXTS: usize = 8;
-    const MAX_QUOTED_LETTERS: usize = 400;
-
-    /// Whether it is of a size that the leader takes.
-    pub fn is_plausible(&self) -> bool {
-        let labels = self.rosters.iter().flat_map(|roster| &roster.labels);
-        let texts =
-            self.rosters.iter().flat_map(|it| [&it.if_none, &it.if_unlisted, &it.if_absent]);
-        let all = labels.chain(texts).chain(&self.warnings).chain(&self.paths);
-        let all = all.chain(self.marks.values()).chain([&self.if_unmatched, &self.if_unmarked]);
-        let all = all.chain(&self.unless_meant);
-        self.warnings.len() + self.rosters.len() <= Cautions::MAX_TEXTS
-            && all.map(|text| text.len() + 1).sum::<usize>() + 8 * self.marks.len()
-                <= Cautions::MAX_BYTES
-    }
-
-    /// The warnings for a job that has these labels, marks and files, or why it must fail. `dropped`
-    /// has the `name_hash` of the paths of the files that its data sets have dropped.
-    pub fn judge<'a>(
-        &self,
-        labels: &BTreeSet<String>,
-        marks: &BTreeSet<u64>,
-        files: impl Iterator<Item = &'a str> + Clone,
-        dropped: &HashSet<u64>,
-    ) -> Result<Vec<String>, String> {
-        let unmatched = self.check_paths(files, dropped)?;
-        let unmarked = self.marks.iter().filter(|(mark, _)| !marks.contains(mark));
-        let unmarked = BTreeSet::from_iter(unmarked.map(|(_, name)| name));
-        let unmarked = about(&self.if_unmarked, unmarked.into_iter());
-        if let Some(advice) = &self.unless_meant {
-            let missing = unmatched.iter().filter(|path| !dropped.contains(&name_hash(path)));
-            if let Some(problem) = about(&self.if_unmatched, missing.copied()).or(unmarked.clone())
-            {
-                return Err(format!("{problem}; {}", quoted(advice)));
-            }
-        }
-        let mut warnings = Vec::new();
-        for Roster { labels: listed, if_none, if_unlisted, if_absent, needs_all } in &self.rosters {
-            if let Some(reason) =
-                about(if_none, labels.iter()).filter(|_| listed.is_disjoint(labels))
-            {
-                return Err(reason);
-            }
-            let unlisted = about(if_unlisted, labels.difference(listed));
-            for warning in unlisted.into_iter().chain(about(if_absent, listed.difference(labels))) {
-                if *needs_all {
-                    return Err(warning);
-                }
-                warnings.push(warning);
-            }
-        }
-        warnings.extend(about(&self.if_unmatched, unmatched.into_iter()));
-        warnings.extend(unmarked);
-        warnings.extend(self.warnings.iter().map(|it| quoted(it)));
-        Ok(warnings)
-    }
-
-    /// Forgets the paths that match one of these files, which must be all of the job's. The leader then
-    /// need not hear of them.
-    pub fn settle_paths<'a>(
-        &mut self,
-        files: impl Iterator<Item = &'a str> + Clone,
-    ) -> Result<(), String> {
-        self.paths = self.check_paths(files, &HashSet::new())?.into_iter().cloned().collect();
-        Ok(())
-    }
-
-    /// The paths that match no file. Fails if one of them ends with a file's whole name, or if one is
-    /// the best match of two files, or of one and a dropped one: tomorrow's `barcode01.bam` may be another person's.
-    fn check_paths<'a>(
-        &self,
-        files: impl Iterator<Item = &'a str> + Clone,
-        dropped: &HashSet<u64>,
-    ) -> Result<Vec<&String>, String> {
-        if self.paths.is_empty() {
-            return Ok(Vec::new());
-        }
-        let was_dropped = |path: &str| dropped.contains(&name_hash(path));
-        let mut taken = BTreeMap::new();
-        for file in files.clone() {
-            let Some(path) = tails(file).find(|tail| self.paths.contains(*tail)) else { continue };
-            // A file that has a dropped one's whole name is its replacement.
-            let former = (was_dropped(path) && !was_dropped(file)).then_some("a dropped file");
-            if let Some(other) = taken.insert(path, file).or(former) {
-                let [path, other, file] = [path, other, file].map(quoted);
-                return Err(format!(
-                    "the sample sheet names {path}, which is both {other} and {file}; give each a line of \
-                     its own, with enough of its path to tell them apart, or rename one"
-                ));
-            }
-        }
-        let names = HashSet::<_>::from_iter(files.clone());
-        let matched = HashSet::<_>::from_iter(files.flat_map(tails));
-        let unmatched =
-            Vec::from_iter(self.paths.iter().filter(|it| !matched.contains(it.as_str())));
-        let doubtful = unmatched
-            .iter()
-            .filter(|path| !was_dropped(path))
-            .find_map(|path| Some((*path, tails(path).skip(1).find(|tail| names.contains(tail))?)));
-        doubtful.map_or(Ok(unmatched), |(path, name)| {
-            let (path, name) = (quoted(path), quoted(name));
-            Err(format!(
-                "{name}: the sample sheet names {path}, which may or may not be this file; \
-                 name it as `sluice data ls` does, or leave that path out"
-            ))
-        })
-    }
-}
-
-/// What a job's tasks have had to tell its user. Every task may have something, so few are kept.
-#[derive(Debug, Default)]
-pub struct TaskWarnings {
-    pub first: Vec<String>,
-    pub further: u64,
-}
-
-impl TaskWarnings {
-    /// A longer warning is cut short.
-    pub const MAX_LETTERS: usize = 600;
-    const KEPT: usize = 5;
-
-    /// Takes in one more.
-    pub fn add(&mut self, warning: &str) {
-        match self.first.len() < Self::KEPT {
-            true => self.first.push(warning.chars().take(Self::MAX_LETTERS).collect()),
-            false => self.further += 1,
-        }
-    }
-
-    /// The warnings for the job's report.
-    pub fn lines(&self) -> impl Iterator<Item = String> {
-        let further = format!("the job's tasks gave {} more warnings", self.further);
-        self.first.iter().cloned().chain((self.further > 0).then_some(further))
-    }
-}
-
-/// A hash by which a name can be recognized without being kept.
 pub fn name_hash(name: &str) -> u64 {
     let hash = blake3::hash(name.as_bytes());
     u64::from_le_bytes(*hash.as_bytes().first_chunk().expect("it has 32 bytes"))
 }
 
-/// A path, and what follows each of its slashes.
 pub fn tails(path: &str) -> impl Iterator<Item = &str> {
     std::iter::once(path).chain(path.match_indices('/').map(|(at, _)| &path[at + 1..]))
-}
-
-/// A text and the first few of some labels, if there are both.
-fn about<'a>(text: &str, mut labels: impl Iterator<Item = &'a String>) -> Option<String> {
-    let first = Vec::from_iter(labels.by_ref().take(20).map(|label| quoted(label)));
-    let more = match labels.count() {
-        0 => String::new(),
-        more => format!(" and {more} more"),
-    };
-    let is_due = !text.is_empty() && !first.is_empty();
-    is_due.then(|| format!("{}: {}{more}", quoted(text), first.join(", ")))
-}
-
-/// A client's text, made short and safe to print.
-pub fn quoted(text: &str) -> String {
-    let printable = |letter: char| if letter.is_control() { '?' } else { letter };
-    text.chars().take(Cautions::MAX_QUOTED_LETTERS).map(printable).collect()
 }

@@ -1,292 +1,47 @@
 //! The cohort store, by which a job over a growing data set costs only what its new files cost.
-//!
-//! The store keeps the records that a job's map has made of each file. A file, under the labels that
-//! it was mapped with, is a *member*. The keys are divided once and for all into *ranges*, and a
-//! *batch* has the records of some members, in one blob for each range. A *version* is a set of
-//! members, and for each range a *summary* of their records. It stands for the job's whole output,
-//! whose cells are made from the records when somebody asks.
-//!
-//! ```text
-//! new files ─map─► ══ shuffle ══► Append ─► batch ─┐
-//!                                  earlier batches ─┼─► Review, then Summarize ─► version
-//!                                  earlier summary ─┘
-//! ```
-//!
-//! All blobs of a range lie on the same workers, so only the first of these steps crosses the switch.
-//! The range `LEDGER` has no keys of the job's. It has one record about each member instead.
 
-use crate::protocol::{
-    BasePart, ContentHash, JobId, MemberId, Members, Partition, PartitionBounds, name_hash,
-};
+use crate::protocol::{ContentHash, JobId, MemberId, PartitionBounds};
 use serde::{Deserialize, Serialize};
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
-/// The first range of every store.
-pub const LEDGER: Partition = 0;
-
-/// Whether a job's options let it use a cohort store.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub enum CohortUse {
-    /// No job of its kind does.
     #[default]
     Never,
-    /// These options do not, for this reason.
     Unfit(String),
-    /// They do.
     Fit(Arc<CohortSpec>),
 }
 
-/// What the leader must know of a job in order to run it on a store.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct CohortSpec {
-    /// Stands for all that a file's records depend on, besides its content and its labels. Jobs of
-    /// one kind share a data set's store if they have the same key, whatever their revisions.
     pub key: ContentHash,
-    /// The key of a store whose records include all of this job's. It may read that one, but adds nothing to it.
     pub wider_key: Option<ContentHash>,
-    /// Stands for whatever else a summary depends on. One can be brought up to date only by a job
-    /// that has the same.
     pub summary_key: ContentHash,
-    /// The ascending groups at which a new store is divided.
     pub grid: Vec<Vec<u8>>,
-    /// Whether later jobs are likely to have this key, so that a store is worth filling unasked.
     pub is_worth_filling: bool,
-    /// What neither key stands for, and yet can change a label's results.
     pub remarks: Arc<Remarks>,
 }
 
-/// What a job's options say of single labels, such as a sample's sex. A label has [changed](Changes)
-/// if that has. Each remark is kept with the hashes of its labels.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Remarks(pub BTreeMap<String, BTreeSet<u64>>);
 
-impl Remarks {
-    /// Records the one remark on a label.
-    pub fn add(&mut self, label: &str, remark: &str) {
-        self.0.entry(remark.into()).or_default().insert(name_hash(label));
-    }
-
-    /// Tells of each label whether the two say different things of her.
-    pub fn differences(&self, other: &Remarks) -> impl Fn(&str) -> bool + use<> {
-        let (none, mut labels) = (BTreeSet::new(), BTreeSet::<u64>::new());
-        for remark in BTreeSet::from_iter(self.0.keys().chain(other.0.keys())) {
-            let [ours, theirs] = [self, other].map(|all| all.0.get(remark).unwrap_or(&none));
-            labels.extend(ours.symmetric_difference(theirs));
-        }
-        move |label| !labels.is_empty() && labels.contains(&name_hash(label))
-    }
-}
-
 impl CohortSpec {
-    /// The ranges of a new store. Only the empty key lies in the `LEDGER`.
     pub fn ranges(&self) -> PartitionBounds {
         PartitionBounds([vec![0]].into_iter().chain(self.grid.iter().cloned()).collect())
     }
 }
 
-/// The earlier job since which a job is to tell what has changed.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Since {
-    /// The last one over this data set, with the same options, whose changes the user has had delivered.
-    /// Until there is one, the last whose whole output she has had will do.
     LastDelivered,
-    /// This one.
     Job(JobId),
-    /// None, so that every label is new.
     Start,
 }
 
-/// A file that joins a store.
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-pub struct Member {
-    /// Its number there.
-    pub id: MemberId,
-    /// Stands for its name, its content and its `Labelling`(crate::protocol::Labelling). A label's *digest* is
-    /// the wrapping sum of these over her files, and she has changed if that has.
-    pub identity: u64,
-    /// The labels that it has given.
-    pub labels: BTreeSet<String>,
-}
-
-/// Some labels of a version. They are named by their members, which takes far less room.
-#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
-pub struct Subset {
-    /// Every member that has any of them.
-    pub members: Members,
-    /// The labels of those members that are not meant.
-    pub except: BTreeSet<String>,
-}
-
-impl From<Members> for Subset {
-    fn from(members: Members) -> Subset {
-        Subset { members, except: BTreeSet::new() }
-    }
-}
-
-/// How the labels of a version differ from those of an earlier job.
-#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
-pub struct Changes {
-    /// That job. Without one, every label is new.
-    pub since: Option<JobId>,
-    /// The labels that it lacked, in ascending order.
-    pub added: Vec<String>,
-    /// Those that it had from other files, or with other `Remarks`.
-    pub changed: Vec<String>,
-    /// Those that only it had.
-    pub withdrawn: Vec<String>,
-}
-
-/// What the `Changes` of a version are counted from.
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-pub enum Baseline {
-    /// There is no earlier job.
-    Empty,
-    /// This job's version of the same store, which has these members. If it had other remarks, the
-    /// summary of its ledger tells them.
-    Version(JobId, Members, Option<BasePart>),
-    /// This job's output, whose labels have these [digests](Member::identity) and remarks.
-    Output(JobId, Arc<BTreeMap<String, u64>>, Arc<Remarks>),
-    /// This job's version of another store of the data set. These are the ledger's blobs of its batches, and then its summary.
-    Wider(JobId, Vec<BasePart>),
-    /// A version of the same store, whose output has been removed.
-    Remembered {
-        /// Its job.
-        job: JobId,
-        /// Those of its members that no withdrawal has taken.
-        members: Members,
-        /// The labels of each of the others, and the member that its file has again after a readmission.
-        former: Vec<(Vec<String>, Option<MemberId>)>,
-        /// Its remarks, if they were others.
-        remarks: Option<Arc<Remarks>>,
-    },
-}
-
-/// What a reduce does in a job that works on a store. Each makes one blob of one range.
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-pub struct CohortTask {
-    /// What to make.
-    pub step: CohortStep,
-    /// The range's blob of each batch that has a member which the step reads. They are in the worker's
-    /// store. The result is the same to the byte however the members are divided among them.
-    pub batches: Vec<BasePart>,
-}
-
-/// The kinds of `CohortTask`. Only the first has any segments.
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-pub enum CohortStep {
-    /// Make a batch of the job's files, which become these members, in order. Their ids ascend.
-    Append(Arc<Vec<Member>>),
-    /// Make one batch of these members, and leave out all others.
-    Merge(Members, BatchLabel),
-    /// Make a batch with a copy of each of these members that lacks the job's withdrawn labels. The copies are
-    /// numbered from this one on, and the label has their files' keys. Only the `LEDGER` can tell which labels are
-    /// kept. Its task reports them, and the others are given them.
-    Carve(Members, MemberId, BatchLabel, Option<KeptLabels>),
-    /// Judge a version as a whole, report a `Review`, and make the summary of the `LEDGER`.
-    Review(ReviewOrder),
-    /// Make the summary of any other range.
-    Summarize(SummaryOrder),
-}
-
-/// What each blob of a merged or carved batch says of itself, so that a catalog which has never had it can take it in.
-/// This is a stored format.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct BatchLabel {
-    /// The number of its store.
     pub store: u64,
-    /// For each member, what tells her from one that another history has given the same number.
     pub marks: Vec<u64>,
-    /// The members that were [carved](CohortStep::Carve), each with the key of her file.
     pub carved: Vec<(MemberId, [u8; 16])>,
-}
-
-/// A blob that has a `BatchLabel`.
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-pub struct LabelledBlob {
-    /// The blob.
-    pub part: BasePart,
-    /// Its range.
-    pub range: Partition,
-    /// The members of its batch.
-    pub members: Members,
-    /// A hash of those and of the label, which all blobs of the batch share.
-    pub batch: ContentHash,
-    /// The label. Its lists are told only for the `LEDGER`.
-    pub label: BatchLabel,
-}
-
-/// A `CohortStep::Review`. It reads all members that it names.
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-pub struct ReviewOrder {
-    /// The members of the new version.
-    pub members: Members,
-    /// Those of the version whose summaries are to be brought up to date, if any are.
-    pub earlier: Members,
-    /// Present if the job is to tell its changes.
-    pub baseline: Option<Baseline>,
-    /// The paths that the data set has dropped, as `Cautions::judge`(crate::protocol::Cautions::judge) takes them.
-    pub dropped: Vec<u64>,
-}
-
-impl ReviewOrder {
-    /// The baseline's blobs, which it reads before the batches. They are in the worker's store.
-    pub fn baseline_blobs(&self) -> &[BasePart] {
-        match &self.baseline {
-            Some(Baseline::Version(.., summary)) => summary.as_slice(),
-            Some(Baseline::Wider(_, blobs)) => blobs,
-            Some(Baseline::Empty | Baseline::Output(..) | Baseline::Remembered { .. }) | None => {
-                &[]
-            }
-        }
-    }
-}
-
-/// A `CohortStep::Summarize`. It reads the members of `touched` and of `fresh`.
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-pub struct SummaryOrder {
-    /// The members of the new version.
-    pub members: Members,
-    /// Those of their labels that it leaves out.
-    pub except: BTreeSet<String>,
-    /// The summary to bring up to date, which is in the worker's store.
-    pub earlier: Option<BasePart>,
-    /// The `Findings::touched`.
-    pub touched: Subset,
-    /// The `Findings::fresh`.
-    pub fresh: Option<Subset>,
-}
-
-/// What a `CohortStep::Review` has found. If the version must be refused, the task fails instead.
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-pub enum Review {
-    /// This job would give these members' files other labels, so it needs new members for them. The
-    /// task's blob is of no use.
-    Relabelled(Members),
-    /// The version is sound.
-    Sound(Box<Findings>),
-    /// What a `CohortStep::Carve` has found.
-    Carved(KeptLabels),
-}
-
-/// For each member that is carved, in order, the labels that have nothing of a withdrawn person.
-pub type KeptLabels = Vec<Vec<String>>;
-
-/// What is known of a sound version.
-#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
-pub struct Findings {
-    /// All that the version has, if its job [chooses](crate::protocol::LabelRules::is_subset) some labels.
-    pub chosen: Option<Subset>,
-    /// The labels that have other members than in the earlier version, by their members in both.
-    pub touched: Subset,
-    /// The labels that were added or have changed since the baseline, if there is one.
-    pub fresh: Option<Subset>,
-    /// How many labels it has.
-    pub labels: u64,
-    /// How many of those are not touched.
-    pub settled_labels: u64,
-    /// The sums of its members' counters, for the job's report.
-    pub counters: BTreeMap<String, u64>,
-    /// What the job's [cautions](crate::protocol::Cautions) have to say.
-    pub warnings: Vec<String>,
 }

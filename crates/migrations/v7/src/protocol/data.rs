@@ -6,132 +6,71 @@ use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
 use std::ops::Range;
 
-/// A named set of files. No file ever changes, but the set can be [edited](crate::protocol::Edit).
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Dataset {
-    /// Its name in the catalog. The output of job 7 is `job-7`.
     pub name: String,
-    /// Its files. An output has one for each partition, in key order.
     pub files: Vec<DataFile>,
-    /// How many machines must hold each of its blocks.
     pub copies: Copies,
 }
 
-/// How many machines hold each blob.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Copies {
-    /// Two before it is confirmed, and a third afterwards if the cluster has a third machine.
     #[default]
     Default,
-    /// So many, before it is confirmed and from then on.
     Exactly(u8),
 }
 
 impl Copies {
-    /// The fewest that can be asked for. They survive the loss of one machine.
     pub const MIN: u8 = 2;
-    /// The most that can be asked for. They survive the loss of two machines at once.
     pub const MAX: u8 = 3;
 
-    /// How many must be synced before an upload or a commit is confirmed.
     pub fn confirmed_at(self) -> u8 {
         match self {
             Copies::Default => Copies::MIN,
             Copies::Exactly(count) => count,
         }
     }
-
-    /// How many are kept in a cluster of so many machines.
-    pub fn kept_on(self, machines: u32) -> u8 {
-        match self {
-            Copies::Default if machines >= Copies::MAX.into() => Copies::MAX,
-            _ => self.confirmed_at(),
-        }
-    }
 }
 
-/// One file of input or output.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct DataFile {
-    /// What jobs and error messages call it.
     pub name: String,
-    /// Its length.
     pub bytes: u64,
-    /// The hash of its content, however it is stored. One that was adopted without being read has
-    /// none. A file on shared storage has one only if its client has hashed it.
     pub hash: Option<ContentHash>,
-    /// Where its bytes lie.
     pub location: Location,
-    /// Its further copies, if it was adopted lazily and they are not known to be equal.
     #[serde(default)]
     pub unproved: Unproved,
-    /// Which file each adopted copy is, by its worker. That of a shared file, or of the one that
-    /// an upload was read from, is under `FileId::CLIENT`. A [standby](DataFile::is_standby) has none.
     #[serde(default)]
     pub ids: BTreeMap<String, FileId>,
-    /// Whether an operator has adopted it. If not, analysts read its adopted copies only while their
-    /// folders are shared with the data set's owner.
     #[serde(default)]
     pub by_operator: bool,
-    /// Whose records it has.
     #[serde(default)]
     pub labels: crate::protocol::FileLabels,
 }
 
-/// What tells one file of a machine from another, whatever they are called.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct FileId {
-    /// Its [machine](FileId::machine), if a worker has found it.
     pub machine: Option<u64>,
-    /// The number of its file system, which may change when that is mounted again.
     pub device: u64,
-    /// Its number there.
     pub inode: u64,
-    /// When the inode was made, if the file system says.
     pub born_ns: Option<i64>,
-    /// Its path without links, if it is listed under another. An adopted copy is listed under that one, and
-    /// has here the path that its user knows, if that goes through a link.
     pub real_path: Option<String>,
 }
 
 impl FileId {
-    /// Stands in for a worker's name, for a file that a client has listed.
     pub const CLIENT: &str = "";
-
-    /// What stands for the machine of this name.
-    pub fn machine(name: &str) -> u64 {
-        ContentHash::of(name.as_bytes()).id().0
-    }
-
-    /// That of a file on this machine.
-    pub fn of(machine: Option<u64>, file: &std::fs::Metadata) -> FileId {
-        use std::os::unix::fs::MetadataExt;
-        let born = file.created().ok().and_then(|it| it.duration_since(std::time::UNIX_EPOCH).ok());
-        let born_ns = born.and_then(|it| i64::try_from(it.as_nanos()).ok()).filter(|it| *it > 0);
-        FileId { machine, device: file.dev(), inode: file.ino(), born_ns, real_path: None }
-    }
 }
 
-/// The copies of an adopted file that are not proved to have its [hash](DataFile::hash).
-///
-/// The first copy to be hashed gives the file its hash. It and each copy that turns out equal move
-/// to the file's `Location`. Until then a job may read a copy only if it reads no other.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Unproved {
-    /// The copies that have yet to be hashed, with their workers.
     pub copies: Vec<(String, PlainFile)>,
-    /// The workers whose copies have turned out to differ. No job may read such a file.
     pub differing: Vec<String>,
-    /// The latest jobs that have counted the file meanwhile, and whose copy each of them read.
     pub readers: Vec<(JobId, String)>,
-    /// The copies that were written after they were listed, each with its new hash. They wait for a
-    /// copy that was not, since only that can tell what the file's content is.
     #[serde(default)]
     pub rewritten: Vec<(String, PlainFile, ContentHash)>,
 }
 
 impl DataFile {
-    /// A file that has no unproved copies.
     pub fn new(name: String, bytes: u64, hash: Option<ContentHash>, location: Location) -> Self {
         DataFile {
             name,
@@ -145,32 +84,18 @@ impl DataFile {
         }
     }
 
-    /// The adopted copies that are known or trusted to be equal, with their workers.
     pub fn proved_copies(&self) -> &[(String, PlainFile)] {
         if let Location::Adopted(copies) = &self.location { copies } else { &[] }
     }
 
-    /// Those and the copies that have yet to be hashed.
     pub fn adopted_copies(&self) -> impl Iterator<Item = &(String, PlainFile)> + Clone {
         self.proved_copies().iter().chain(&self.unproved.copies)
     }
 
-    /// Whether a worker has only seen the very file that another has hashed, on shared storage. It would have to
-    /// hash all of it first, so a job turns to it only if it must.
-    pub fn is_standby(&self, (worker, file): &(String, PlainFile)) -> bool {
-        let has_hashed_it =
-            |(other, its): &(String, PlainFile)| its == file && self.ids.contains_key(other);
-        !self.ids.is_empty()
-            && !self.ids.contains_key(worker)
-            && self.proved_copies().iter().any(has_hashed_it)
-    }
-
-    /// The path by which an adopted copy was found, if that goes through a link. A standby has that of the others.
     pub fn link_to(&self, worker: &str) -> Option<String> {
         self.ids.get(worker).or_else(|| self.ids.values().next())?.real_path.clone()
     }
 
-    /// What stands for the content of one adopted copy, for as long as nothing touches it.
     pub fn identity_of_copy(&self, (worker, file): &(String, PlainFile)) -> ContentHash {
         let (path, (modified_ns, changed_ns)) = (&file.path, file.stamp.numbers());
         let described =
@@ -178,19 +103,15 @@ impl DataFile {
         ContentHash::of(described.as_bytes())
     }
 
-    /// Every value that stands for the file's content: its identity, and that of each copy which is
-    /// proved equal. What was made from a copy before it was hashed can be found by these.
     pub fn identities(&self) -> impl Iterator<Item = ContentHash> {
         let proved = self.proved_copies().iter().filter(|_| self.hash.is_some());
         std::iter::once(self.identity()).chain(proved.map(|copy| self.identity_of_copy(copy)))
     }
 
-    /// The identities of the copies that have yet to be hashed.
     pub fn unproved_identities(&self) -> impl Iterator<Item = ContentHash> {
         self.unproved.copies.iter().map(|copy| self.identity_of_copy(copy))
     }
 
-    /// Says which copies differ, if any do.
     pub fn difference(&self) -> Option<String> {
         let DataFile { name, unproved: Unproved { differing, .. }, .. } = self;
         let differing = Some(differing.join(", ")).filter(|it| !it.is_empty())?;
@@ -200,18 +121,15 @@ impl DataFile {
         })
     }
 
-    /// Whether every read of it is checked against a hash that workers have verified.
     pub fn is_hashed(&self) -> bool {
         let is_shared = matches!(self.location, Location::Shared(_));
         self.hash.is_some() && !is_shared && self.unproved.copies.is_empty()
     }
 
-    /// The [key](FileVersion::key) of its version.
     pub fn identity(&self) -> ContentHash {
         self.version().key()
     }
 
-    /// What stands for its content. A hash that only a client has given does not count.
     pub fn version(&self) -> FileVersion {
         let stamp = |file: &PlainFile| {
             let (modified_ns, changed_ns) = file.stamp.numbers();
@@ -232,144 +150,55 @@ impl DataFile {
     }
 }
 
-/// Where a file's bytes lie.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum Location {
-    /// On storage that every worker mounts, or on S3.
     Shared(PlainFile),
-    /// As a whole file, on the local disk of each worker that is named. Sluice neither changes nor
-    /// deletes it.
     Adopted(Vec<(String, PlainFile)>),
-    /// In blocks that tile the file, each of which Sluice keeps on `Dataset::copies` machines.
     Blocks(Vec<Block>),
 }
 
-/// An ordinary file, as it was when it was listed. A task that finds it changed fails its job.
 #[derive(Clone, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct PlainFile {
-    /// Its absolute path, or its `s3://` URL.
     pub path: String,
-    /// Its state then.
     pub stamp: Stamp,
 }
 
-/// A range of a file, stored as one blob.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Block {
-    /// The blob, which is the concatenation of `Block::extents`.
     pub blob: BlobId,
-    /// The hash of the blob. Every read of the blob is checked against it.
     pub hash: ContentHash,
-    /// The range of the file that this block is responsible for.
     pub range: Range<u64>,
-    /// The workers that were last known to hold it.
     pub holders: Vec<String>,
 }
 
-impl Block {
-    /// The ranges of the file that the blob holds, in order.
-    pub fn extents(&self, file_bytes: u64) -> Vec<Range<u64>> {
-        with_margins(&self.range, file_bytes)
-    }
-}
-
-/// `range`, and what a mapper of it will most likely read too: the file's header and the rest of
-/// its last record. The margins only save transfers; a mapper that needs more asks for it.
-pub fn with_margins(range: &Range<u64>, file_bytes: u64) -> Vec<Range<u64>> {
-    let margin = ((range.end - range.start) / 64).clamp(72 << 10, 1 << 20);
-    let end = range.end.saturating_add(margin).min(file_bytes);
-    if range.start <= margin {
-        std::iter::once(0..end).collect()
-    } else {
-        vec![0..margin, range.start..end]
-    }
-}
-
-/// What one worker reads a file from.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum Source {
-    /// All of a file on shared storage, at a path under one of the worker's roots. With a hash
-    /// any equal file will do, and without one only that which was listed.
     Plain(PlainFile, Option<ContentHash>),
-    /// The worker's own copy of an adopted file, and the file's `DataFile::hash`.
     Adopted(PlainFile, Option<ContentHash>),
-    /// These blobs of its store, each with its hash and the ranges of the file that it holds. May
-    /// be empty.
     Blobs(Vec<(BlobId, ContentHash, Vec<Range<u64>>)>),
-    /// The worker's own copy of an adopted file, which has yet to be hashed. It is read only as it
-    /// was listed, and whatever is read of it is hashed on the way.
     Unproved(PlainFile),
 }
 
-/// A file that a client wants to upload.
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-pub struct UploadFile {
-    /// Its name in the data set.
-    pub name: String,
-    /// Its length.
-    pub bytes: u64,
-    /// The hash of its content.
-    pub hash: ContentHash,
-    /// The `Block::hash` of each of its `block_ranges`.
-    pub block_hashes: Vec<ContentHash>,
-    /// The file that it is read from.
-    #[serde(default)]
-    pub source: Option<FileId>,
-    /// What its client has seen in it.
-    #[serde(default)]
-    pub inspection: crate::protocol::Inspection,
-}
-
-/// The most blocks that one upload may have. Their list has to fit in one message.
-pub const MAX_UPLOAD_BLOCKS: u64 = 600_000;
-
-/// How many blocks a file is cut into. An empty file has one.
-pub fn block_count(file_bytes: u64, block_bytes: u64) -> u64 {
-    file_bytes.div_ceil(block_bytes.max(1)).max(1)
-}
-
-/// The ranges that a file is cut into for an upload.
-pub fn block_ranges(file_bytes: u64, block_bytes: u64) -> impl Iterator<Item = Range<u64>> {
-    let edge = move |index: u64| index.saturating_mul(block_bytes.max(1)).min(file_bytes);
-    (0..block_count(file_bytes, block_bytes)).map(move |index| edge(index)..edge(index + 1))
-}
-
-/// A file that a worker found in a folder that it was asked to list.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct FoundFile {
-    /// Its path below the folder. Files of one name on different workers must be copies.
     pub name: String,
-    /// Its length.
     pub bytes: u64,
-    /// The hash of all of it or, if copies are to be trusted, of its first and last bytes only. A
-    /// lazy listing leaves it zero.
     pub hash: ContentHash,
-    /// Where it is on this worker.
     pub file: PlainFile,
-    /// Which file it is there.
     #[serde(default)]
     pub id: Option<FileId>,
-    /// What the worker has seen in it. A lazy listing does not look.
     #[serde(default)]
     pub inspection: crate::protocol::Inspection,
 }
 
-/// What a worker found when it hashed one of its [unproved](Unproved) copies.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct HashedCopy {
-    /// The copy as it was listed.
     pub listed: PlainFile,
-    /// The copy as it was hashed, which differs if something has touched it since.
     pub found: PlainFile,
-    /// Its length then.
     pub bytes: u64,
-    /// The hash of its content.
     pub hash: ContentHash,
-    /// Which file it was, unless maps have hashed it, for which it must be untouched.
     #[serde(default)]
     pub id: Option<FileId>,
-    /// Whether a `ctime` that has moved may stand for a write. It always may, but before version 6
-    /// workers ruled that out if all that they had read was unchanged.
     #[serde(default)]
     pub may_be_written: bool,
 }

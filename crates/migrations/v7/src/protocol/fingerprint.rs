@@ -1,38 +1,22 @@
 //! Tells when two files have the same reads, or would be one sample only by their names.
-//!
-//! A mapper draws a `ReadSample`, which shows reads that two files share. It also sums up the reads of each
-//! read group in a `Fingerprint`. That shows a whole copy even of reads that are too few or too plain to be
-//! recognized singly, and it is all that version 6 stored of a file. Neither depends on the reads' order or on
-//! the file's splits. They travel with the runs, kept ones too, and are compared once all of the input is
-//! mapped, on a cluster as on one machine. See journal/same-reads-twice.md.
 
-use crate::protocol::cautions::quoted;
 use crate::protocol::encoding::since;
-use crate::protocol::read_sample::find_overlap;
 use crate::protocol::{ReadSample, RecordTotals};
 use serde::{Deserialize, Serialize};
 use std::cmp::Ordering;
-use std::collections::{BTreeMap, HashMap};
+use std::collections::BTreeMap;
 use std::ops::AddAssign;
 
-/// Stands for some reads.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Fingerprint {
-    /// Their number, and the sum of a hash of each one's position, strand and bases.
     pub totals: RecordTotals,
-    /// Those at the lowest position, unless there are no reads.
     pub first: Option<FirstReads>,
 }
 
-/// The reads at one position. Lanes of amplicons can agree in all positions and bases, but then differ
-/// here. All names would tell no more, and are costly to get from CRAM.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct FirstReads {
-    /// Their contig and position.
     pub place: u64,
-    /// The wrapping sum of the hashes of their names, if each has one.
     pub names: Option<u64>,
-    /// The same of their qualities, which decide where names are lacking.
     pub qualities: u64,
 }
 
@@ -53,12 +37,9 @@ impl AddAssign for Fingerprint {
     }
 }
 
-/// The reads of one read group.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Lane {
-    /// Those that count. A copy from which the others were removed has the same.
     pub counted: Fingerprint,
-    /// Those, and the ones that a filter drops. A copy with its duplicates marked has the same.
     pub mapped: Fingerprint,
 }
 
@@ -69,201 +50,19 @@ impl AddAssign for Lane {
     }
 }
 
-/// What some splits of one file have given to which samples.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct FileReads {
-    /// By sample, and then by a number that all splits of the file give the read group. A file of very
-    /// many samples has them all under the empty name.
     pub lanes: BTreeMap<String, BTreeMap<u32, Lane>>,
-    /// The sample that has its name from the file's, and from nothing else.
     pub named_after_file: Option<String>,
-    /// The read groups that got their sample by their ID alone, each with the sample that the file says.
     pub named_by_group: BTreeMap<String, String>,
-    /// Some of the reads that count, unless version 6 has mapped them.
     #[serde(with = "since::OptionalField::<7>")]
     pub sample: ReadSample,
-    /// The file's format, if the job is to fail when another file has the other.
     #[serde(with = "since::OptionalField::<7>")]
     pub format: Option<SequenceFormat>,
 }
 
-/// FASTA beside FASTQ may be more reads, or the reference that was kept with them.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum SequenceFormat {
-    /// Names and bases.
     Fasta,
-    /// Those, and qualities.
     Fastq,
-}
-
-impl FileReads {
-    /// Adds what other splits of the file have given.
-    pub fn absorb(&mut self, other: &FileReads) {
-        for (sample, lanes) in &other.lanes {
-            let ours = self.lanes.entry(sample.clone()).or_default();
-            lanes.iter().for_each(|(group, lane)| *ours.entry(*group).or_default() += *lane);
-        }
-        self.sample.absorb(&other.sample);
-        self.format = self.format.or(other.format);
-        if self.named_by_group.is_empty() {
-            self.named_by_group.clone_from(&other.named_by_group);
-        }
-        if self.named_after_file.is_none() {
-            self.named_after_file.clone_from(&other.named_after_file);
-        }
-    }
-}
-
-/// Says why a job over these whole files, each with its name, must fail.
-pub fn compare_reads(files: &[(&str, FileReads)], refuses_duplicates: bool) -> Result<(), String> {
-    if refuses_duplicates {
-        refuse_duplicates(files)?;
-    }
-    let first_in = |format| files.iter().find(|(_, reads)| reads.format == Some(format));
-    if let Some(((fasta, _), (fastq, _))) =
-        first_in(SequenceFormat::Fasta).zip(first_in(SequenceFormat::Fastq))
-    {
-        return Err(format!(
-            "{fasta} is FASTA, and may be the reference of the reads in {fastq}; name the files to \
-             count, or give --allow-mixed to count them all"
-        ));
-    }
-    let (mut namesakes, mut owners) = (HashMap::new(), HashMap::new());
-    for (file, reads) in files {
-        for (group, owner) in &reads.named_by_group {
-            if let Some((other, theirs)) = owners.insert(group, (file, owner))
-                && theirs != owner
-            {
-                let [group, theirs, owner] = [group, theirs, owner].map(|name| quoted(name));
-                return Err(format!(
-                    "the sample sheet names read group {group}, which is {theirs} in {other} and \
-                     {owner} in {file}; give each file a line of its own"
-                ));
-            }
-        }
-        let Some(sample) = &reads.named_after_file else { continue };
-        if let Some(other) = namesakes.insert(sample, file) {
-            return Err(format!(
-                "{other} and {file} would become the one sample {}, only because their names are \
-                 equal; say who they are with --sample-sheet",
-                quoted(sample)
-            ));
-        }
-    }
-    Ok(())
-}
-
-/// Reads of one sample, and the number of their file.
-pub type Portion = (Fingerprint, usize);
-
-fn refuse_duplicates(files: &[(&str, FileReads)]) -> Result<(), String> {
-    let mut files = Vec::from_iter(files);
-    files.sort_by_key(|(name, _)| name);
-    let reads = Vec::from_iter(files.iter().map(|(_, reads)| reads));
-    let Some(mut pair) = find_overlap(&reads).or_else(|| find_equal_sums(&reads)) else {
-        return Ok(());
-    };
-    pair.sort_unstable();
-    let [one, other] = pair.map(|file| files[file].0);
-    Err(format!(
-        "{one} and {other} have the same reads, in whole or in part, so those would count twice; \
-         leave either out, or give --allow-duplicates"
-    ))
-}
-
-/// Two files that give a sample exactly the same, each with all of its reads or with one read group.
-fn find_equal_sums(files: &[&FileReads]) -> Option<[usize; 2]> {
-    let views: [fn(&Lane) -> Fingerprint; 2] = [|lane| lane.counted, |lane| lane.mapped];
-    views.into_iter().find_map(|view| {
-        let mut samples = BTreeMap::<_, Vec<Portion>>::new();
-        let mut wholes = BTreeMap::<_, Vec<Portion>>::new();
-        for (file, reads) in files.iter().enumerate() {
-            for (sample, lanes) in &reads.lanes {
-                let mut whole = Lane::default();
-                lanes.values().for_each(|lane| whole += *lane);
-                if whole.counted.totals.records > 0 {
-                    wholes.entry(sample).or_default().push((view(&whole), file));
-                }
-                let all = lanes.values().chain((lanes.len() > 1).then_some(&whole));
-                let counting = all.filter(|lane| lane.counted.totals.records > 0);
-                samples.entry(sample).or_default().extend(counting.map(|lane| (view(lane), file)));
-            }
-        }
-        for (sample, wholes) in wholes.into_iter().filter(|(_, wholes)| wholes.len() > 2) {
-            // A merge of all that version 6 has mapped of a sample can be known only by its sum.
-            let unsampled = sum_of(&wholes, |file| files[file].sample.is_empty());
-            samples.entry(sample).or_default().extend(unsampled);
-            let merge = |lanes| equal_pair(&[&wholes[..], &[lanes]].concat());
-            if let Some(pair) = merged_lanes(&wholes).find_map(merge) {
-                return Some(pair);
-            }
-        }
-        let mut several = samples.values().filter(|portions| portions.len() > 1);
-        several.find_map(|portions| equal_pair(portions).or_else(|| equal_starts(portions, files)))
-    })
-}
-
-/// The sum of what some files give, with the first of them.
-fn sum_of(wholes: &[Portion], is_wanted: impl Fn(usize) -> bool) -> Option<Portion> {
-    wholes.iter().copied().filter(|(_, file)| is_wanted(*file)).reduce(|mut sum, (reads, _)| {
-        sum.0 += reads;
-        sum
-    })
-}
-
-/// The sum of all of a sample's other files, or of all but one, for each file that has its totals. The lanes of
-/// a merge may be too many or too plain for their sampled reads to tell.
-fn merged_lanes(wholes: &[Portion]) -> impl Iterator<Item = Portion> {
-    let all: RecordTotals = wholes.iter().map(|(reads, _)| reads.totals).sum();
-    let keyed = |(Fingerprint { totals, .. }, file): &Portion| {
-        ((totals.records, totals.checksum), Some(*file))
-    };
-    let spares = HashMap::<_, _>::from_iter(wholes.iter().map(keyed).chain([((0, 0), None)]));
-    wholes.iter().filter_map(move |(reads, merge)| {
-        let twice: RecordTotals = [reads.totals; 2].into_iter().sum();
-        let rest =
-            (all.records.checked_sub(twice.records)?, all.checksum.wrapping_sub(twice.checksum));
-        let spare = *spares.get(&rest)?;
-        sum_of(wholes, |file| file != *merge && Some(file) != spare)
-    })
-}
-
-/// The files of two equal portions.
-fn equal_pair(portions: &[Portion]) -> Option<[usize; 2]> {
-    /// How a portion can be recognized, besides by its totals.
-    #[derive(PartialEq, Eq, Hash)]
-    enum Sign {
-        Names(u64),
-        QualitiesOfNamed(u64),
-        QualitiesOfNameless(u64),
-    }
-    use Sign::*;
-    let mut earliest = HashMap::new();
-    for &(Fingerprint { totals, first }, file) in portions {
-        let Some(FirstReads { names, qualities, .. }) = first else { continue };
-        let key = |sign| (totals.records, totals.checksum, sign);
-        let sought =
-            [names.map_or(QualitiesOfNamed(qualities), Names), QualitiesOfNameless(qualities)];
-        let mut found = sought.into_iter().filter_map(|sign| earliest.get(&key(sign)).copied());
-        if let Some(other) = found.find(|other| *other != file) {
-            return Some([other, file]);
-        }
-        let own = names.map_or(QualitiesOfNameless(qualities), |_| QualitiesOfNamed(qualities));
-        for sign in names.map(Names).into_iter().chain([own]) {
-            earliest.entry(key(sign)).or_insert(file);
-        }
-    }
-    None
-}
-
-/// A file that has no `ReadSample`, and one that has, whose first reads agree in their bases, names and
-/// qualities. Those are the only reads that version 6 has described.
-fn equal_starts(portions: &[Portion], files: &[&FileReads]) -> Option<[usize; 2]> {
-    let starts = |are_sampled: bool| {
-        let due =
-            portions.iter().filter(move |(_, file)| files[*file].sample.is_empty() != are_sampled);
-        due.filter_map(|(reads, file)| Some(((reads.first?.names, reads.first?.qualities), *file)))
-    };
-    let unsampled = HashMap::<_, _>::from_iter(starts(false));
-    starts(true).find_map(|(start, file)| Some([*unsampled.get(&start)?, file]))
 }

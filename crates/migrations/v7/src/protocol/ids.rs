@@ -21,39 +21,29 @@ macro_rules! id {
 }
 
 id! {
-    /// A job. Jobs are numbered from 1, with a gap after each restart of all the schedulers.
     JobId
 }
 id! {
-    /// One try at mapping one split.
     AttemptId
 }
 id! {
-    /// The output of some attempts on one worker, flushed together. It is used whole or not at all.
     MapOutputId
 }
 id! {
-    /// Immutable bytes on a worker's disk: a block of a data set, or a part of a job's output.
     BlobId
 }
 id! {
-    /// One use of one slot.
     TransferId
 }
 
 id! {
-    /// Which content of an input file a split was read from: the first bytes of the
-    /// [identity](crate::protocol::DataFile::identity) of the file, or of a copy that may differ from it.
     ContentId
 }
 
 id! {
-    /// One session of one worker, as the other end of a transfer knows it.
     PeerId
 }
 
-/// A leader's Raft term. Nodes never go back to an earlier one.
 pub type Term = u64;
 
-/// A range of keys, by its place among the job's `PartitionBounds`(crate::protocol::PartitionBounds).
 pub type Partition = u32;

@@ -4,59 +4,30 @@
 use crate::protocol::{Cautions, JobPlan};
 use serde::{Deserialize, Serialize};
 
-/// What a job calls its steps. Any of these may be empty.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Names {
-    /// What a worker may have to prepare before its first split, such as "the reference".
     pub preparation: String,
-    /// What each stage does, in a plan of several.
     pub stages: Vec<String>,
-    /// The keys of each wave, such as `chr7:1-80M`.
     pub waves: Vec<String>,
 }
 
-/// The names that are known before a job is planned, and the means to name its waves.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Legend {
-    /// The names so far.
     pub names: Names,
-    /// Some sequences that the keys run through, ascending.
     pub sequences: Vec<Sequence>,
-    /// How many positions of a sequence one key stands for.
     pub positions_per_key: u32,
-    /// What is to be judged before the commit.
     #[serde(default)]
     pub cautions: Cautions,
 }
 
-/// Numbered positions that consecutive keys stand for, such as a chromosome's. A key is read here
-/// as the big-endian number in its first eight bytes.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Sequence {
-    /// Its name.
     pub name: String,
-    /// The key of its first position.
     pub first_key: u64,
-    /// How many positions it has.
     pub length: u64,
 }
 
 impl Legend {
-    /// The most names that a client may send.
-    pub const MAX_NAMES: usize = 300;
-    /// The longest name.
-    pub const MAX_NAME_BYTES: usize = 40;
-
-    /// Whether it is small, and safe to print.
-    pub fn is_plausible(&self) -> bool {
-        let Names { preparation, stages, waves } = &self.names;
-        let sequences = self.sequences.iter().map(|sequence| &sequence.name);
-        let mut names = sequences.chain(stages).chain(waves).chain([preparation]);
-        names.clone().count() <= Legend::MAX_NAMES
-            && names.all(|it| it.len() <= Legend::MAX_NAME_BYTES && !it.contains(char::is_control))
-    }
-
-    /// The names, with those of the plan's waves.
     pub fn names_for(&self, plan: Option<&JobPlan>) -> Names {
         let Some(plan) = plan.filter(|plan| plan.stages() > 1) else { return self.names.clone() };
         let key_before = |partition: u32| {
@@ -72,7 +43,6 @@ impl Legend {
         Names { waves: (0..plan.waves).filter_map(name).collect(), ..self.names.clone() }
     }
 
-    /// Names the keys from `first` to `last`, as in `chr7:1-80M` or `chr7:80M-chr9`.
     fn range(&self, first: u64, last: u64) -> Option<String> {
         let position = |sequence: &Sequence, key: u64| {
             let keys = key.saturating_sub(sequence.first_key);
@@ -99,7 +69,6 @@ impl Legend {
     }
 }
 
-/// Writes two positions with three digits, or in full if they would then look the same.
 fn round_apart(start: u64, end: u64) -> [String; 2] {
     let rounded = [start, end].map(|position| {
         let step = 10u64.pow(position.max(100).ilog10() - 2);

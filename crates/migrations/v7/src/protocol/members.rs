@@ -1,36 +1,27 @@
 //! Sets of the members of a [cohort store](crate::protocol::CohortSpec).
-//!
-//! Members are numbered as they join, and few ever leave. So a set of them is a few ranges, however
-//! large the cohort is.
 
 use serde::{Deserialize, Serialize};
 use std::ops::Range;
 
-/// A member's number in its store. It is never given out again.
 pub type MemberId = u32;
 
-/// A set of members, as ascending ranges that neither touch nor are empty.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
 #[serde(from = "Vec<Range<MemberId>>")]
 pub struct Members(pub Vec<Range<MemberId>>);
 
 impl Members {
-    /// How many there are.
     pub fn len(&self) -> usize {
         self.0.iter().map(Range::len).sum()
     }
 
-    /// Whether there are none.
     pub fn is_empty(&self) -> bool {
         self.0.is_empty()
     }
 
-    /// Whether this is one of them.
     pub fn contains(&self, member: MemberId) -> bool {
         self.first_ending_after(member).is_some_and(|range| range.start <= member)
     }
 
-    /// Whether the two sets have any in common.
     pub fn intersects(&self, other: &Members) -> bool {
         let overlaps = |ours: &Range<MemberId>| {
             other.first_ending_after(ours.start).is_some_and(|theirs| theirs.start < ours.end)
@@ -38,22 +29,18 @@ impl Members {
         self.0.iter().any(overlaps)
     }
 
-    /// All of them, in ascending order.
     pub fn iter(&self) -> impl Iterator<Item = MemberId> {
         self.0.iter().cloned().flatten()
     }
 
-    /// Those that are in either set.
     pub fn union(&self, other: &Members) -> Members {
         [&self.0[..], &other.0].concat().into()
     }
 
-    /// Those that are in both sets.
     pub fn intersection(&self, other: &Members) -> Members {
         self.difference(&self.difference(other))
     }
 
-    /// Those that the other set lacks.
     pub fn difference(&self, other: &Members) -> Members {
         let mut left = Vec::new();
         for &Range { mut start, end } in &self.0 {

@@ -8,140 +8,77 @@ use crate::protocol::{
 use serde::{Deserialize, Serialize};
 use std::collections::{BTreeMap, BTreeSet};
 
-/// How much is remembered of shares, by the schedulers and by each worker.
 const REMEMBERED_BYTES: u64 = 1 << 20;
 
-/// The same for withdrawn labels.
 const REMEMBERED_LABEL_BYTES: u64 = 16 << 20;
 
-/// The same for the uses of stand-ins, of which that is about 100,000.
 const REMEMBERED_USE_BYTES: u64 = 1 << 20;
 
-/// How many credentials and holders can be revoked. All of them are remembered.
 pub const MAX_REVOKED: usize = 100_000;
 
-/// How long a request waits for memos to be stored. Its client is then told who is missing, and asks again.
-pub const STORE_MEMOS_TIMEOUT: std::time::Duration = std::time::Duration::from_secs(2);
-
-/// How the name of the operator begins who may end the wait for the workers' memos. The rest differs for each start.
-pub const RECOVERY_OPERATOR: &str = "recovery-";
-
-/// One fact, and its place in the log's history.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Memo {
-    /// The epoch in which it came about, and its number among those of that epoch.
     pub id: (u64, u64),
-    /// What must not be forgotten.
     pub fact: Fact,
 }
 
-/// What a `Memo` says.
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub enum Fact {
-    /// This right was taken away.
     Withdrawn(Right),
-    /// Adoptions must hear from this worker. It has joined for the first time, or was undrained.
     OnRoster(String),
-    /// A worker has stated another rack than before.
     InRack {
-        /// Its name.
         worker: String,
-        /// Its machine and the rack, unless it states none any more.
         place: Option<(String, String)>,
     },
-    /// A label has been [withdrawn](crate::protocol::Consent) or readmitted.
     Consent {
-        /// The data set's owner.
         owner: String,
-        /// The data set's name. A backup may have an earlier data set of that name.
         dataset: String,
-        /// The label's hash.
         label: u64,
-        /// All of her files, unless she is readmitted.
         files: Option<Vec<TracedFile>>,
-        /// The names and contents of those that were all hers, and had left the data set before.
         former: Vec<(u64, ContentHash)>,
     },
-    /// A user has begun to have a job's changes delivered.
     Delivery {
-        /// Her name.
         user: String,
-        /// The name of the job's data set.
         dataset: String,
-        /// The job.
         job: JobId,
     },
-    /// A job has counted a data set with another sample sheet than the last.
     Sheet {
-        /// The job's user.
         user: String,
-        /// The data set's id.
         dataset: String,
-        /// The job.
         job: JobId,
-        /// The sheet's hash.
         sheet: u64,
     },
-    /// A data set relies on stand-ins whose contents another file has too, or once had.
     StandInsServe {
-        /// The data set's id.
         dataset: String,
-        /// The ids that follow from those contents, or none once the data set is removed.
         blobs: Vec<crate::protocol::BlobId>,
     },
-    /// A job over files' paths has ended, which was accepted before a label was withdrawn.
     PathsRead,
-    /// A job has committed a version of a cohort store.
     Version,
-    /// Whether this worker is in service from now on: on the roster, and not drained. Its first joining is not told so.
     InService(String, bool),
-    /// This user has been revoked, and her unfinished jobs fail.
     Dismissed(String, Role),
-    /// This drained worker was gone when the last one left service. It is no witness until it is in service again.
     Retired(String),
 }
 
-/// A file that had a withdrawn label.
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct TracedFile {
-    /// The `name_hash`(crate::protocol::name_hash) of its name.
     pub name: u64,
-    /// All by which its content can be recognized.
     pub contents: Vec<ContentHash>,
-    /// Whether all of its labels are withdrawn.
     pub is_dropped: bool,
-    /// What cohort stores have called it.
     pub members: Vec<[u8; 16]>,
-    /// What ordinary outputs have called it.
     pub aliases: BTreeSet<ContentHash>,
-    /// Her part of it, if it has stayed and a sample sheet has told that.
     #[serde(with = "crate::protocol::encoding::since::OptionalField::<7>")]
     pub sheet_lines: crate::protocol::SheetLines,
 }
 
-/// What can be taken away.
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub enum Right {
-    /// A credential.
     Credential(Serial, Role),
-    /// All that a holder had been issued.
     Holder(RevokedHolder),
-    /// A share, or a membership of a group.
-    Share {
-        /// Whose it was to give. Folders and groups are the operators', and have no owner.
-        owner: Option<String>,
-        /// What was shared.
-        resource: Resource,
-        /// With whom.
-        principal: Principal,
-    },
-    /// Some shares of this owner's, which are no longer remembered one by one.
+    Share { owner: Option<String>, resource: Resource, principal: Principal },
     SomeSharesOf(Option<String>),
 }
 
 impl Memo {
-    /// Bounds a list. While it has too many shares, the older half of those of the owner who has the
-    /// most is summed up. So one user's flood pushes out only her own.
     pub fn trim(all: &mut Vec<Memo>) {
         if encoded_size(all) <= REMEMBERED_BYTES {
             return;
@@ -173,8 +110,6 @@ impl Memo {
         }
     }
 
-    /// Keeps the latest word on each label, and the latest delivery and sheet of each data set. If those are too many,
-    /// the user who has the most loses her oldest.
     fn trim_consents(all: &mut Vec<Memo>) {
         let (mut labels, mut gone, mut total) = (BTreeSet::new(), BTreeSet::new(), 0);
         let mut by_owner = BTreeMap::<_, (u64, Vec<_>)>::new();
@@ -205,7 +140,6 @@ impl Memo {
         all.retain(|memo| !gone.contains(&memo.id));
     }
 
-    /// The owner, if it tells of shares.
     fn sharer(&self) -> Option<&Option<String>> {
         match &self.fact {
             Fact::Withdrawn(Right::Share { owner, .. } | Right::SomeSharesOf(owner)) => Some(owner),
@@ -213,7 +147,6 @@ impl Memo {
         }
     }
 
-    /// Forgets so many bytes of an owner's oldest shares. The last of each epoch stands for the rest.
     fn sum_up(all: &mut Vec<Memo>, owner: &Option<String>, bytes: u64) {
         let (mut older, mut size) = (BTreeSet::new(), 0);
         for memo in all.iter().filter(|memo| memo.sharer() == Some(owner)) {

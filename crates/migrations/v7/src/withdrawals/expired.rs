@@ -7,21 +7,17 @@ use serde::{Deserialize, Serialize};
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
-/// So many marks and blobs are kept for a data set, those of its latest outputs.
 const MAX_ITEMS: usize = 500_000;
 
 #[derive(Debug, PartialEq, Serialize, Deserialize)]
 pub struct ExpiredOutput {
-    /// The key of each file that it has counted, mixed with each label that it gave that file.
     pub marks: Vec<u64>,
     pub blobs: Vec<u64>,
     pub job: JobId,
-    /// The keys of the files that it has counted under whatever labels, unless it has chosen among those.
     pub whole_files: Vec<u64>,
 }
 
 impl Withdrawals {
-    /// Whether a label was withdrawn when this job was accepted.
     fn was_absent(&self, label: u64, job: JobId) -> bool {
         self.current.get(&label).is_some_and(|withdrawal| withdrawal.last_job < job)
             || self.ended.iter().any(|(other, jobs)| *other == label && jobs.contains(&job))
@@ -61,7 +57,6 @@ impl MetaState {
         }
     }
 
-    /// Follows a user's withdrawal of these labels.
     pub fn erase_expired_outputs(&mut self, name: &str, labels: &[u64]) {
         let has_any = |entry: &&Entry| !entry.withdrawals.expired.is_empty();
         let Some(id) = self.datasets.get(name).filter(has_any).map(Entry::id) else { return };

@@ -1,23 +1,15 @@
 //! Makes again the withdrawals that a restore or a rollback has lost.
-//!
-//! The data set may then be older than any that she was withdrawn from. It may have been made anew since, and its files
-//! may have yet to be listed or hashed.
 
 use super::{ConsentChange, FilesByLabel, aliases, contents, trace};
 use crate::protocol::{
-    ContentHash, DataFile, Dataset, Edit, Fact, JobSpec, LabelRules, Marked, Memo, Refusal,
-    TracedFile, name_hash,
+    ContentHash, DataFile, Dataset, Edit, Fact, LabelRules, Marked, Memo, TracedFile, name_hash,
 };
 use crate::{Change, DatasetEdit, Entry, MetaState};
 use rustc_hash::FxHashMap;
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-/// The `files` and the `former` ones of each label's `Fact::Consent`.
 pub type Recalled = BTreeMap<u64, (Vec<TracedFile>, Vec<(u64, ContentHash)>)>;
-
-/// The only kind of job that leaves out what a mark says.
-const KIND_THAT_HEEDS_MARKS: &str = "variants";
 
 fn is_of_a_sheet(memo: &Memo) -> bool {
     matches!(memo.fact, Fact::Sheet { .. })
@@ -28,13 +20,10 @@ impl Entry {
         self.dataset.files.iter().map(|file| (name_hash(&file.name), file)).collect()
     }
 
-    /// A file that has no hash yet is known by any of its copies.
     fn is_traced_as(&self, file: &DataFile, traced: &TracedFile) -> bool {
         !aliases(&[file], &|files| self.file_keys(files)).is_disjoint(&traced.aliases)
     }
 
-    /// Judges a file that has no hash, and has the name of one of hers. It is hers if its header says so.
-    /// If she went by a sheet, it may be. It is then traced without its name, and so is marked as a copy.
     fn trace_by_name(
         &self,
         file: &DataFile,
@@ -59,7 +48,6 @@ impl Entry {
         })
     }
 
-    /// Marks for a job the files that a recalled withdrawal could neither drop nor mark.
     pub fn mark_unedited_files(&self, rules: &mut LabelRules) {
         if !self.withdrawals.has_unedited_files {
             return;
@@ -85,8 +73,6 @@ impl Entry {
 }
 
 impl MetaState {
-    /// The withdrawals that the log has lost and that this change makes again, by the names of their data sets. A lost
-    /// readmission is not made again, but it cancels a lost withdrawal.
     pub fn lost_withdrawals(&self, change: &Change) -> BTreeMap<String, Recalled> {
         let mut by_name = BTreeMap::<_, Recalled>::new();
         for memo in self.memos.due_with(change) {
@@ -110,7 +96,6 @@ impl MetaState {
         }
     }
 
-    /// Drops or marks her files in a data set that was still being listed when her withdrawal was made again.
     pub fn finish_recalled_withdrawals(&mut self, name: &str) {
         let is_due = |entry: &&mut Entry| entry.withdrawals.has_unedited_files;
         let Some(entry) = self.datasets.get_mut(name).filter(is_due) else { return };
@@ -129,15 +114,6 @@ impl MetaState {
         self.withdraw_labels_again(name, recalled, self.memos.latest.iter().any(is_of_a_sheet));
     }
 
-    /// Has a job wait for that, if it would read her files whole.
-    pub fn check_recalled_withdrawals(&self, spec: &JobSpec) -> Result<(), Refusal> {
-        let growing = self.growing_input(spec).filter(|entry| {
-            entry.withdrawals.has_unedited_files && spec.program.kind != KIND_THAT_HEEDS_MARKS
-        });
-        growing.map_or(Ok(()), Entry::check_whole)
-    }
-
-    /// Makes those of one data set again.
     fn withdraw_labels_again(&mut self, name: &str, mut recalled: Recalled, had_sheets: bool) {
         let Some(entry) = self.datasets.get(name) else { return };
         let present = entry.files_by_name_hash();

@@ -1,345 +1,36 @@
 //! A small sample of a file's reads, by which another file that has some of the same is found.
-//!
-//! Reads are chosen by their *content* alone: their place, strand and bases. A copy keeps
-//! those even if it loses the names, the qualities or the pairing, so two files choose the same reads from what they
-//! share. A sample has
-//!
-//! - the contents of the lowest *rank*, which is a hash, and
-//! - the first few contents of each contig and of each *owner*, such as a person, since those may be too
-//!   small a part of the file for the hash to find.
-//!
-//! Trimming changes every content. So a few more reads are chosen by a hash of their *name*, from the first stretch
-//! of the genome that the file has reads in.
-//!
-//! Each rule keeps the lowest in some order, and the lowest of a file are among the lowest of its splits.
-//! So a file's sample is the same however the file is split, and in whatever order its reads come.
 
-pub mod name;
 pub mod overlap;
-pub mod trimmed;
-
-pub use name::ReadName;
-pub use overlap::find_overlap;
 
 use crate::protocol::RecordTotals;
 use serde::{Deserialize, Serialize};
-use xxhash_rust::xxh3::xxh3_64;
 
-/// So many contents are chosen by rank. Each takes about 30 bytes in a map output's report and in a ledger.
-const BY_RANK: usize = 128;
-/// So many are taken from the start of each contig and owner, and of at most so many of those.
-const FIRST: usize = 3;
-const MAX_CONTIGS: usize = 32;
-const MAX_OWNERS: usize = 2048;
-/// So many are chosen by name, from stretches of so many positions. Only there are all names needed, which CRAM is slow to give.
-const BY_NAME: usize = 24;
-const STRETCH_POSITIONS: u32 = 512;
-/// A file of fewer bytes has few splits, so each may choose as if it were the whole file.
-const SMALL_FILE_BYTES: u64 = 16 << 20;
-/// Qualities that change so often along a read are not equal to another's by chance.
-const DISTINCTIVE_CHANGES: usize = 12;
-
-/// Where a read lies.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct ReadPlace {
-    /// A number for the contig. Those that are likeliest to have a file of their own get the lowest.
     pub contig: u32,
-    /// From 0.
     pub position: u32,
 }
 
-impl ReadPlace {
-    /// That of all reads that have not been aligned.
-    pub const NOWHERE: ReadPlace = ReadPlace { contig: u32::MAX, position: 0 };
-}
-
-/// All that decides whether a read is chosen.
-#[derive(Clone, Copy)]
-pub struct ReadContent {
-    /// The [hash](ReadSample::owner) of whose it is.
-    pub owner: u64,
-    /// Where it begins.
-    pub place: ReadPlace,
-    /// Whether it is on the reverse strand.
-    pub is_reverse: bool,
-    /// A hash of its place, strand and bases.
-    pub hash: u64,
-    /// The number of its bases.
-    pub bases: usize,
-}
-
-impl ReadContent {
-    /// Longer reads rank lower, so that a file's size tells about how many lie under a given rank.
-    #[inline(always)]
-    fn rank(&self) -> u64 {
-        self.hash >> self.bases.max(1).ilog2()
-    }
-}
-
-/// Stands for all reads of one owner that have one content.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct SampledRead {
     pub rank: u64,
     pub place: ReadPlace,
     pub is_reverse: bool,
-    /// The most positions that any of them spans.
     pub span: u32,
-    /// The least hash of their names, and of their distinctive qualities, or `ABSENT`.
     pub name: u32,
     pub qualities: u32,
-    /// The least hash of their [cores](trimmed), or `ABSENT`.
     pub core: u32,
-    /// Whether all their names are [unique](ReadName::is_unique).
     pub has_unique_name: bool,
-    /// How many they are. It stops at its maximum.
     pub count: u16,
-    /// Of a single read, at which of eight steps its qualities rise, and at which they fall. Binning
-    /// never turns one into the other, and recalibration seldom does.
     pub slopes: [u8; 2],
 }
 
-/// The hash of a name or of qualities that a read lacks. It is the greatest, so that any other is kept.
-const ABSENT: u32 = u32::MAX;
-
-impl SampledRead {
-    fn absorb(&mut self, other: &SampledRead) {
-        self.span = self.span.max(other.span);
-        self.name = self.name.min(other.name);
-        self.qualities = self.qualities.min(other.qualities);
-        self.core = self.core.min(other.core);
-        self.has_unique_name &= other.has_unique_name;
-        self.count = self.count.saturating_add(other.count);
-        self.slopes = [0; 2];
-    }
-}
-
-/// A sampled read with its owner.
 pub type Owned = (u64, SampledRead);
 
-/// The place, the rank and the owner of one.
-pub type ContentKey = (ReadPlace, u64, u64);
-
-fn content_key((owner, read): &Owned) -> ContentKey {
-    (read.place, read.rank, *owner)
-}
-
-/// The contig, the stretch and the name of one.
-pub type NameKey = (u32, u32, u32);
-
-#[inline(always)]
-fn name_key(place: ReadPlace, name: u32) -> NameKey {
-    (place.contig, place.position / STRETCH_POSITIONS, name)
-}
-
-/// Some of the reads that count in some splits of one file.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct ReadSample {
-    /// The number of all reads, and the sum of their contents' hashes.
     pub totals: RecordTotals,
-    /// Every content up to this rank is in the sample.
     pub ceiling: u64,
     pub by_owner: Vec<(u64, Vec<SampledRead>)>,
-    /// The least read that has each of the lowest `NameKey`s, in their order.
     pub by_name: Vec<Owned>,
-}
-
-impl ReadSample {
-    /// What stands for the owner of this name.
-    pub fn owner(name: &[u8]) -> u64 {
-        xxh3_64(name)
-    }
-
-    /// Whether it stands for no reads.
-    pub fn is_empty(&self) -> bool {
-        self.totals.records == 0
-    }
-
-    /// Adds the sample of other splits of the file.
-    pub fn absorb(&mut self, other: &ReadSample) {
-        if self.is_empty() {
-            self.clone_from(other);
-        } else if !other.is_empty() {
-            let mut both = ReadSampler::under(self.ceiling.min(other.ceiling));
-            both.totals = [self.totals, other.totals].into_iter().sum();
-            both.reads.extend(self.reads().chain(other.reads()));
-            self.by_name.iter().chain(&other.by_name).for_each(|read| both.add_by_name(*read));
-            *self = both.finish();
-        }
-    }
-
-    fn reads(&self) -> impl Iterator<Item = Owned> {
-        self.by_owner.iter().flat_map(|(owner, reads)| reads.iter().map(|read| (*owner, *read)))
-    }
-}
-
-/// How far the first contents of each contig, or of each owner, reach.
-#[derive(Default)]
-pub struct Starts {
-    /// By ascending contig or owner, the last of those contents, if it has them all.
-    pub limits: Vec<(u64, ContentKey)>,
-    /// The last contig or owner, if there is room for no more.
-    pub last: Option<u64>,
-}
-
-impl Starts {
-    /// Finds them among distinct contents, which it reorders.
-    fn of(reads: &mut [Owned], most: usize, key: fn(&Owned) -> u64) -> Starts {
-        reads.sort_unstable_by_key(|owned| (key(owned), content_key(owned)));
-        let groups = || reads.chunk_by(|one, other| key(one) == key(other));
-        let limit =
-            |group: &[Owned]| group.get(FIRST - 1).map(|owned| (key(owned), content_key(owned)));
-        Starts {
-            limits: groups().take(most).filter_map(limit).collect(),
-            last: groups().nth(most - 1).map(|group| key(&group[0])),
-        }
-    }
-
-    #[inline(always)]
-    fn include(&self, key: u64, read: ContentKey) -> bool {
-        match self.limits.binary_search_by_key(&key, |(key, _)| *key) {
-            Ok(index) => read <= self.limits[index].1,
-            Err(_) => self.last.is_none_or(|last| key <= last),
-        }
-    }
-}
-
-/// Makes the `ReadSample` of a split. Every read is [counted](Self::count), and those that it
-/// [wants](Self::wants) are [added](Self::add) too.
-pub struct ReadSampler {
-    pub totals: RecordTotals,
-    pub ceiling: u64,
-    pub contigs: Starts,
-    pub owners: Starts,
-    pub reads: Vec<Owned>,
-    pub by_name: Vec<Owned>,
-    /// No later key belongs among those.
-    pub last_name: NameKey,
-    /// Those that are no longer wanted are dropped when there are so many.
-    pub prune_at: usize,
-}
-
-impl ReadSampler {
-    /// For a file of this size, in a format that seldom takes more than so many bits for a base.
-    ///
-    /// The splits of a large file then choose few reads more than the file's sample needs. If the file has
-    /// fewer bases than that, its sample is smaller.
-    pub fn new(file_bytes: u64, bits_per_base: u64) -> ReadSampler {
-        let bases = file_bytes.saturating_mul(8) / bits_per_base;
-        ReadSampler::under(match file_bytes {
-            ..SMALL_FILE_BYTES => u64::MAX,
-            _ => (u64::MAX / bases).saturating_mul(BY_RANK as u64),
-        })
-    }
-
-    fn under(ceiling: u64) -> ReadSampler {
-        let (totals, contigs, owners, reads, by_name) = Default::default();
-        let last_name = (u32::MAX, u32::MAX, u32::MAX);
-        ReadSampler { totals, ceiling, contigs, owners, reads, by_name, last_name, prune_at: FIRST }
-    }
-
-    /// Whether the read may belong in the sample.
-    #[inline(always)]
-    pub fn wants(&self, read: &ReadContent) -> bool {
-        self.includes((read.place, read.rank(), read.owner))
-            || name_key(read.place, 0) <= self.last_name
-    }
-
-    #[inline(always)]
-    fn includes(&self, read @ (place, rank, owner): ContentKey) -> bool {
-        rank <= self.ceiling
-            || self.contigs.include(place.contig.into(), read)
-            || self.owners.include(owner, read)
-    }
-
-    /// Counts a read, whether or not it is wanted.
-    #[inline(always)]
-    pub fn count(&mut self, read: &ReadContent) {
-        self.totals += RecordTotals { records: 1, checksum: read.hash };
-    }
-
-    /// Adds a read that spans so many positions. Only one that has no place needs its `bases`.
-    pub fn add(
-        &mut self,
-        read: &ReadContent,
-        span: u32,
-        name: Option<ReadName>,
-        qualities: &[u8],
-        bases: Option<&[u8]>,
-    ) {
-        let has_unique_name = name.is_some_and(|name| name.is_unique);
-        let name = name.map_or(ABSENT, |name| name.hash as u32);
-        let is_included = self.includes((read.place, read.rank(), read.owner));
-        if !is_included && name_key(read.place, name) > self.last_name {
-            return;
-        }
-        let changes = qualities.windows(2).filter(|pair| pair[0] != pair[1]).count();
-        let mut slopes = [0; 2];
-        for [one, next] in qualities[qualities.len() / 3..].as_chunks().0.iter().take(8) {
-            slopes = [slopes[0] << 1 | u8::from(one < next), slopes[1] << 1 | u8::from(one > next)];
-        }
-        let sampled = SampledRead {
-            rank: read.rank(),
-            place: read.place,
-            is_reverse: read.is_reverse,
-            span: span.max(1),
-            name,
-            core: trimmed::core_of(bases.filter(|_| has_unique_name).unwrap_or(qualities)),
-            has_unique_name,
-            qualities: match changes {
-                ..DISTINCTIVE_CHANGES => ABSENT,
-                _ => xxh3_64(qualities) as u32,
-            },
-            count: 1,
-            slopes,
-        };
-        self.add_by_name((read.owner, sampled));
-        self.reads.extend(is_included.then_some((read.owner, sampled)));
-        if self.reads.len() >= self.prune_at {
-            self.prune();
-        }
-    }
-
-    fn add_by_name(&mut self, new: Owned) {
-        let key = |(_, read): &Owned| name_key(read.place, read.name);
-        match self.by_name.binary_search_by_key(&key(&new), key) {
-            Ok(at) => self.by_name[at] = new.min(self.by_name[at]),
-            Err(at) => self.by_name.insert(at, new),
-        }
-        self.by_name.truncate(BY_NAME);
-        self.last_name = self.by_name.get(BY_NAME - 1).map_or(self.last_name, key);
-    }
-
-    fn prune(&mut self) {
-        let mut reads = std::mem::take(&mut self.reads);
-        let content = |(owner, read): &Owned| (read.rank, read.place, *owner);
-        reads.sort_unstable_by_key(content);
-        reads.dedup_by(|later, first| {
-            let is_repeated = content(later) == content(first);
-            if is_repeated {
-                first.1.absorb(&later.1);
-            }
-            is_repeated
-        });
-        if let Some((_, beyond)) = reads.get(BY_RANK) {
-            self.ceiling = self.ceiling.min(beyond.rank.saturating_sub(1));
-        }
-        self.owners = Starts::of(&mut reads, MAX_OWNERS, |(owner, _)| *owner);
-        self.contigs = Starts::of(&mut reads, MAX_CONTIGS, |(_, read)| read.place.contig.into());
-        reads.retain(|owned| self.includes(content_key(owned)));
-        self.prune_at = reads.len() + reads.len() / 2 + 8 * FIRST;
-        self.reads = reads;
-    }
-
-    /// The sample of all that it has been given.
-    pub fn finish(mut self) -> ReadSample {
-        if self.totals.records == 0 {
-            return ReadSample::default();
-        }
-        self.prune();
-        self.reads.sort_unstable_by_key(|(owner, read)| (*owner, read.rank, read.place));
-        let groups = self.reads.chunk_by(|one, other| one.0 == other.0);
-        let of_owner = |all: &[Owned]| (all[0].0, all.iter().map(|(_, read)| *read).collect());
-        let by_owner = groups.map(of_owner).collect();
-        ReadSample { totals: self.totals, ceiling: self.ceiling, by_owner, by_name: self.by_name }
-    }
 }
