@@ -637,6 +637,7 @@ impl MetaState {
                 // Their parts may have been committed in the history that is lost.
                 self.jobs.values_mut().for_each(|record| record.checkpoint = Default::default());
                 self.blobs.follow_cold_start();
+                self.keep_old_originals();
                 // A cluster that is only being founded has no offset, and nothing to forget.
                 if *id_offset != 0 {
                     self.memos.doubt.get_or_insert(Doubt::ColdStart);

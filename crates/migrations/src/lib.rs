@@ -47,10 +47,7 @@ impl OldCatalog {
 
     /// The live catalog. It depends on nothing but the old one, so every scheduler gets the same.
     pub fn convert(&self) -> io::Result<MetaState> {
-        // Version 7 did this at each cold start, for the files from which version 6 had withdrawn a sample.
-        let mut old = self.0.clone();
-        old.keep_old_originals();
-        Ok(conversion::catalog(&old)?)
+        Ok(conversion::catalog(&self.0)?)
     }
 
     /// As [`MetaState::history`].

@@ -64,8 +64,8 @@ impl Store {
         self.without_kept(&resting.map(|original| original.member).collect())
     }
 
-    /// Finds the originals of marked files among the members that have fewer marks.
-    fn keep_old_originals(&mut self, files: &[DataFile]) {
+    /// Keeps the originals of the files that version 6 has marked, if it still has them.
+    pub(super) fn keep_old_originals(&mut self, files: &[DataFile]) {
         for file in files {
             if !self.lacks_original(file) {
                 continue;

@@ -233,6 +233,15 @@ impl MetaState {
         self.blobs.leave_store(unused.into_keys(), why);
     }
 
+    /// Follows a cold start, which an upgrade is too.
+    pub(crate) fn keep_old_originals(&mut self) {
+        for store in self.stores.values_mut().filter(|store| store.is_attached) {
+            if let Some(entry) = self.datasets.get(&store.dataset) {
+                store.keep_old_originals(&entry.dataset.files);
+            }
+        }
+    }
+
     /// Prepares a backup's stores to carry on, before its unfinished jobs are ended.
     pub(crate) fn restore_stores(&mut self) {
         for store in self.stores.values_mut().filter(|store| store.is_attached) {
