@@ -132,5 +132,6 @@ If both sides have added members since the last exchange, their numbers may clas
 ## What exists
 
 The catalog has lanes and persons, blobs have labels, and a store keeps two persons' reads apart. Batches are still `SLBATCH1` and summaries `VarSums1`, with names in them.
+So a renaming [copies the member](pileups-by-person.md), and a pooled job has a store of its own.
 
 The rest can be built side by side, once the layer's trailer and the catalog's list of layers are there. Those two come first, from one hand.

@@ -1,7 +1,7 @@
 //! The members that have the last records of others besides a withdrawn person.
 //!
 //! A withdrawal marks a file that she shares, which then lacks a member. The file may have been archived, and a
-//! reader's night cannot add it anyway. So its old member is kept until a new one has been *carved* out of that: a copy of its records without hers.
+//! reader's night cannot add it anyway. So its old member is kept until a new one has been *carved* out of that: a copy of its [units](super::units) without hers.
 
 use super::{MemberKey, Store};
 use crate::{Entry, MetaState};
