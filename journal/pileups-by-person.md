@@ -33,7 +33,7 @@ A withdrawal that would divide one says which files are lost, and asks. A night 
 
 An erasure rewrote a batch in all ranges or in none, and so waited for ever for a range that was gone. Now a rewrite keeps the lost blobs, and replaces the others. The catalog knows whose records each blob has.
 If a lost one comes back, it serves the others again, and is rewritten in its turn. Dropping the batch would have been simpler, but its disks may only be late.
-A shared file's member that is partly lost cannot be carved. It is given up once no worker lacks a disk, and the others in that file then need it again, as they did already.
+A shared file's member that is lost in any range cannot be carved. It is given up once no worker lacks a disk, and the others in that file then need it again, as they did already.
 
 ## The stored format
 
@@ -53,8 +53,9 @@ If none fits, the member is as it always was: its file is read.
 
 - The first carving dropped every unit whose stored name was withdrawn. After a relabel that name may be on another person's reads, which would have been lost. Only the catalog's record decides now, or else the present job's names.
 - The first maps failed whenever a recorded person's column had a withdrawn name. The plain model found a sound night that this refused: its sheet gave a new file to somebody who had left. Those reads are left out, and only a header with that name fails a job.
+- The leader knew a batch by its first blob. A rewrite that kept a lost ledger therefore looked like no change, and its new blobs were taken for garbage. The catalog's model could not see that, and the tests with real workers did.
 
 ## Tests
 
 `pooled_renamed_and_joined_columns_outlast_withdrawals_without_their_files` runs the real tasks against one machine, and demands that a recount changes nobody. The plain model's `pooled_renamed_and_joined_columns_need_no_file_after_withdrawals` does so on clusters.
-The three expected failures are tests now. No time was measured.
+The three expected failures are tests now. That of the lost ranges waits for its condition, in place of 15 seconds. No time was measured.

@@ -121,18 +121,14 @@ impl LaneMap {
             let (ours, theirs) = (&self.lanes[number], &other.lanes[number]);
             !ours.is_counted || ours.sample == theirs.sample
         };
-        // A withdrawn sample's line may have left the sheet, and with it what that said of the rest.
-        let omits_any = self.omissions(has_rest).is_some();
         self.counts_same_lanes(other, has_rest)
             && self.numbers(has_rest).all(agrees)
             && self.named_after_file(has_rest) == other.named_after_file(has_rest)
-            && (omits_any || self.declares_rest() == other.declares_rest())
     }
 
-    /// Whether maps by the two give the very same records and premises.
+    /// Whether maps by the two give the very same records.
     pub fn gives_same_records(&self, other: &LaneMap, has_rest: bool) -> bool {
         self.gives_same_samples(other, has_rest)
             && self.numbers(has_rest).all(|lane| self.lanes[lane].unit == other.lanes[lane].unit)
-            && self.premises(has_rest, None) == other.premises(has_rest, None)
     }
 }

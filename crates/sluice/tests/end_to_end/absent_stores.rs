@@ -255,7 +255,7 @@ fn a_range_that_returns_after_the_rest_was_rewritten_serves_the_others_and_is_er
     until("she is erased", || her_blobs(&sandbox).is_empty());
     let night = sandbox.ok(&format!("run {VARIANTS} --deliver changes --since none data:cohort"));
     sandbox.ok(&format!("fetch {} -o night", night["job"]));
-    sandbox.ok(&format!("run {VARIANTS} --cluster= -o here Ada.sam"));
+    sandbox.ok(&format!("run {VARIANTS} --cluster= --overwrite -o here Ada.sam"));
     assert!(sandbox.vcf("night") == sandbox.vcf("here"));
 }
 

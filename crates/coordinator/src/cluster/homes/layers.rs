@@ -3,7 +3,7 @@
 use super::{RangeState, StoreState};
 use crate::cluster::Cluster;
 use crate::cluster::holdings::RangeId;
-use rustc_hash::FxHashSet;
+use rustc_hash::{FxHashMap, FxHashSet};
 use sluice_catalog::cohort::{Batch, Placement, StoreId, Version};
 use sluice_protocol::{BasePart, BlobId};
 use std::sync::Arc;
@@ -28,6 +28,11 @@ impl Layer {
 
     pub fn id(&self) -> BlobId {
         self.blobs()[0].blob
+    }
+
+    /// A batch that is rewritten in some ranges may keep its id.
+    fn is(&self, other: &Layer) -> bool {
+        std::ptr::eq(self.blobs(), other.blobs()) || self.blobs() == other.blobs()
     }
 }
 
@@ -65,14 +70,24 @@ impl Cluster {
     fn follow_layers(&mut self, id: StoreId) {
         let Cluster { meta, homes, replicas, workers, .. } = self;
         let (store, Some(state)) = (&meta.stores[&id], homes.stores.get_mut(&id)) else { return };
-        let mut gone = FxHashSet::from_iter(state.layers.iter().map(Layer::id));
+        let mut gone = FxHashMap::from_iter(state.layers.iter().map(|layer| (layer.id(), layer)));
         let mut seen = FxHashSet::default();
         let batches = store.batches().iter().cloned().map(Layer::Batch);
         let all = batches.chain(store.kept_versions().cloned().map(Layer::Version));
-        let new = all.filter(|layer| seen.insert(layer.id()) && !gone.remove(&layer.id()));
-        let new = Vec::from_iter(new);
-        for layer in state.layers.extract_if(.., |layer| gone.contains(&layer.id())) {
-            layer.blobs().iter().for_each(|part| replicas.take_out_of_store(part.blob));
+        let mut new = Vec::from_iter(all.filter(|layer| seen.insert(layer.id())));
+        new.retain(|layer| {
+            let is_known = gone.get(&layer.id()).is_some_and(|old| old.is(layer));
+            !is_known || gone.remove(&layer.id()).is_none()
+        });
+        let gone = FxHashSet::from_iter(gone.into_keys());
+        let gone = Vec::from_iter(state.layers.extract_if(.., |layer| gone.contains(&layer.id())));
+        let mut leaving =
+            FxHashSet::from_iter(gone.iter().flat_map(Layer::blobs).map(|part| part.blob));
+        let parts = new.iter().flat_map(Layer::blobs).map(|part| part.blob);
+        let kept = FxHashSet::from_iter(parts.filter(|blob| leaving.remove(blob)));
+        for layer in gone {
+            let parts = layer.blobs().iter().filter(|part| !kept.contains(&part.blob));
+            parts.for_each(|part| replicas.take_out_of_store(part.blob));
             state.bytes = state.bytes.wrapping_sub(layer.bytes());
         }
         if new.is_empty() {
@@ -85,6 +100,7 @@ impl Cluster {
             let mut believed = Vec::from_iter(named.map(|name| workers.named(name)));
             believed.retain(|worker| workers[*worker].since.is_none());
             let parts = new.iter().map(|layer| layer.blobs()[range as usize]);
+            let parts = parts.filter(|part| !kept.contains(&part.blob));
             replicas.put_in_store(parts, RangeId { store: id, range }, &believed);
         }
         state.layers.extend(new);

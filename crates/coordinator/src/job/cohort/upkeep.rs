@@ -74,7 +74,7 @@ enum Chore {
     /// Rewrite a batch with these members, but for these blobs, which are lost.
     RewriteRest(BatchId, Members, BTreeMap<Partition, BasePart>),
     Strike(Members),
-    /// Give up members that were to be carved, and of which only a part is left.
+    /// Give up members that were to be carved, and of which some ranges are lost.
     Abandon(Members),
 }
 
@@ -439,11 +439,11 @@ fn chore_of_lost(cluster: &Cluster, store: &Store, lost: &Members) -> Option<Cho
         let has_erased = |part: &BasePart| store.has_erased_records(std::slice::from_ref(part));
         if gone.is_empty() {
             None
-        } else if left.is_empty() {
-            (!leaving.is_empty()).then_some(Chore::Strike(leaving))
         } else if batch.members.intersects(&to_carve) && !cluster.lacks_disks() {
             // A copy would lack those ranges for good, and so could never serve the others in its file.
             Some(Chore::Abandon(batch.members.intersection(&to_carve)))
+        } else if left.is_empty() {
+            (!leaving.is_empty()).then_some(Chore::Strike(leaving))
         } else {
             // As in a whole batch, whom a backup may need leaves in a second step.
             let first = leaving.difference(&store.in_backups());
