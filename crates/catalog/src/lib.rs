@@ -1011,6 +1011,7 @@ impl MetaState {
             Ending::Cancelled => (JobState::Cancelled, None),
         };
         self.record_sheet(job, state == JobState::Committed);
+        self.resolve_choice(job);
         let Some(record) = self.unfinished(job) else { return };
         let unchecked_files = std::mem::take(&mut record.unchecked_files);
         record.end = Some((state, message, JobReport { unchecked_files, ..report.clone() }));

@@ -22,6 +22,8 @@ pub struct Reads {
     pub has_recorded_names: bool,
     /// Its sheet, until it ends, if it is an owner's.
     pub(crate) sheet: Option<Sheet>,
+    /// Its choice of samples, until it ends, if the table could not tell their lanes when it was accepted.
+    unresolved: Option<Arc<Naming>>,
 }
 
 impl Entry {
@@ -72,7 +74,7 @@ impl MetaState {
             let reading = entry.persons.reading(&entry.dataset.files, naming)?;
             reads.lanes = reads.lanes.union(&reading.lanes);
             reads.is_partial |= reading.is_partial;
-            // Which of the files that are yet to be listed it chooses, nobody will record.
+            // It may choose any of the files that are yet to be listed.
             reads.is_partial |= entry.is_growing() && spec.program.labels.is_subset;
             let is_recorded = spec.stands_for_input && may_write(spec, &entry.owner);
             reads.has_recorded_names &=
@@ -83,6 +85,7 @@ impl MetaState {
             }
         }
         self.check_rules_are_unambiguous(spec, &rules)?;
+        reads.unresolved = spec.program.labels.naming.clone().filter(|_| reads.is_partial);
         Ok((reads, rules))
     }
 
@@ -166,6 +169,22 @@ impl MetaState {
                 let reads = Arc::make_mut(&mut record.reads);
                 reads.lanes = reads.lanes.union(&gained);
             }
+        }
+    }
+
+    /// Narrows the lanes of a job that is ending to those that it has chosen. Its files have their headers by now.
+    pub(crate) fn resolve_choice(&mut self, job: JobId) {
+        let record = self.jobs.get_mut(&job).filter(|record| record.reads.unresolved.is_some());
+        let Some(record) = record else { return };
+        let reads = Arc::make_mut(&mut record.reads);
+        if let Some(naming) = reads.unresolved.take()
+            && let [Input::Dataset(name)] = &record.spec.inputs[..]
+            && let Some(entry) = self.datasets.get(name)
+            && let Some(lanes) =
+                entry.persons.chosen_lanes(&entry.files_for(Some(job)), &naming, &reads.lanes)
+        {
+            reads.lanes = lanes;
+            reads.is_partial = false;
         }
     }
 

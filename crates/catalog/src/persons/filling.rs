@@ -197,9 +197,11 @@ impl<'a> Editor<'a> {
             let Some(told) = other.withheld_file(name) else { continue };
             self.change(place, |record, numbering| record.withdraw_as_told(name, &told, numbering));
         }
-        if let Some(name) = other.withdrawn_names().pop_first().filter(|_| other.is_barred()) {
+        if let Some(name) = other.withdrawn_names().pop_first().filter(|_| other.is_barred())
+            && let Some(told) = other.withheld_file(name)
+        {
             self.change(place, |record, _| {
-                record.withdraw_all_else(name);
+                record.withdraw_all_else(name, &told);
                 record.is_spared = other.is_spared;
             });
         }

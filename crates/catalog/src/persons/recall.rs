@@ -55,18 +55,19 @@ impl Persons {
                 let places = editor.places_meant_by(name, file.content);
                 // Of several files with these bytes, nothing tells which were dropped unless all were.
                 let alike = files.iter().filter(|other| other.content == file.content);
-                let is_spared = alike.filter(|other| other.is_dropped).count() < places.len();
+                let present = places.iter().filter(|place| editor.table.record(**place).is_present);
+                let is_spared = alike.filter(|other| other.is_dropped).count() < present.count();
                 for &place in &places {
                     editor.change(place, |record, numbering| {
                         record.withdraw_as_told(name, file, numbering);
                         record.is_spared = is_spared;
                     });
-                    dropped.extend(file.is_dropped.then_some((place, name)));
+                    dropped.extend(file.is_dropped.then_some((place, name, file)));
                 }
             }
         }
-        for (place, name) in dropped {
-            editor.change(place, |record, _| record.withdraw_all_else(name));
+        for (place, name, file) in dropped {
+            editor.change(place, |record, _| record.withdraw_all_else(name, file));
         }
         // The history that is lost may have given their other reads to somebody else.
         editor.dispute(|lane| lane.holder.is_some_and(|name| lost.contains_key(&name)));
@@ -124,7 +125,7 @@ impl Persons {
         for &(place, name, file) in &told {
             editor.change(place, |record, _| {
                 if file.is_dropped {
-                    record.withdraw_all_else(name);
+                    record.withdraw_all_else(name, file);
                 }
                 record.is_spared = record.is_present;
                 for lane in record.lanes.iter_mut().filter(|lane| lane.is_withdrawn) {
@@ -237,14 +238,16 @@ impl FileRecord {
         self.unplaced.extend((!is_placed && !told.is_dropped).then_some(name));
     }
 
-    /// Notes that the file is known to have no reads that are not withdrawn.
-    pub(super) fn withdraw_all_else(&mut self, name: NameHash) {
+    /// Notes that the file was dropped. A read group that nobody is told to have had stays whose it is, if the groups
+    /// were told apart: its own withdrawal may have been undone.
+    pub(super) fn withdraw_all_else(&mut self, name: NameHash, told: &WithheldFile) {
         let has_any = self.withdrawn().next().is_some();
+        let knows_groups = told.parts.keys().any(|part| matches!(part, FilePart::Group(_)));
         for lane in self.lanes.iter_mut().filter(|lane| !lane.is_withdrawn) {
-            let is_remainder = !lane.is_certain() || lane.part == FilePart::Rest && has_any;
-            match is_remainder {
-                true => lane.reads = Presence::Empty,
-                false => lane.withdraw_as(name),
+            if !lane.is_certain() || lane.part == FilePart::Rest && has_any {
+                lane.reads = Presence::Empty;
+            } else if !knows_groups {
+                lane.withdraw_as(name);
             }
         }
     }

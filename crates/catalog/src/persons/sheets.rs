@@ -61,6 +61,12 @@ impl<'a> Lines<'a> {
         self.rest.is_some() || !self.groups.is_empty()
     }
 
+    /// The name that a job with these lines gives a lane, if that is known.
+    fn column_of(&self, lane: &Lane) -> Option<NameHash> {
+        let line = self.groups.get(&lane.part).or(self.rest.as_ref());
+        line.map(|name| name_hash(name)).or(lane.declared)
+    }
+
     fn gives_reads_to(&self, name: NameHash) -> bool {
         self.names.contains(&name)
     }
@@ -120,8 +126,7 @@ impl Persons {
             self.check_countable(record, &lines, files)?;
             let is_vague = lines.are_vague();
             for lane in &record.lanes {
-                let column = lines.groups.get(&lane.part).or(lines.rest.as_ref());
-                let column = column.map(|name| name_hash(name)).or(lane.declared);
+                let column = lines.column_of(lane);
                 let is_chosen = match (chosen, column.filter(|_| !is_vague)) {
                     (Some(chosen), Some(column)) => chosen.contains(&column),
                     _ => true,
@@ -137,6 +142,27 @@ impl Persons {
         }
         reading.lanes = reading.lanes.difference(&Lanes::from_iter(unread));
         Ok(reading)
+    }
+
+    /// Those of the lanes `among` which a job has read that it has chosen in these files, if the table can tell by now.
+    pub fn chosen_lanes(
+        &self,
+        files: &[&DataFile],
+        naming: &Naming,
+        among: &Lanes,
+    ) -> Option<Lanes> {
+        let chosen = naming.chosen.as_ref()?;
+        let mut lanes = Vec::new();
+        for file in files {
+            let named = naming.sheet.as_ref().and_then(|sheet| self.named(sheet, file));
+            let lines = named.map(|named| named.lines).unwrap_or_default();
+            for lane in &self.record(self.place_of(file)?).lanes {
+                let column = lines.column_of(lane).filter(|_| !lines.are_vague())?;
+                let is_read = chosen.contains(&column) && lane.ids().any(|id| among.contains(id));
+                lanes.extend(is_read.then_some(lane.id));
+            }
+        }
+        Some(lanes.into_iter().collect())
     }
 
     /// The rules of a job that has no sheet, or whose sheet the table has recorded.

@@ -194,3 +194,18 @@ fn a_withdrawal_that_an_edit_overtakes_is_worked_out_again() {
     sandbox.signal("worker", Signal::CONT);
     assert_eq!(withdrawal.ends()["dropped_files"], json!(["c.sam"]));
 }
+
+#[test]
+fn a_subset_of_a_lazy_adoption_is_known_by_its_reads() {
+    let sandbox = on_one_scheduler();
+    let folder = sandbox.path("cohort");
+    sandbox.signal("worker", Signal::STOP);
+    sandbox.ok(&format!("data adopt lazy {} --lazy", folder.display()));
+    let job = sandbox.ok(&format!("submit {VARIANTS} --samples T2 data:lazy"))["job"].take();
+    sandbox.signal("worker", Signal::CONT);
+    sandbox.ok(&format!("wait {job}"));
+    sandbox.write("sheet", "sample,file\nT2,a.sam\nT1,b.sam\nT3,c.sam\n");
+    sandbox.ok("data relabel lazy --sample-sheet sheet");
+    assert_eq!(sandbox.ok("data withdraw lazy T2 --outputs")["outputs"], json!([]));
+    assert_eq!(sandbox.ok("data withdraw lazy T1 --outputs")["outputs"][0]["removed"], true);
+}
