@@ -39,11 +39,14 @@ and each remembers the numbers that it came from, so older jobs and blobs still 
 - **A memo was taken for a repeat.** The first version skipped a memo that equalled the last one. The model test made a data set anew, withdrew the same person again, and restored a backup between the two.
   A change of the table now always makes a memo.
 - **Reads that may not exist.** Nearly every file has a lane for reads without a group, and nearly all of those are empty. The model test showed an output that was removed for having read only such a lane. It is now judged by its own list of samples.
+- **A recall took too much.** Since a memo said that a file had been dropped, all of its groups went to the one person whose withdrawal was made again. It now takes only the groups that it lists.
+- **A subset of a lazy adoption** is accepted before any header is known. Its lanes are worked out again when it ends.
 - **The leader's index of kept pileups** followed only the files that an edit lists. A withdrawal now works its marks out when it is applied, and the second one from a shared file stopped the leader.
 
 ## What it costs
 
 A job with a sheet, or with chosen samples, has the leader go over all files once or twice, as a withdrawal does. Any other night touches only its new files.
+The table of 500,000 files of one read group each took 127 MB when encoded. Its times at that size were not measured in an optimized build.
 After an upgrade, a data set that may have had a sheet needs one night with it, or one relabel, before a withdrawal.
 
 ## Tests that were replaced

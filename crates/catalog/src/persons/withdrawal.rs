@@ -291,6 +291,7 @@ impl Leaving<'_> {
                         self.table.name_of(holder).unwrap_or("otherwise")
                     )));
                 } else if self.is_new(holder)
+                    && (record.is_present || !self.table.is_in_doubt(record))
                     && let (first, first_file) = *declared.entry(holder).or_insert((own, file))
                     && first != own
                 {

@@ -229,14 +229,12 @@ fn a_recalled_erasure_spares_the_undivided_lane_of_a_readmitted_person() {
 }
 
 #[test]
-#[should_panic(expected = "is broken")]
 fn a_subset_that_was_accepted_before_the_headers_holds_nobody_else() {
     let adoption = AdoptLazily(Cohort, Content::Ann, Content::Cat);
     holds(&[adoption, run(Kind::CountOf(Person::Cat)), Expire(0), Withdraw(Cohort, Person::Ann)]);
 }
 
 #[test]
-#[should_panic(expected = "is broken")]
 fn a_recalled_withdrawal_drops_no_file_with_somebody_who_was_readmitted() {
     let withdrawal = Withdraw(Cohort, Person::Bob);
     holds(&[
@@ -281,7 +279,6 @@ fn a_file_that_came_during_a_withdrawal_counts_after_the_readmission() {
 // Holes in withdrawals.
 
 #[test]
-#[should_panic(expected = "is broken")]
 fn a_recalled_withdrawal_drops_a_file_that_was_hashed_after_an_earlier_one() {
     let adoption = AdoptLazily(Cohort, Content::Cat, Content::AnnAndBob);
     holds(&[

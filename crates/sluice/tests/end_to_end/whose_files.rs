@@ -322,7 +322,8 @@ fn a_sheet_of_version_6_that_undid_a_swap_is_not_overruled_by_a_job_without_one(
     sandbox.fails("data withdraw cohort Cleo", "not known whose reads");
     // The sheet names no files, and the catalog has yet to learn their read groups.
     sandbox.ok("data relabel cohort --sample-sheet sheet");
-    sandbox.ok("data withdraw cohort Cleo");
+    // A store may have been filled before that, and then cannot tell how it has divided the file.
+    sandbox.ok("data withdraw cohort Cleo --confirm");
     sandbox.fails(run, "withdrawn");
     let night = sandbox.ok(&format!("{run} --sample-sheet sheet"));
     assert_eq!(columns(&sandbox, &night), "Ann Bea Dora");
