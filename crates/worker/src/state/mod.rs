@@ -79,6 +79,7 @@ pub trait Disk {
 }
 
 /// What the driver has to do.
+#[allow(clippy::large_enum_variant, reason = "the driver takes each at once")]
 pub enum Effect<D: Disk> {
     /// Run a task, and pass its result to [`WorkerState::finish`].
     Start(Task<D>),

@@ -100,6 +100,7 @@ impl<D: Disk> Work<D> {
 }
 
 /// What a task made.
+#[allow(clippy::large_enum_variant, reason = "each is moved once, and never kept in a list")]
 pub enum Product<D: Disk> {
     /// The input files that failed their check. Nothing is kept.
     Checked(Vec<(u32, Failure)>),
