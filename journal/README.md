@@ -72,6 +72,7 @@ These ten, in this order, explain most of the design. They use today's names and
 - [A command that fails in a `stream` job fails the job](strict-shell.md)
 - [One reader for tables](tables.md)
 - [`--overwrite` keeps the old folder](overwrite-keeps-the-old-folder.md), and [workers keep a trash](trash.md)
+- [A blob says what it holds](blob-labels.md): labels, and the one rule of deletion
 - [The cohort store](cohort-store.md), and [the design of its next format](next-store-format.md)
 - [Pileups by person](pileups-by-person.md): pooling when they are read, renaming without the files, and the stored format
 - [A cohort's sums are stored, and its cells are not](sums-and-cells.md)
