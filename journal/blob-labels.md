@@ -56,4 +56,5 @@ The record of ranges never forgets by itself. At 1,500,000 ranges it refuses job
 | `a_blob_whose_removal_is_forgotten_goes_to_the_trash`, `the_latest_removals_are_remembered_though_older_ones_have_higher_ids` | `no_removal_is_forgotten_however_many_follow_it` |
 | The simulator demanded that the files of expired versions leave the store. | They must stay, which the catalog's invariants check. `a_dropped_file_leaves_the_store_when_its_hidden_versions_are_purged` shows that they leave. |
 | `a_batch_that_a_lost_history_may_have_committed_does_not_go_with_a_dropped_file` demanded the deletion while the night still ran. | It demands it once that night has ended. The night's own leader deletes its tries at once. |
+| `what_a_cold_start_has_set_aside_goes_when_its_own_file_is_dropped_and_not_before` demanded it at the drop. | It demands it once the file has left the store, which the status shows. |
 | The check of nights excused an interrupted part in the trash. | It excuses nothing. |

@@ -1089,7 +1089,7 @@ impl MetaState {
         self.access.forget(&Resource::Dataset(name.into()));
         self.receipts.note_removed(&entry);
         self.receipts.retire_token(&entry);
-        (!self.take_out_of_stores(name, why)).then_some(entry)
+        (!self.take_out_of_stores(&entry, why)).then_some(entry)
     }
 
     /// The outputs in the catalog, with their jobs.

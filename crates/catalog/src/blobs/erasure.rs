@@ -7,8 +7,8 @@
 //! Each store also [erases from its own blobs](crate::cohort::Store::erases) the lanes of files that were dropped.
 
 use super::Standing;
-use crate::MetaState;
 use crate::cohort::Store;
+use crate::{MetaState, dataset_names};
 use serde::{Deserialize, Serialize};
 use sluice_protocol::{BlobId, Fact, Lanes};
 use std::collections::BTreeSet;
@@ -99,7 +99,10 @@ impl MetaState {
         for id in Vec::from_iter(self.stores.keys().copied()) {
             let store = &self.stores[&id];
             let due = self.without_counted_lanes(store.leaving_lanes().clone());
-            let due = self.without_lanes_of_jobs(due);
+            let readers = self.jobs.iter().filter(|(_, record)| {
+                dataset_names(&record.spec.inputs).any(|name| *name == store.dataset)
+            });
+            let due = without(due, readers.filter_map(|(job, _)| self.lanes_of(*job).cloned()));
             let due = without(due, [store].into_iter().map(Store::lanes_of_former_members));
             if !due.is_empty() {
                 self.stores.entry(id).and_modify(|store| store.erase_lanes(&due));

@@ -10,6 +10,8 @@ mod erasure;
 mod fate;
 mod hidden;
 mod spans;
+#[cfg(test)]
+mod tests;
 
 pub use fate::{Fate, Issued, Sighting};
 pub use hidden::Hidden;

@@ -11,7 +11,7 @@ use std::ops::Range;
 use std::sync::Arc;
 
 /// So many take about 60 MB. A job leaves two or three.
-const MAX_SPANS: usize = 1_500_000;
+pub(super) const MAX_SPANS: usize = 1_500_000;
 
 /// What is known of the blobs with some consecutive ids.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]

@@ -5,8 +5,8 @@
 //! store whose data set is removed loses its head, and lives for as long as its versions do.
 
 use super::{Store, StoreId, Version};
-use crate::MetaState;
 use crate::blobs::Departure;
+use crate::{Entry, MetaState};
 use rustc_hash::FxHashSet;
 use serde::{Deserialize, Serialize};
 use sluice_protocol::{DataFile, JobId, Lanes, Members, Resource};
@@ -97,7 +97,6 @@ impl MetaState {
             store.release(self.last_job, Release::Members(left));
             if files.is_none() {
                 store.is_attached = false;
-                store.drop_lanes(&Lanes::default(), &store.held.clone());
                 store.set_head(self.last_job, None);
             }
         }
@@ -106,7 +105,13 @@ impl MetaState {
 
     /// Follows the removal of a data set or an output. Returns whether it was a version, whose blobs are
     /// its store's to dispose of.
-    pub(crate) fn take_out_of_stores(&mut self, name: &str, why: Departure) -> bool {
+    pub(crate) fn take_out_of_stores(&mut self, entry: &Entry, why: Departure) -> bool {
+        let name = &entry.dataset.name;
+        for store in
+            self.stores.values_mut().filter(|store| store.is_attached && store.dataset == *name)
+        {
+            store.drop_lanes(entry.persons().present_lanes(), &store.held.clone());
+        }
         self.survey_stores(name);
         self.forget_fill(name);
         let mut was_version = false;

@@ -191,6 +191,10 @@ impl World {
             let has_one_that_is_gone = |store: &Store| {
                 let mut wanted = store.files.lacking_keys();
                 wanted.extend(store.keys(store.held()).into_values());
+                // A file that an unfinished job still has is erased when that ends.
+                let entry = meta.datasets.get(NAME).filter(|_| store.is_attached());
+                let retired = entry.into_iter().flat_map(|entry| entry.retired_files());
+                wanted.extend(retired.filter_map(MemberKey::of));
                 files.iter().any(|file| !wanted.contains(file))
             };
             if store.is_none_or(has_one_that_is_gone) {

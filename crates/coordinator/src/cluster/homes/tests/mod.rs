@@ -209,6 +209,7 @@ fn what_a_cold_start_has_set_aside_goes_when_its_own_file_is_dropped_and_not_bef
     rig.wait(5);
     assert!(rig.has_any_of(&orphans), "a log that was lost may have committed them");
     rig.edit(Vec::new(), vec!["hers".into()]);
+    rig.merge(rig.store().batches().len());
     rig.step();
     assert!(!rig.has_any_of(&orphans));
 }
