@@ -39,6 +39,7 @@ The record of ranges never forgets by itself. At 1,500,000 ranges it refuses job
 
 - **A lane can be erased as soon as no output holds it.** The model test showed that this loses data. A version of `--samples` keeps a whole shared file, so a batch in use could name an erased lane.
   After a restore that batch was unlinked before the store could take it back. Now a lane is erased only when its last member has left the store.
+- **A member has all lanes of its file.** A file that comes after a withdrawal has no mark, so its member held up a later erasure of reads that it never had. A batch's label now leaves out whoever its job withholds.
 - **An output that holds a withdrawn sample need not be hidden.** An older test demanded that such an output wait in the trash. Only a version is removed at once, since an erasure is waiting for it.
 - **An upload of an unknown owner can go at any erasure, like old trash.** It may be one that a clone has confirmed.
 

@@ -77,7 +77,7 @@ fn convert_store(old: &v7::cohort::Store, new: &mut MetaState) -> Result<()> {
     let held = store.held().clone();
     let keys = Vec::from_iter(store.keys(&held).into_values());
     let in_use = Vec::from_iter(store.parts().copied());
-    new.record_member_lanes(id, &held, &keys);
+    new.record_member_lanes(id, &held, &keys, None);
     let span = |new: &MetaState, members: &v7::protocol::Members, standing| -> Result<Span> {
         let lanes = new.stores[&id].lanes_of(&Value::of(members)?.read()?).map(Arc::new);
         Ok(Span { owner: None, lanes, kind: Kind::Store(id), standing })

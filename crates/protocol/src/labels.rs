@@ -224,6 +224,8 @@ pub struct ExpiredOutput {
     pub job: JobId,
     /// That job's user.
     pub user: String,
+    /// Its [kind](crate::Program::kind).
+    pub kind: String,
     /// The labels for which the withdrawal removes it. If there are none, it stays, and has counted other input.
     pub holds: BTreeSet<String>,
 }

@@ -17,8 +17,10 @@ use std::time::Duration;
 pub struct Hidden {
     pub user: String,
     pub lanes: Lanes,
-    /// Whether it has samples of files that were given by their paths, which have no lanes.
-    pub has_other_samples: bool,
+    /// Its job's kind.
+    pub kind: String,
+    /// Whether it has read files by their paths, which have no lanes.
+    pub has_paths: bool,
     /// Its own blobs, and those of the options that were uploaded for it.
     ids: Vec<Range<u64>>,
     /// For how long it has been hidden at least, once any time has been logged.
@@ -51,9 +53,9 @@ impl MetaState {
             return Departure::Removed;
         }
         let mut ids = id_ranges(blobs_of(&output.dataset.files));
-        let mut has_other_samples = false;
+        let mut kind = String::new();
         if let Origin::Job { program, .. } = &output.origin {
-            has_other_samples = program.labels.naming.is_some() && !output.input_paths.is_empty();
+            kind.clone_from(&program.kind);
             for Attachment { dataset: name, .. } in &program.attachments {
                 let own =
                     self.datasets.get(name).filter(|_| !name.starts_with(OnDemand::DATASET_PREFIX));
@@ -62,7 +64,8 @@ impl MetaState {
         }
         ids.extend(self.blobs.end_output(job, Departure::Expired));
         let user = output.owner.clone();
-        self.blobs.hidden.insert(job, Hidden { user, lanes, has_other_samples, ids, age: None });
+        let has_paths = !output.input_paths.is_empty();
+        self.blobs.hidden.insert(job, Hidden { user, lanes, kind, has_paths, ids, age: None });
         Departure::Expired
     }
 

@@ -294,17 +294,18 @@ impl MetaState {
         let store = self.stores.get(&id);
         let batches = store.map(|store| store.batches.clone()).unwrap_or_default();
         let held = store.map(|store| store.held.clone()).unwrap_or_default();
-        if let StoreChange::Append { first, files, .. }
-        | StoreChange::Rename { first, files, .. }
-        | StoreChange::Carve { first, files, .. } = change
+        if let StoreChange::Append { first, files, blobs, .. }
+        | StoreChange::Rename { first, files, blobs, .. }
+        | StoreChange::Carve { first, files, blobs } = change
         {
-            self.record_member_lanes(id, &numbered(*first, files), files);
+            let blob = blobs.first().map(|part| part.blob);
+            self.record_member_lanes(id, &numbered(*first, files), files, blob);
         }
         self.edit_store(id, change);
         if let StoreChange::Found { members, .. } = change {
             let found = members.difference(&held);
             let keys = Vec::from_iter(self.stores[&id].keys(&found).into_values());
-            self.record_member_lanes(id, &found, &keys);
+            self.record_member_lanes(id, &found, &keys, None);
         }
         self.follow_batches(id, &batches, &held);
     }

@@ -11,12 +11,23 @@ use crate::blobs::Departure;
 use crate::invariants::require;
 use rustc_hash::{FxHashMap, FxHashSet};
 use serde::{Deserialize, Serialize};
-use sluice_protocol::{BasePart, BlobId, IdMap, JobId, Lanes, MemberId, Members, id_ranges};
+use sluice_protocol::{
+    BasePart, BlobId, IdMap, JobId, Lanes, MemberId, Members, Naming, id_ranges,
+};
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
 /// A restored store leaves so many numbers to the members that it has forgotten.
 const MEMBERS_SKIPPED: MemberId = 1 << 20;
+
+/// What new members are made from.
+#[derive(Clone, Copy)]
+pub enum Source<'a> {
+    /// Their files, as this night or else a fill maps them.
+    Files(Option<JobId>),
+    /// The records of these members.
+    Members(&'a Members),
+}
 
 /// A store's part of that.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -173,10 +184,40 @@ impl Store {
 }
 
 impl MetaState {
-    /// The lanes of a batch that is made for the files with these keys, unless those of some are unknown.
-    pub fn lanes_of_keys(&self, store: StoreId, keys: &[MemberKey]) -> Option<Lanes> {
-        let all: Option<Vec<_>> = self.lanes_by_key(store, keys).into_iter().collect();
-        Some(all?.iter().flat_map(Lanes::iter).collect())
+    /// The lanes of a batch that is made for the files with these keys, unless those of some are unknown. They leave
+    /// out whoever is withheld from it, since a member holds up the erasure of its lanes.
+    pub fn lanes_of_keys(
+        &self,
+        store: StoreId,
+        keys: &[MemberKey],
+        source: Source<'_>,
+    ) -> Option<Lanes> {
+        let lanes = union_of(&self.lanes_by_key(store, keys))?;
+        let store = self.stores.get(&store)?;
+        let entry = self.datasets.get(&store.dataset)?;
+        let persons = entry.persons();
+        let withheld = match source {
+            Source::Files(_) if persons.withdrawn_names().is_empty() => Lanes::default(),
+            Source::Files(night) => {
+                let sheet = night.and_then(|job| self.unrecorded_sheet(job)).cloned();
+                let naming = Naming { sheet, chosen: None };
+                let read = persons.reading(&entry.dataset.files, Some(&naming));
+                let read = read.map_or_else(|_| lanes.clone(), |reading| reading.lanes);
+                // A night may have been accepted before the withdrawal.
+                let read = read.union(persons.withdrawn_lanes());
+                let read = night
+                    .and_then(|job| self.lanes_of(job))
+                    .map_or(read.clone(), |own| own.union(&read));
+                persons.present_lanes().difference(&read)
+            }
+            // Lanes that have been split since have other numbers now.
+            Source::Members(originals) => store
+                .lanes_of(originals)
+                .filter(|had| had.difference(persons.present_lanes()).is_empty())
+                .map(|had| lanes.difference(&had))
+                .unwrap_or_default(),
+        };
+        Some(lanes.difference(&withheld))
     }
 
     /// Goes over all files of the data set only if some of these have a member already.
@@ -201,11 +242,30 @@ impl MetaState {
         found
     }
 
-    /// Records the lanes of those members that have files with these keys in the data set.
-    pub fn record_member_lanes(&mut self, id: StoreId, members: &Members, keys: &[MemberKey]) {
-        let lanes = members.iter().zip(self.lanes_by_key(id, keys));
+    /// Records the lanes of those members that have files with these keys in the data set. They have no others than
+    /// the label of this `blob` of their batch.
+    pub fn record_member_lanes(
+        &mut self,
+        id: StoreId,
+        members: &Members,
+        keys: &[MemberKey],
+        blob: Option<BlobId>,
+    ) {
+        let by_key = self.lanes_by_key(id, keys);
+        let label = blob.and_then(|blob| self.label_of(blob)?.label.lanes.clone());
+        let is_split = label
+            .as_ref()
+            .zip(union_of(&by_key))
+            .is_some_and(|(label, all)| !label.difference(&all).is_empty());
+        let narrowed = |own: Lanes| match &label {
+            Some(label) if is_split => label.clone(),
+            Some(label) => own.intersection(label),
+            None => own,
+        };
         let Some(store) = self.stores.get_mut(&id) else { return };
-        store.erasures.lanes.extend(lanes.filter_map(|(member, lanes)| Some((member, lanes?))));
+        let known =
+            members.iter().zip(by_key).filter_map(|(member, own)| Some((member, narrowed(own?))));
+        store.erasures.lanes.extend(known);
         store.erasures.coming = store.erasures.coming.difference(&store.known_lanes_of(members));
     }
 
@@ -270,6 +330,11 @@ impl MetaState {
         let is_held = store.erasures.lanes.keys().all(|member| store.held.contains(*member));
         require(is_held, "a store has the lanes of no other members than it holds")
     }
+}
+
+fn union_of(all: &[Option<Lanes>]) -> Option<Lanes> {
+    let all: Option<Vec<_>> = all.iter().map(Option::as_ref).collect();
+    Some(all?.into_iter().flat_map(Lanes::iter).collect())
 }
 
 fn batches_not_in(batches: &[Arc<Batch>], others: &[Arc<Batch>]) -> Vec<Arc<Batch>> {

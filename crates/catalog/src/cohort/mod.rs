@@ -21,7 +21,7 @@ mod tests;
 mod units;
 
 pub use changes::{NewVersion, StoreChange};
-pub use erasure::Erasures;
+pub use erasure::{Erasures, Source};
 pub use files::{Coverage, MemberKey};
 pub(crate) use fills::Fills;
 pub use units::{Summed, Units};

@@ -372,7 +372,10 @@ fn in_mid_night(night: Option<JobId>) -> MetaState {
     meta.apply(&end(JobId(1), Ending::Committed(Vec::new())));
     meta.apply(&Change::Submit { spec: spec(2), unix_ms: 0 });
     let first = Vec::from_iter(MemberKey::of(&meta.datasets[NAME].dataset.files[0]));
-    let label = BlobLabel { owner: OwnerId(1), lanes: meta.lanes_of_keys(StoreId(1), &first) };
+    let label = BlobLabel {
+        owner: OwnerId(1),
+        lanes: meta.lanes_of_keys(StoreId(1), &first, super::Source::Files(None)),
+    };
     let maker = Maker::Step { store: StoreId(1), members: Members::from(0..1), night };
     meta.apply(&Change::Blobs(BlobChange::Begin { ids: 10..20, label: label.into(), maker }));
     meta

@@ -183,8 +183,13 @@ impl MetaState {
                 held.get(&name_hash(label)).is_some_and(|lanes| lanes.intersects(&hidden.lanes))
             };
             let holds = BTreeSet::from_iter(labels.iter().filter(is_held).cloned());
-            if !holds.is_empty() || hidden.has_other_samples && hidden.user == entry.owner {
-                expired.push(ExpiredOutput { job, user: hidden.user.clone(), holds });
+            if !holds.is_empty() || hidden.has_paths && hidden.user == entry.owner {
+                expired.push(ExpiredOutput {
+                    job,
+                    user: hidden.user.clone(),
+                    kind: hidden.kind.clone(),
+                    holds,
+                });
             }
         }
         expired

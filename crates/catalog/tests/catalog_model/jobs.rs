@@ -4,7 +4,7 @@ use crate::cluster::{Cluster, OWNER, label_of, name_of};
 use crate::disks::{Bytes, Member, Pileups};
 use crate::files::{content_of, file_name, stored_in};
 use sluice_catalog::blobs::Maker;
-use sluice_catalog::cohort::{MemberKey, NewVersion, StoreChange, StoreId, Units, Version};
+use sluice_catalog::cohort::{MemberKey, NewVersion, Source, StoreChange, StoreId, Units, Version};
 use sluice_catalog::{Change, Ending, blocks, hash_of};
 use sluice_model::{Job, Kind, Lane, Person, Reads, Refused, Request, Sheet};
 use sluice_protocol::{
@@ -253,7 +253,12 @@ impl Cluster {
             by_member.insert(member, self.map(job, file)?);
         }
         let files = Vec::from_iter(lacking.iter().filter_map(MemberKey::of));
-        let parts = self.store_new_members(store, &files, Pileups { by_member, label: None });
+        let parts = self.store_new_members(
+            store,
+            &files,
+            Source::Files(Some(id)),
+            Pileups { by_member, label: None },
+        );
         let append = StoreChange::Append {
             first,
             files,
@@ -274,7 +279,12 @@ impl Cluster {
         let originals = renamed.keys().copied().collect();
         let files = Vec::from_iter(renamed.values().filter_map(|(file, _)| MemberKey::of(file)));
         let by_member = (first..).zip(renamed.into_values().map(|(_, member)| member)).collect();
-        let parts = self.store_new_members(store, &files, Pileups { by_member, label: None });
+        let parts = self.store_new_members(
+            store,
+            &files,
+            Source::Members(&originals),
+            Pileups { by_member, label: None },
+        );
         let rename = StoreChange::Rename { first, files, originals, blobs: parts.clone() };
         Ok(Work { parts, commit: rename.of(store) })
     }
@@ -322,9 +332,10 @@ impl Cluster {
         &mut self,
         store: StoreId,
         files: &[MemberKey],
+        source: Source<'_>,
         pileups: Pileups,
     ) -> Vec<BasePart> {
-        let lanes = self.meta.lanes_of_keys(store, files);
+        let lanes = self.meta.lanes_of_keys(store, files, source);
         self.store_step(store, pileups.members(), lanes, Bytes::Pileups(pileups))
     }
 

@@ -303,7 +303,6 @@ fn a_shared_member_that_is_wholly_lost_does_not_hold_up_the_erasure() {
 }
 
 #[test]
-#[should_panic(expected = "Erasure is broken")]
 fn a_night_that_left_a_late_files_person_out_does_not_hold_up_the_erasure() {
     holds(&[
         adopt(0, Content::Cat),

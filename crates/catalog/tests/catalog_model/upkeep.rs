@@ -5,7 +5,7 @@ use crate::disks::{Bytes, Member, Pileups};
 use crate::jobs::{Work, Worker, version};
 use sluice_catalog::Change;
 use sluice_catalog::blobs::{BlobChange, Fate, Maker};
-use sluice_catalog::cohort::{Batch, BatchId, MemberKey, Store, StoreChange, StoreId};
+use sluice_catalog::cohort::{Batch, BatchId, MemberKey, Source, Store, StoreChange, StoreId};
 use sluice_model::{Place, Refused};
 use sluice_protocol::{BasePart, MemberId, Members};
 use std::sync::Arc;
@@ -179,8 +179,12 @@ impl Cluster {
                 let originals = self.pileups(id, &Members::from_iter([original]))?.into_values();
                 let by_member =
                     (first..).zip(originals.map(|member| member.under(&rules))).collect();
-                let parts =
-                    self.store_new_members(id, &[key], Pileups { by_member, label: Some(label) });
+                let parts = self.store_new_members(
+                    id,
+                    &[key],
+                    Source::Members(&Members::from_iter([original])),
+                    Pileups { by_member, label: Some(label) },
+                );
                 (parts.clone(), StoreChange::Carve { first, files: vec![key], blobs: parts })
             }
         };

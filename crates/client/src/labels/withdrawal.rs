@@ -71,7 +71,7 @@ impl Holder {
 
     /// An output that has expired, after the withdrawal of these labels.
     fn expired(
-        ExpiredOutput { job, user, holds }: ExpiredOutput,
+        ExpiredOutput { job, user, holds, .. }: ExpiredOutput,
         labels: &BTreeSet<String>,
     ) -> Holder {
         let removed = !holds.is_empty();
@@ -216,6 +216,9 @@ impl Client {
             renamed_files,
             outputs: expired_outputs
                 .into_iter()
+                .filter(|output| {
+                    !output.holds.is_empty() || registry.labels_format(&output.kind).is_some()
+                })
                 .map(|output| Holder::expired(output, &labels))
                 .collect(),
             ..Withdrawal::default()

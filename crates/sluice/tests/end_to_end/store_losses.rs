@@ -723,3 +723,16 @@ fn a_withdrawal_asks_before_it_destroys_what_a_store_has_summed_under_one_header
     let positions = sandbox.shell("bcftools query -f '%POS ' pooled/sites.vcf.gz");
     assert!(positions.contains("200 300") && !positions.contains("100"), "{positions}");
 }
+
+#[test]
+fn a_hidden_version_gives_up_its_files_when_the_stores_are_short_of_room() {
+    let sandbox = Sandbox::with_cluster("--threads 1 --schedulers 1");
+    found(&sandbox, &["Ada", HER]);
+    night(&sandbox);
+    withdraw(&sandbox, HER);
+    expire_all_outputs(&sandbox);
+    let before = store(&sandbox);
+    assert_eq!(before.expired_files, 1);
+    sandbox.ok(&format!("admin store-room {}B", 2 * before.bytes));
+    until("the file has left", || files_with(&sandbox, "?", HER).is_empty());
+}

@@ -4,7 +4,7 @@ use crate::cluster::Cluster;
 use crate::cluster::holdings::RangeId;
 use rustc_hash::FxHashMap;
 use sluice_catalog::blobs::Maker;
-use sluice_catalog::cohort::{Batch, BatchId, MemberKey, StoreId};
+use sluice_catalog::cohort::{Batch, BatchId, MemberKey, Source, StoreId};
 use sluice_protocol::{BlobId, JobId, Lanes, MemberId, Members, Partition};
 use sluice_slots::Flow;
 use std::ops::Range;
@@ -27,12 +27,13 @@ impl Cluster {
         flow: Flow,
         store: StoreId,
         files: &[MemberKey],
+        source: Source<'_>,
     ) -> Range<MemberId> {
         let Some(state) = self.homes.stores.get_mut(&store) else { return 0..0 };
         let first = state.next_member.max(self.meta.stores[&store].next_member());
         let members = first..first.saturating_add(files.len() as MemberId);
         state.next_member = members.end;
-        let lanes = self.meta.lanes_of_keys(store, files);
+        let lanes = self.meta.lanes_of_keys(store, files, source);
         self.begin_store_job(flow, store, &members.clone().into(), lanes, None);
         members
     }
@@ -52,7 +53,7 @@ impl Cluster {
         files: &[MemberKey],
         originals: &Members,
     ) -> MemberId {
-        let first = self.begin_append(flow, store, files).start;
+        let first = self.begin_append(flow, store, files, Source::Members(originals)).start;
         self.note_replaced(flow, store, |batch| batch.members.intersects(originals));
         first
     }

@@ -7,7 +7,7 @@ use crate::job::RunningJob;
 use crate::job::goal::{Append, Goal, NewSummaries, Sponsor, Step, Work};
 use crate::job::policy::sites;
 use crate::tuning::{MAX_BATCH_MEMBERS, MAX_ROUND_BYTES};
-use sluice_catalog::cohort::{Batch, BatchId, MemberKey, Store, StoreId, Units, Version};
+use sluice_catalog::cohort::{Batch, BatchId, MemberKey, Source, Store, StoreId, Units, Version};
 use sluice_protocol::{
     BasePart, Baseline, BatchLabel, CohortUse, CopyOrder, DataFile, JobId, JobPlan, JobSpec,
     LEDGER, LabelRules, MemberId, Members, Partition, Program, Refusal, Reuse, ReviewOrder,
@@ -52,8 +52,9 @@ impl Order<'_> {
         let (meta, rules) = (cluster.meta(), self.rules(cluster));
         let sheet = self.night().and_then(|night| meta.unrecorded_sheet(night));
         let units = files.iter().map(|file| Units::of_job(file, &rules, sheet)).collect();
+        let source = Source::Files(self.night());
         self.build(cluster, files, |cluster, flow, store| {
-            let first = cluster.begin_append(flow, store, &keys).start;
+            let first = cluster.begin_append(flow, store, &keys, source).start;
             Work::Append(Append::new(first, keys, units))
         })
     }
@@ -165,7 +166,9 @@ impl Order<'_> {
     pub fn rename(self, cluster: &mut Cluster, files: BTreeMap<MemberId, MemberKey>) -> RunningJob {
         let keys = Vec::from_iter(files.values().copied());
         self.build(cluster, Vec::new(), |cluster, flow, store| {
-            copying(&files, cluster.begin_append(flow, store, &keys).start, None)
+            let originals = files.keys().copied().collect();
+            let members = cluster.begin_append(flow, store, &keys, Source::Members(&originals));
+            copying(&files, members.start, None)
         })
     }
 

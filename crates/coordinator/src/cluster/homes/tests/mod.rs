@@ -8,7 +8,7 @@ use crate::tuning::REVIEW_HOMES_EVERY;
 use rand::{Rng, SeedableRng, rngs::StdRng};
 use rig::{BLOB_BYTES, Rig, STORE, Spent, file, keys};
 use sluice_catalog::Change;
-use sluice_catalog::cohort::{MemberKey, StoreChange};
+use sluice_catalog::cohort::{MemberKey, Source, StoreChange};
 use sluice_protocol::{BasePart, Failure, JobId, Setting, StoreRoom};
 use sluice_slots::{Flow, NodeId};
 use std::collections::BTreeSet;
@@ -154,7 +154,7 @@ fn an_erasure_reaches_merged_batches_moved_copies_orphans_and_a_worker_that_was_
     let mut rig = Rig::new(4, 2, RANGES as u16);
     let flow = Flow::Job(JobId(1));
     rig.edit(vec![file("hers")], Vec::new());
-    rig.cluster.begin_append(flow, STORE, &keys("hers"));
+    rig.cluster.begin_append(flow, STORE, &keys("hers"), Source::Files(None));
     let mut hers = rig.make(flow);
     rig.elect(rig.cluster.meta.clone(), false);
     rig.wait(5);
@@ -186,7 +186,7 @@ fn an_erasure_reaches_merged_batches_moved_copies_orphans_and_a_worker_that_was_
 #[test]
 fn what_a_cold_start_has_set_aside_goes_with_its_store() {
     let (mut rig, flow) = (Rig::filled(4, 2), Flow::Job(JobId(1)));
-    rig.cluster.begin_append(flow, STORE, &keys("new"));
+    rig.cluster.begin_append(flow, STORE, &keys("new"), Source::Files(None));
     let orphans = rig.make(flow);
     rig.elect(rig.cluster.meta.clone(), true);
     rig.wait(5);
@@ -200,7 +200,7 @@ fn what_a_cold_start_has_set_aside_goes_with_its_store() {
 fn what_a_cold_start_has_set_aside_goes_when_its_own_file_is_dropped_and_not_before() {
     let (mut rig, flow) = (Rig::filled(4, 2), Flow::Job(JobId(1)));
     rig.edit(vec![file("hers")], Vec::new());
-    rig.cluster.begin_append(flow, STORE, &keys("hers"));
+    rig.cluster.begin_append(flow, STORE, &keys("hers"), Source::Files(None));
     let orphans = rig.make(flow);
     rig.elect(rig.cluster.meta.clone(), true);
     rig.append("hers");
@@ -252,8 +252,10 @@ fn files_are_taken_in_again_if_their_batch_is_lost_but_not_while_its_holders_are
 #[test]
 fn the_blobs_of_a_job_that_is_stopped_wait_for_its_commit() {
     let (mut rig, flow) = (Rig::filled(6, 3), Flow::Job(JobId(1)));
-    let (first, blobs) =
-        (rig.cluster.begin_append(flow, STORE, &keys("new")).start, rig.make(flow));
+    let (first, blobs) = (
+        rig.cluster.begin_append(flow, STORE, &keys("new"), Source::Files(None)).start,
+        rig.make(flow),
+    );
     let (files, blank) = (vec![MemberKey([0; 16])], Default::default());
     rig.cluster.propose(
         StoreChange::Append { first, files, units: Vec::new(), blank, blobs }.of(STORE),

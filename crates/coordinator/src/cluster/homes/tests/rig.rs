@@ -1,7 +1,7 @@
 //! A cluster with one store, and workers that obey at once. Its proposals are committed at once too.
 
 use crate::cluster::{Cluster, Command, LeaderInit, SessionId, StoreSurvey};
-use sluice_catalog::cohort::{MemberKey, Store, StoreChange, StoreId};
+use sluice_catalog::cohort::{MemberKey, Source, Store, StoreChange, StoreId};
 use sluice_catalog::{Change, DatasetEdit, MetaState};
 use sluice_protocol::{
     BasePart, BlobId, CohortSpec, CohortUse, ContentHash, Copies, DataFile, Dataset, Edit, End,
@@ -238,8 +238,10 @@ impl Rig {
         self.edit(vec![file(name)], Vec::new());
         let flow = Flow::Job(JobId(self.cluster.fresh_id()));
         let (files, blank) = (keys(name), Members::default());
-        let (first, blobs) =
-            (self.cluster.begin_append(flow, STORE, &files).start, self.make(flow));
+        let (first, blobs) = (
+            self.cluster.begin_append(flow, STORE, &files, Source::Files(None)).start,
+            self.make(flow),
+        );
         self.change(
             StoreChange::Append { first, files, units: Vec::new(), blank, blobs: blobs.clone() }
                 .of(STORE),
