@@ -81,7 +81,10 @@ impl MetaState {
 
     /// Erases the lanes for which that is due.
     pub(crate) fn settle_erasures(&mut self) {
-        let recalled = self.without_counted_lanes(self.blobs.erasures.recalled.clone());
+        let mut recalled = self.blobs.erasures.recalled.clone();
+        if !recalled.is_empty() {
+            recalled = recalled.intersection(&self.withdrawn_lanes());
+        }
         if !recalled.is_empty() {
             self.blobs.erasures.recalled = self.blobs.erasures.recalled.difference(&recalled);
             return self.erase_withdrawn(&recalled);

@@ -67,10 +67,10 @@ impl Store {
         lanes.map_or(*has_erased_anybody || !erased.is_empty(), |lanes| erased.intersects(lanes))
     }
 
-    /// The unneeded members that an output of a lost history may have.
+    /// The unneeded members that no user wants gone, and that a backup may therefore need.
     pub fn in_backups(&self) -> Members {
-        let Erasures { lanes, spared, leaving, .. } = &self.erasures;
-        let is_spared = |own: &Lanes| own.intersects(spared) && !own.intersects(leaving);
+        let Erasures { lanes, leaving, erased, .. } = &self.erasures;
+        let is_spared = |own: &Lanes| !own.intersects(leaving) && !own.intersects(erased);
         self.unneeded().iter().filter(|member| lanes.get(member).is_some_and(is_spared)).collect()
     }
 

@@ -195,7 +195,6 @@ fn a_rolled_back_store_gives_no_member_the_number_of_a_lost_one() {
 }
 
 #[test]
-#[should_panic(expected = "is broken")]
 fn an_erasure_after_a_restore_leaves_a_superseded_member_to_the_trash() {
     holds(&[
         adopt(0, Content::Bob),
@@ -213,7 +212,6 @@ fn an_erasure_after_a_restore_leaves_a_superseded_member_to_the_trash() {
 }
 
 #[test]
-#[should_panic(expected = "is broken")]
 fn a_recalled_erasure_spares_the_undivided_lane_of_a_readmitted_person() {
     let withdrawal = Withdraw(Cohort, Person::Bob);
     holds(&[
