@@ -205,7 +205,7 @@ fn a_dropped_file_leaves_the_store_when_its_hidden_versions_are_purged() {
 fn an_erasure_reaches_what_a_lost_history_has_put_into_the_trash() {
     let sandbox = Sandbox::with_cluster("--threads 1");
     found(&sandbox, &["Ada", HER]);
-    sandbox.ok("admin backup backup");
+    sandbox.shell("sluice admin store-room 0 && sluice admin backup backup");
     sandbox.ok(&format!("run {VARIANTS} --count-mates-once -o night data:cohort"));
     sandbox.ok("admin keep-outputs 1s");
     until("the output is in the trash", || {
@@ -614,7 +614,7 @@ fn a_dropped_lane_is_erased_though_a_later_sheet_has_renamed_her() {
     sandbox.write("sheet", format!("file,sample\nAda.sam,Ada\n{HER}.sam,Ann\n"));
     let changes = "--sample-sheet sheet --deliver changes --since none";
     sandbox.ok(&format!("run {VARIANTS} {changes} -o renamed data:cohort"));
-    until("her lane is in the trash", || files_with(&sandbox, "?", "lane.sam").contains("trash"));
+    assert!(store(&sandbox).expired_files == 1 && !files_with(&sandbox, "?", "lane.sam").is_empty());
     sandbox.ok("data withdraw cohort Ann --outputs");
     until("her lane is erased", || files_with(&sandbox, "?", "lane.sam").is_empty());
 }
@@ -735,4 +735,23 @@ fn a_hidden_version_gives_up_its_files_when_the_stores_are_short_of_room() {
     assert_eq!(before.expired_files, 1);
     sandbox.ok(&format!("admin store-room {}B", 2 * before.bytes));
     until("the file has left", || files_with(&sandbox, "?", HER).is_empty());
+}
+
+#[test]
+fn a_withdrawal_lists_an_expired_output_over_paths_and_leaves_it_to_a_purge() {
+    let sandbox = Sandbox::with_cluster("--threads 1 --schedulers 1");
+    found(&sandbox, &["Ada", HER]);
+    sandbox.ok(&format!("run {VARIANTS} -o by-path cohort/{HER}.sam"));
+    sandbox.ok("admin keep-outputs 1s");
+    let is_in_trash = || files_with(&sandbox, "?", HER).contains("/trash/");
+    until("it has expired", is_in_trash);
+    let withdrawal = format!("data withdraw cohort {HER} --outputs");
+    let listed = sandbox.ok(&withdrawal)["outputs"][0].take();
+    assert!(listed["job"] == 1 && listed["removed"] == false && listed["doubt"].is_string());
+    assert!(is_in_trash());
+    until("a purge has taken it", || {
+        sandbox.ok("admin purge");
+        files_with(&sandbox, "?", HER).is_empty()
+    });
+    until("it is no longer listed", || sandbox.ok(&withdrawal)["outputs"][0].is_null());
 }

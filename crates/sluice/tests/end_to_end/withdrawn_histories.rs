@@ -257,17 +257,3 @@ fn a_withdrawal_erases_an_expired_output_that_has_no_record_of_its_files() {
         !trashed.contains(&plain) && !trashed.contains(&unrecorded)
     });
 }
-
-#[test]
-fn a_withdrawal_lists_an_expired_output_over_paths_and_leaves_it_to_a_purge() {
-    let sandbox = with_a_pair();
-    sandbox.ok(&format!("run {VARIANTS} -o by-path pair.sam"));
-    expire(&sandbox);
-    let done = sandbox.ok("data withdraw reads Wanda --outputs");
-    let listed = &done["outputs"][0];
-    assert!(listed["job"] == 1 && listed["removed"] == false && listed["doubt"].is_string());
-    assert!(!parts_in(&sandbox, "trash").is_empty());
-    sandbox.ok("admin purge");
-    until("it is gone", || parts_in(&sandbox, "trash").is_empty());
-    assert_eq!(sandbox.ok("data withdraw reads Wanda")["outputs"], serde_json::json!([]));
-}
