@@ -15,7 +15,7 @@ fn cohort(files: Vec<DataFile>) -> Dataset {
 fn with_ada_and_bea() -> MetaState {
     let file = |sample: &str| {
         let hash = Some(ContentHash::of(sample.as_bytes()));
-        let mut file = DataFile::new(sample.into(), 1, hash, Location::Blocks(Vec::new()));
+        let mut file = DataFile::new(sample.into(), 1, hash, Location::Adopted(Vec::new()));
         file.labels.header = Header::Groups(Box::default());
         file
     };

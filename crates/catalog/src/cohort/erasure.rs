@@ -6,9 +6,9 @@
 //! to the trash.
 
 use super::{Batch, MemberKey, Store, StoreId};
-use crate::MetaState;
 use crate::blobs::Departure;
 use crate::invariants::require;
+use crate::{Entry, MetaState};
 use rustc_hash::{FxHashMap, FxHashSet};
 use serde::{Deserialize, Serialize};
 use sluice_protocol::{
@@ -266,7 +266,13 @@ impl MetaState {
         let known =
             members.iter().zip(by_key).filter_map(|(member, own)| Some((member, narrowed(own?))));
         store.erasures.lanes.extend(known);
-        store.erasures.coming = store.erasures.coming.difference(&store.known_lanes_of(members));
+        let lanes = store.known_lanes_of(members);
+        store.erasures.coming = store.erasures.coming.difference(&lanes);
+        // A night's file may have been dropped before there was a store.
+        if let Some(persons) = self.datasets.get(&store.dataset).map(Entry::persons) {
+            let dropped = lanes.difference(persons.present_lanes());
+            store.drop_lanes(&dropped.difference(persons.withdrawn_lanes()), &Members::default());
+        }
     }
 
     /// Follows a change to a store that had these batches and held these members before.
