@@ -58,5 +58,5 @@ The record of ranges never forgets by itself. At 1,500,000 ranges it refuses job
 | The simulator demanded that the files of expired versions leave the store. | They must stay, which the catalog's invariants check. `a_dropped_file_leaves_the_store_when_its_hidden_versions_are_purged` shows that they leave. |
 | `a_batch_that_a_lost_history_may_have_committed_does_not_go_with_a_dropped_file` demanded the deletion while the night still ran. | It demands it once that night has ended. The night's own leader deletes its tries at once. |
 | `what_a_cold_start_has_set_aside_goes_when_its_own_file_is_dropped_and_not_before` demanded it at the drop. | It demands it once the file has left the store, which the status shows. |
-| `a_dropped_lane_is_erased_though_a_later_sheet_has_renamed_her` waited for the file in the trash. | It asserts that a hidden version keeps the file, before it demands the same erasure. |
+| `a_dropped_lane_is_erased_though_a_later_sheet_has_renamed_her` waited for the file in the trash. | It asserts that a hidden version keeps the file. No sheet has named that file, so the test now withdraws its recorded name too. The guess by shared names is gone. |
 | The check of nights excused an interrupted part in the trash. | It excuses nothing. |

@@ -88,6 +88,16 @@ impl MetaState {
         self.prune_originals(name);
     }
 
+    /// Follows the readmission of these lanes. Those whose files are out of the data set now count as dropped.
+    pub(crate) fn follow_readmission(&mut self, name: &str, lanes: &Lanes) {
+        self.want_lanes(lanes);
+        let Some(entry) = self.datasets.get(name) else { return };
+        let absent = lanes.difference(entry.persons().present_lanes());
+        for store in self.stores.values_mut().filter(|store| store.dataset == name) {
+            store.drop_lanes(&absent, &Members::default());
+        }
+    }
+
     /// Follows any other change to its files.
     pub(crate) fn survey_stores(&mut self, name: &str) {
         let files = self.datasets.get(name).map(|entry| &entry.dataset.files[..]);

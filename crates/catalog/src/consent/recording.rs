@@ -147,7 +147,7 @@ impl MetaState {
         entry.persons = persons;
         let news = outcome.unwrap_or_else(|panic| resume_unwind(panic));
         if after != before {
-            self.want_lanes(&before.difference(&after));
+            self.follow_readmission(name, &before.difference(&after));
             // Only a user's own request goes on to erase them.
             self.spare_lanes(&after.difference(&before));
         }

@@ -44,7 +44,6 @@ const MARKS: &[&str] = &[
 ];
 
 #[test]
-#[should_panic(expected = "a promise is broken")]
 fn random_histories_break_no_promise() {
     let survey = Search::from_environment(10_000).run(Cluster::new);
     println!("{survey}");

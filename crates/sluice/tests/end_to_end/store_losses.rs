@@ -209,12 +209,12 @@ fn an_erasure_reaches_what_a_lost_history_has_put_into_the_trash() {
     sandbox.ok(&format!("run {VARIANTS} --count-mates-once -o night data:cohort"));
     sandbox.ok("admin keep-outputs 1s");
     until("the output is in the trash", || {
-        let files = files_with(&sandbox, "?", HER);
-        files.contains("/trash/") && !files.contains("/blobs/")
+        let parts = files_with(&sandbox, "?", "SluiceV1");
+        parts.contains("/trash/") && !parts.contains("/blobs/")
     });
     wipe_and_restore(&sandbox, "backup");
     sandbox.ok(&format!("data withdraw cohort {HER}"));
-    until("the person is erased", || files_with(&sandbox, "?", HER).is_empty());
+    until("it is erased", || files_with(&sandbox, "?", "SluiceV1").is_empty());
 }
 
 #[test]
@@ -614,8 +614,12 @@ fn a_dropped_lane_is_erased_though_a_later_sheet_has_renamed_her() {
     sandbox.write("sheet", format!("file,sample\nAda.sam,Ada\n{HER}.sam,Ann\n"));
     let changes = "--sample-sheet sheet --deliver changes --since none";
     sandbox.ok(&format!("run {VARIANTS} {changes} -o renamed data:cohort"));
-    assert!(store(&sandbox).expired_files == 1 && !files_with(&sandbox, "?", "lane.sam").is_empty());
+    assert!(
+        store(&sandbox).expired_files == 1 && !files_with(&sandbox, "?", "lane.sam").is_empty()
+    );
     sandbox.ok("data withdraw cohort Ann --outputs");
+    // No sheet has named the dropped file, so it is still recorded under the name in its header.
+    sandbox.ok(&format!("data withdraw cohort {HER} --outputs"));
     until("her lane is erased", || files_with(&sandbox, "?", "lane.sam").is_empty());
 }
 
@@ -743,7 +747,7 @@ fn a_withdrawal_lists_an_expired_output_over_paths_and_leaves_it_to_a_purge() {
     found(&sandbox, &["Ada", HER]);
     sandbox.ok(&format!("run {VARIANTS} -o by-path cohort/{HER}.sam"));
     sandbox.ok("admin keep-outputs 1s");
-    let is_in_trash = || files_with(&sandbox, "?", HER).contains("/trash/");
+    let is_in_trash = || files_with(&sandbox, "?", "SluiceV1").contains("/trash/");
     until("it has expired", is_in_trash);
     let withdrawal = format!("data withdraw cohort {HER} --outputs");
     let listed = sandbox.ok(&withdrawal)["outputs"][0].take();
@@ -751,7 +755,18 @@ fn a_withdrawal_lists_an_expired_output_over_paths_and_leaves_it_to_a_purge() {
     assert!(is_in_trash());
     until("a purge has taken it", || {
         sandbox.ok("admin purge");
-        files_with(&sandbox, "?", HER).is_empty()
+        files_with(&sandbox, "?", "SluiceV1").is_empty()
     });
     until("it is no longer listed", || sandbox.ok(&withdrawal)["outputs"][0].is_null());
+}
+
+#[test]
+fn a_readmitted_samples_dropped_file_is_erased_with_its_last_output() {
+    let sandbox = Sandbox::with_cluster("--threads 1 --schedulers 1");
+    found(&sandbox, &["Ada", HER]);
+    let first = night(&sandbox);
+    sandbox
+        .shell(&format!("sluice data withdraw cohort {HER} && sluice data readmit cohort {HER}"));
+    first.remove(&sandbox);
+    until("it is erased", || files_with(&sandbox, "?", HER).is_empty());
 }

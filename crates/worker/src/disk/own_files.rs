@@ -15,6 +15,7 @@ pub fn is_workers_path(path: &str) -> bool {
     let is_draft = |prefix: &str| name.strip_prefix(prefix).is_some_and(|rest| rest.len() == 6);
     match folder {
         "blobs" => is_blob(name) || is_draft("tmp-"),
+        "sluice-labels" => is_blob(name),
         "damaged" => is_blob(name.trim_end_matches(".part")),
         "mismatched" => name.split_once('-').is_some_and(|it| is_blob(it.0) && is_hash(it.1)),
         "trash" => match name.strip_prefix("minute-") {
