@@ -25,8 +25,8 @@ const MEMBERS_SKIPPED: MemberId = 1 << 20;
 pub enum Source<'a> {
     /// Their files, as this night or else a fill maps them.
     Files(Option<JobId>),
-    /// The records of these members.
-    Members(&'a Members),
+    /// The records of these members, as this night or else an erasure copies them.
+    Members(&'a Members, Option<JobId>),
 }
 
 /// A store's part of that.
@@ -196,28 +196,32 @@ impl MetaState {
         let store = self.stores.get(&store)?;
         let entry = self.datasets.get(&store.dataset)?;
         let persons = entry.persons();
-        let withheld = match source {
-            Source::Files(_) if persons.withdrawn_names().is_empty() => Lanes::default(),
-            Source::Files(night) => {
-                let sheet = night.and_then(|job| self.unrecorded_sheet(job)).cloned();
-                let naming = Naming { sheet, chosen: None };
-                let read = persons.reading(&entry.dataset.files, Some(&naming));
-                let read = read.map_or_else(|_| lanes.clone(), |reading| reading.lanes);
-                // A night may have been accepted before the withdrawal.
-                let read = read.union(persons.withdrawn_lanes());
-                let read = night
-                    .and_then(|job| self.lanes_of(job))
-                    .map_or(read.clone(), |own| own.union(&read));
-                persons.present_lanes().difference(&read)
-            }
-            // Lanes that have been split since have other numbers now.
-            Source::Members(originals) => store
-                .lanes_of(originals)
-                .filter(|had| had.difference(persons.present_lanes()).is_empty())
-                .map(|had| lanes.difference(&had))
-                .unwrap_or_default(),
+        let (night, originals) = match source {
+            Source::Files(night) => (night, None),
+            Source::Members(originals, night) => (night, store.lanes_of(originals)),
         };
-        Some(lanes.difference(&withheld))
+        // Lanes that have been split since have other numbers now.
+        let had =
+            originals.filter(|had| had.difference(entry.persons().present_lanes()).is_empty());
+        let lanes = had.map_or(lanes.clone(), |had| lanes.intersection(&had));
+        Some(lanes.difference(&self.withheld_by_name(entry, night)))
+    }
+
+    /// The lanes that a night, or else a step of the store's own, leaves out though no mark of their files says so.
+    fn withheld_by_name(&self, entry: &Entry, night: Option<JobId>) -> Lanes {
+        let persons = entry.persons();
+        if persons.withdrawn_names().is_empty() {
+            return Lanes::default();
+        }
+        let sheet = night.and_then(|job| self.unrecorded_sheet(job)).cloned();
+        let naming = Naming { sheet, chosen: None };
+        let Ok(reading) = persons.reading(&entry.dataset.files, Some(&naming)) else {
+            return Lanes::default();
+        };
+        let unread = persons.present_lanes().difference(&reading.lanes);
+        // A night may have been accepted before the withdrawal.
+        let own = night.and_then(|job| self.lanes_of(job)).cloned().unwrap_or_default();
+        unread.difference(persons.withdrawn_lanes()).difference(&own)
     }
 
     /// Goes over all files of the data set only if some of these have a member already.

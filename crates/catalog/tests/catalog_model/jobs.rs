@@ -224,7 +224,7 @@ impl Cluster {
         }
         let store = store.id;
         let work = if !renamed.is_empty() {
-            self.begin_renaming(store, renamed)
+            self.begin_renaming(self.submissions[&job].id, store, renamed)
         } else if !lacking.is_empty() {
             self.begin_append(job, store, &lacking)
         } else {
@@ -271,6 +271,7 @@ impl Cluster {
 
     fn begin_renaming(
         &mut self,
+        night: JobId,
         store: StoreId,
         renamed: BTreeMap<MemberId, (DataFile, Member)>,
     ) -> Result<Work, Refused> {
@@ -282,7 +283,7 @@ impl Cluster {
         let parts = self.store_new_members(
             store,
             &files,
-            Source::Members(&originals),
+            Source::Members(&originals, Some(night)),
             Pileups { by_member, label: None },
         );
         let rename = StoreChange::Rename { first, files, originals, blobs: parts.clone() };

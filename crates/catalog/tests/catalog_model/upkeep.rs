@@ -182,7 +182,7 @@ impl Cluster {
                 let parts = self.store_new_members(
                     id,
                     &[key],
-                    Source::Members(&Members::from_iter([original])),
+                    Source::Members(&Members::from_iter([original]), None),
                     Pileups { by_member, label: Some(label) },
                 );
                 (parts.clone(), StoreChange::Carve { first, files: vec![key], blobs: parts })

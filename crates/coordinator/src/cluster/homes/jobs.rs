@@ -53,7 +53,7 @@ impl Cluster {
         files: &[MemberKey],
         originals: &Members,
     ) -> MemberId {
-        let first = self.begin_append(flow, store, files, Source::Members(originals)).start;
+        let first = self.begin_append(flow, store, files, Source::Members(originals, None)).start;
         self.note_replaced(flow, store, |batch| batch.members.intersects(originals));
         first
     }

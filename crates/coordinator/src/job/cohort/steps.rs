@@ -165,9 +165,11 @@ impl Order<'_> {
     /// Makes a batch for these files, out of the members that they have under other labels.
     pub fn rename(self, cluster: &mut Cluster, files: BTreeMap<MemberId, MemberKey>) -> RunningJob {
         let keys = Vec::from_iter(files.values().copied());
+        let night = self.night();
         self.build(cluster, Vec::new(), |cluster, flow, store| {
             let originals = files.keys().copied().collect();
-            let members = cluster.begin_append(flow, store, &keys, Source::Members(&originals));
+            let members =
+                cluster.begin_append(flow, store, &keys, Source::Members(&originals, night));
             copying(&files, members.start, None)
         })
     }
