@@ -195,7 +195,6 @@ impl MetaState {
         let lanes = union_of(&self.lanes_by_key(store, keys))?;
         let store = self.stores.get(&store)?;
         let entry = self.datasets.get(&store.dataset)?;
-        let persons = entry.persons();
         let (night, originals) = match source {
             Source::Files(night) => (night, None),
             Source::Members(originals, night) => (night, store.lanes_of(originals)),
