@@ -208,8 +208,8 @@ impl<'a> Expected<'a> {
         story: String,
     ) -> Expected<'a> {
         // Options that must be refused are tried, and then corrected.
-        let (given, options) = (options, &mut options.clone());
-        if rules::remove_refused(&genome.contigs, files, options, !genotypes.is_empty()) {
+        let (given, options) = (options, &mut options.with(genotypes));
+        if rules::remove_refused(&genome.contigs, files, options) {
             let given = options::command_line(given, genome, sandbox);
             let paths =
                 String::from_iter(files.iter().map(|it| format!(" case/reads/{}", it.name)));

@@ -351,7 +351,7 @@ impl<'a> Study<'a> {
         let files = self.files();
         options::update_sheet(&mut self.options.sample_sheet, &files, &mut self.rng);
         let mut options = self.options.clone();
-        crate::rules::remove_refused(&self.genome.contigs, &files, &mut options, false);
+        crate::rules::remove_refused(&self.genome.contigs, &files, &mut options);
         let options = options::command_line(&options, &self.genome, self.sandbox);
         let command = format!(
             "run variants {options} --allow-duplicates --overwrite -o case/out {}",

@@ -25,6 +25,7 @@ pub fn random(genome: &Genome, files: &[SamFile], rng: &mut StdRng) -> Options {
         regions: rng.random_bool(0.25).then(|| (0..regions).map(|_| region(genome, rng)).collect()),
         sites: (0..sites).filter_map(|_| genome.allele(rng)).collect(),
         only_sites: has_sites && rng.random_bool(0.3),
+        has_genotypes: false,
     }
 }
 

@@ -33,6 +33,27 @@ pub struct Options {
     pub regions: Option<Vec<Region>>,
     pub sites: BTreeSet<Allele>,
     pub only_sites: bool,
+    pub has_genotypes: bool,
+}
+
+impl Options {
+    /// The same for a job that is given these words, which are `--genotypes` or none.
+    pub fn with(&self, genotypes: &str) -> Options {
+        Options { has_genotypes: !genotypes.is_empty(), ..self.clone() }
+    }
+
+    /// The other spellings at which a job with only some sites counts reads too.
+    pub fn repeats(&self, reference: &[Contig]) -> BTreeSet<Site> {
+        let mut positions = BTreeSet::new();
+        let sites = self.sites.iter().filter(|allele| is_in_regions(allele.site, self));
+        for allele in sites.filter(|_| self.only_sites && self.has_genotypes) {
+            let others = allele.further_right(reference);
+            if allele.has_in_its_window(&others) {
+                positions.extend(others.iter().map(|other| other.site));
+            }
+        }
+        positions
+    }
 }
 
 #[derive(Clone, Debug)]
@@ -222,16 +243,11 @@ pub fn count_without(
 }
 
 /// Takes out of the options what makes the job fail, and says whether there was any.
-pub fn remove_refused(
-    reference: &[Contig],
-    files: &[SamFile],
-    options: &mut Options,
-    has_genotypes: bool,
-) -> bool {
+pub fn remove_refused(reference: &[Contig], files: &[SamFile], options: &mut Options) -> bool {
     let given = options.clone();
     let is_unshifted =
         |allele: &Allele| allele.can_shift_left() && is_in_regions(allele.site, &given);
-    options.sites.retain(|allele| !(has_genotypes && is_unshifted(allele)));
+    options.sites.retain(|allele| !(given.has_genotypes && is_unshifted(allele)));
 
     let counts = |read: &&Read| counts_on(read, reference, options).is_some();
     let unlisted = BTreeSet::from_iter(files.iter().flat_map(|file| {
@@ -327,15 +343,9 @@ fn is_reported(
         return true;
     }
     let Some(contig) = contig.filter(|_| read.flags & UNMAPPED == 0) else { return false };
-    let mut listed = BTreeSet::new();
-    let sites = options.sites.iter().filter(|allele| is_in_regions(allele.site, options));
-    for allele in sites.filter(|allele| options.only_sites && allele.site.contig == contig) {
-        listed.insert(allele.site);
-        let others = allele.further_right(reference);
-        if allele.has_in_its_window(&others) {
-            listed.extend(others.iter().map(|other| other.site));
-        }
-    }
+    let mut listed = options.repeats(reference);
+    let sites = options.sites.iter().map(|allele| allele.site);
+    listed.extend(sites.filter(|site| is_in_regions(*site, options)));
     let is_wanted = |site: Site| match options.only_sites {
         true => listed.contains(&site),
         false => is_in_regions(site, options),

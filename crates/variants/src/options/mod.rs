@@ -175,7 +175,7 @@ pub struct Variants {
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub(crate) given: Option<Sites>,
 
-    /// If the sites are the regions, the rest of their indels' repeats. The reads there are counted too.
+    /// If the sites are the regions and get genotypes, the rest of their indels' repeats. The reads there are counted too.
     #[arg(skip)]
     #[serde(default, skip_serializing_if = "Option::is_none")]
     repeats: Option<Compressed<Regions>>,
@@ -246,10 +246,6 @@ impl Variants {
     /// The [keys](sluice_mapreduce::Reusable::keys) of the pileups that this job can use. Every
     /// option is named here, so that a new one does not compile until it has been thought about.
     pub(crate) fn pileup_keys(&self) -> Vec<ContentHash> {
-        self.pileup_keys_within(self.mapped_regions())
-    }
-
-    fn pileup_keys_within(&self, regions: Option<&Regions>) -> Vec<ContentHash> {
         let Variants {
             pileup,
             prepared: Compressed(prepared),
@@ -258,7 +254,7 @@ impl Variants {
             sample_sheet: _,
             regions: _,
             sites: _,
-            // These are in the caller's regions.
+            // These are in the mapped regions.
             repeats: _,
             regions_with_repeats: _,
             // These only choose and format rows.
@@ -289,7 +285,7 @@ impl Variants {
         let Prepared { reference, regions: _, former_sites: _, sheet: _, index_chunks: _ } =
             prepared;
         // The pileups of a whole file do for any regions.
-        let selections = regions.into_iter().map(Some).chain([None]);
+        let selections = self.mapped_regions().into_iter().map(Some).chain([None]);
         selections.map(|regions| hash(&(pileup, reference, regions))).collect()
     }
 
@@ -520,9 +516,10 @@ impl JobFactory for Variants {
             && let Some(regions) = sites.regions()?
         {
             prepared.regions = Some(regions);
-            // Also without genotypes, since jobs with and without them share a store.
-            let repeats = sites.repeats(&reference)?;
-            self.repeats = (repeats.count() > 0).then_some(Compressed(repeats));
+            if self.genotypes {
+                let repeats = sites.repeats(&reference)?;
+                self.repeats = (repeats.count() > 0).then_some(Compressed(repeats));
+            }
         }
         Ok(())
     }

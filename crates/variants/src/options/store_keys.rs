@@ -18,10 +18,8 @@ const SUMS_REVISION: u32 = 1;
 impl Variants {
     /// Stands for all that a file's pileups depend on, besides its content and its samples' names.
     pub(crate) fn store_key(&self) -> ContentHash {
-        // The first is that of the pileups which this job makes itself. The sites' repeats are left out, so that
-        // a store of an earlier release is still found. It lacks only the reads that begin inside one.
-        let keys = self.pileup_keys_within(self.prepared.0.regions.as_ref());
-        hash(&(PILEUPS_REVISION, keys[0]))
+        // The first is that of the pileups which this job makes itself.
+        hash(&(PILEUPS_REVISION, self.pileup_keys()[0]))
     }
 
     /// The same for the pileups of the whole genome, if this job makes only those of its sites. A job with

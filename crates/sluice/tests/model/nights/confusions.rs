@@ -99,10 +99,9 @@ impl Study<'_> {
         });
         self.tell(&format!("{second} has another {name}"));
         self.tally.add("namesakes", true);
-        let mut options = Options { sample_sheet: Vec::new(), ..self.options.clone() };
+        let mut options = Options { sample_sheet: Vec::new(), ..self.options.with(self.genotypes) };
         // A refusal would be tried with the files of `case/reads`, where the namesake is not.
-        let has_genotypes = !self.genotypes.is_empty();
-        crate::rules::remove_refused(&self.genome.contigs, &files, &mut options, has_genotypes);
+        crate::rules::remove_refused(&self.genome.contigs, &files, &mut options);
         let (setting, story) = ((self.sandbox, &self.genome), self.story.clone());
         let mut expected = Expected::new(setting, &files, &options, self.genotypes, story);
         let words = format!("--split-size 5kB {} data:{second}", self.input());

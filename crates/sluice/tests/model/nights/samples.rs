@@ -99,7 +99,7 @@ impl Study<'_> {
     /// then gets that line for itself, so that nobody's reads change hands.
     fn settle_the_sheet(&mut self) {
         let (files, mut accepted) = (self.files(), self.options.clone());
-        if !rules::remove_refused(&self.genome.contigs, &files, &mut accepted, false) {
+        if !rules::remove_refused(&self.genome.contigs, &files, &mut accepted) {
             return;
         }
         let sheet = &mut accepted.sample_sheet;

@@ -273,8 +273,8 @@ impl Study<'_> {
         let files = self.files();
         self.options.count_mates_once = false;
         options::update_sheet(&mut self.options.sample_sheet, &files, &mut self.rng);
-        let (mut options, contigs) = (self.options.clone(), &self.genome.contigs);
-        rules::remove_refused(contigs, &files, &mut options, !self.genotypes.is_empty());
+        let (mut options, contigs) = (self.options.with(self.genotypes), &self.genome.contigs);
+        rules::remove_refused(contigs, &files, &mut options);
         let (setting, story) = ((self.sandbox, &self.genome), self.story.clone());
         let mut expected = Expected::new(setting, &files, &options, self.genotypes, story);
         let delivery =
@@ -343,7 +343,8 @@ impl Study<'_> {
     /// The reference, and the options that the pileups depend on.
     fn filters(&self, options: &Options) -> String {
         let Options { pooled, exclude_flags, min_mapq, min_baseq, exclude_spliced, .. } = options;
-        let places = (&options.regions, options.only_sites.then_some(&options.sites));
+        let repeats = options.repeats(&self.genome.contigs);
+        let places = (&options.regions, options.only_sites.then_some(&options.sites), repeats);
         let reads = (pooled, exclude_flags, min_mapq, min_baseq, exclude_spliced);
         format!("{} {places:?} {reads:?}", self.genome.fasta())
     }
