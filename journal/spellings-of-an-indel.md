@@ -16,12 +16,12 @@ Each cell has one more number, which is added up, kept in parts and copied from 
 | A partition bound falls inside a repeat. | The shares of the window overlap to the repeat's end. | Choosing no such bounds. The engine promises only that bounds rest on a rough estimate. |
 | A repeat goes on in the next window. | No call, and a warning. For an indel with *n* other spellings that is *n* positions in 3,072. | An exchange between tasks, and between the ranges of a store. |
 | `--alleles` | The client asks for the other spellings, and repeats its question with each sample's sum. That works across windows, and on outputs of earlier releases. | Adding up on the holders. An ordinary part does not know whether another part has a row of the repeat. |
-| No store, so the thresholds hide reads. | The call is missing if the fewest and the most reads give different ones. | A refusal of the whole answer, as before. It remains for `--carriers`, whose list cannot say "unknown". |
+| No store, so the thresholds hide reads. | The call is missing if the fewest and the most reads give different ones. | A refusal of the whole answer, as before. It remains for `--carriers`, whose list cannot say "unknown". That passes over only a sample that is `0/0` in any case, or nearly every such question would be refused. |
 
 ## What went wrong on the way
 
 - **`QS` was first left as a count.** `bcftools call -m` then turned `1/1` with a `PL` of 101,84,0 into `0/0`, since it drops an allele whose `QS` is 0. A night now reads its changed samples' pileups twice, in jobs with `--sites --genotypes`, to add up the shares. That was not timed.
-- **The reads that a job sees depended on its plan.** `--only-sites` skipped a read that begins inside a repeat, but pileups that were kept of whole files have it. No formula can leave it out again, since two sets of reads that differ in this give one pileup. So such a job now maps the repeats too.
+- **The reads that a job sees depended on its plan.** `--only-sites` skipped a read that begins inside a repeat, but pileups that were kept of whole files have it. No formula can leave it out again, since two sets of reads that differ in this give one pileup. So such a job now maps the repeats too, if it calls genotypes.
 - **`--alleles` first gave no call to any indel that is not shifted left.** An older test asks for every row of an output by name, and lost sound genotypes. The leftmost spelling that is asked for now has the call.
 - The plain model found that a question about a listed repeat across two windows got a call only if somebody had a read further right.
 
@@ -46,9 +46,9 @@ These tests expected a refusal. Each now expects the calls for such reads.
 | `no_plan_genotypes_a_site_that_reads_show_further_right_even_in_the_next_window` | `a_repeat_that_goes_on_in_the_next_window_is_called_only_when_it_is_asked_for` |
 | `a_listed_indel_is_not_denied_where_only_the_whole_cohort_shows_it_further_right` | a case of `a_listed_indel_is_not_denied_where_reads_show_it_further_right` |
 
-## What is left
+## The key of a store
 
-The key of a store of `--only-sites` has the sites' positions, and not their repeats. Another key would make a cohort count its files again, which may be archived.
-So a store that an earlier release has filled lacks the reads that begin inside a repeat, and no program can get them back from it. Those reads are not in the row's `DP` either.
+The key of a store of `--only-sites` at first had the sites' positions and not their repeats, so that no cohort would count its files again. A store of an earlier release, or one that was filled for other alleles at the same
+positions, then lacked the reads that begin inside a repeat, and gave other likelihoods with status 0. No program can get those reads back from it.
 
-The same holds for a store that was filled for other alleles at the very same positions. That could be mended if a job could name a former key, under which it finds an older store but opens no new one.
+The key now stands for just what is mapped, and only a job with `--genotypes` maps the repeats. So a list without an indel in a repeat, and any job without genotypes, keeps its store. The others make a new one.

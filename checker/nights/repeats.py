@@ -63,6 +63,6 @@ class Caller:
         return self.are_enough(known, depth)
 
     def may_be_carrier(self, allele: Allele, name: str) -> bool:
-        """Whether unseen reads leave its genotype open, and could make it a carrier that is not listed."""
+        """Whether it may have the allele, and unseen reads could make it a carrier that is not listed."""
         depth, known, most = self.bounds(allele, name)
-        return self.call(allele, name) == "./." and self.are_enough(most, depth) and not self.are_enough(known, depth)
+        return self.call(allele, name) != "0/0" and self.are_enough(most, depth) and not self.are_enough(known, depth)

@@ -192,6 +192,22 @@ fn without_a_store_a_genotype_is_missing_just_if_unseen_reads_could_change_it() 
 }
 
 #[test]
+fn without_a_store_no_heterozygous_sample_is_left_out_of_the_carriers() {
+    let sandbox = Sandbox::with_cluster("--threads 1 --schedulers 1 --workers 2");
+    // The deletion has two spellings. `thin` is heterozygous with and without its reads for the second.
+    let reference = REFERENCE.replacen("TTTT", "TTCA", 1);
+    sandbox.write("cohort/reference.fa", format!(">c\n{reference}\n"));
+    sandbox.write("thin.sam", deleting("thin", 0, &[(6, "10M"), (2, LEFT), (2, "5M1D5M")]));
+    sandbox.write("left.sam", deleting("left", 0, &[(20, LEFT)]));
+    sandbox.ok(&format!("run {VARIANTS} --genotypes left.sam thin.sam"));
+    assert_eq!(calls(&sandbox, "1 --alleles c:4:GT:G"), "4 1/1:0,20 0/1:8,2\n");
+    sandbox.fails("fetch 1 --alleles c:4:GT:G --carriers -o none", "which have no row");
+    sandbox.ok("data put reads left.sam thin.sam");
+    sandbox.ok(&format!("run {VARIANTS} --genotypes --deliver changes data:reads"));
+    assert_eq!(carriers(&sandbox, "2 --alleles c:4:GT:G"), "4\tleft\n4\tthin\n");
+}
+
+#[test]
 fn a_listed_indel_is_called_from_reads_that_are_spread_over_its_repeat() {
     let sandbox = with_reads_all_over_a_repeat();
     sandbox.ok("data put reads left.sam spread.sam deep.sam right.sam");
@@ -361,7 +377,7 @@ fn a_repeat_that_goes_on_in_the_next_window_is_called_only_when_it_is_asked_for(
 
 /// Counts a sample on the store of one list of sites, and then genotypes an indel at the same position.
 /// Half of the reads for that indel begin inside its repeat.
-fn assert_that_a_store_of_this_site_has_the_reads_inside_a_repeat(site: &str) {
+fn assert_that_a_store_of_this_site_costs_no_read_inside_a_repeat(site: &str) {
     let sandbox = Sandbox::with_cluster("--threads 1 --schedulers 1 --workers 2");
     sandbox.write("cohort/reference.fa", format!(">c\n{REFERENCE}\n"));
     let inside =
@@ -381,15 +397,13 @@ fn assert_that_a_store_of_this_site_has_the_reads_inside_a_repeat(site: &str) {
 }
 
 #[test]
-fn a_store_that_was_filled_without_genotypes_has_the_reads_inside_a_repeat() {
-    assert_that_a_store_of_this_site_has_the_reads_inside_a_repeat("GT\tG");
+fn a_store_that_was_filled_without_genotypes_costs_no_read_inside_a_repeat() {
+    assert_that_a_store_of_this_site_costs_no_read_inside_a_repeat("GT\tG");
 }
 
-/// This is expected to fail: see the known issues.
 #[test]
-#[should_panic = "the store lacks some reads"]
-fn a_store_of_another_allele_at_the_same_position_has_the_reads_inside_a_repeat() {
-    assert_that_a_store_of_this_site_has_the_reads_inside_a_repeat("G\tA");
+fn a_store_of_another_allele_at_the_same_position_costs_no_read_inside_a_repeat() {
+    assert_that_a_store_of_this_site_costs_no_read_inside_a_repeat("G\tA");
 }
 
 #[test]

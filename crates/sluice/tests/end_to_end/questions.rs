@@ -67,13 +67,23 @@ fn every_answer_is_what_bcftools_finds_in_the_whole_of_an_ordinary_output_or_of_
         # The first night's store has moved on, so in a repeat its rows may leave a call open.
         if [ $JOB = 1 ]; then
             grep -q "some genotypes are missing" said
-            cells() { bcftools query -f '[%CHROM %POS %REF %ALT %INFO/AD %QS %SAMPLE %DP %ADF %ADR %GT %GQ %PL\n]' $1; }
-            paste -d ' ' <(cells found) <(cells due) | awk '{
-                is_open = $11 ~ /^[.]/ && length($3) != length($4)
-                for (i = 1; i <= (is_open ? 10 : 13); i++) if ($i != $(i + 13)) { print > "/dev/stderr"; exit 1 } }'
-        else
-            same found due
-        fi"#;
+            # Such a call is given the name and the likelihoods that are due. All else must be as it is.
+            paste -d '\n' <(grep -v '^##' due) <(grep -v '^##' found) | awk -v OFS='\t' '
+                function letter(position) { return substr(genome[$1], position, 1) }
+                NR == FNR { if (/^>/) name = substr($1, 2); else genome[name] = genome[name] toupper($0); next }
+                FNR % 2 { split($0, due); next }
+                { longer = length($4) > length($5) ? $4 : $5 }
+                length($4) != length($5) && (substr(longer, 2, 1) == letter($2 + length($4)) || substr(longer, length(longer)) == letter($2)) {
+                    fields = split($9, names, ":")
+                    for (column = 10; column <= NF; column++) if ($column ~ /^[.]/) {
+                        split($column, own, ":"); split(due[column], called, ":"); $column = called[1]
+                        for (i = 2; i <= fields; i++) $column = $column ":" (names[i] ~ /^(GQ|PL)$/ ? called[i] : own[i])
+                    }
+                }
+                { print }' cohort/reference.fa - > closed
+            mv closed found
+        fi
+        same found due"#;
     for job in [1, 3] {
         script(&sandbox, &format!("JOB={job}{questions}"));
     }

@@ -79,7 +79,7 @@ struct Found {
     shares: FxHashMap<AlleleKey, u64>,
     /// Whether unseen reads have cost any sample its genotype.
     has_doubts: bool,
-    /// An indel of which such a sample may be a carrier that is not listed.
+    /// An indel for which they could make a sample a carrier that is not listed, and not `0/0`.
     lacks_carriers: Option<NamedAllele>,
 }
 
@@ -124,8 +124,9 @@ pub(super) fn find(
         warn_of_strays(holders, reach, &indels, &keys)?;
     }
     let awaits_a_store = reach == Reach::Rows && matches!(holders.records(), StoredRecords::Coming);
+    let lacks_carriers = found.lacks_carriers.is_some() && query.question == Question::Carriers;
     // The store may have moved on by the time that it has filled. The rows' answer then stands.
-    if found.has_doubts
+    if (found.has_doubts || lacks_carriers)
         && if_partial == IfPartial::Refuse
         && awaits_a_store
         && let Ok(exact) = add_up(holders, Reach::Records, &options, &query.samples, &indels)
@@ -320,16 +321,15 @@ impl Found {
             let reads = least.reads_in_any_spelling().saturating_add(unseen);
             let most = Counts::new(cell.site, [reads.min(cell.site.depth), 0]);
             let ploidy = row.cells.ploidy_of((row.contig, row.position), sample).unwrap_or(2);
-            if caller.call(&least, ploidy).name == caller.call(&most, ploidy).name {
-                return elsewhere;
-            }
-            self.has_doubts = true;
-            if options.thresholds.make_a_carrier(&most)
+            let is_open = caller.call(&least, ploidy).name != caller.call(&most, ploidy).name;
+            self.has_doubts |= is_open;
+            if (is_open || caller.count(&most, ploidy).copies > 0)
+                && options.thresholds.make_a_carrier(&most)
                 && !options.thresholds.make_a_carrier(&least)
             {
                 self.lacks_carriers.get_or_insert_with(|| asked.clone());
             }
-            Elsewhere::Uncalled(elsewhere.reads())
+            if is_open { Elsewhere::Uncalled(elsewhere.reads()) } else { elsewhere }
         };
         row.counts.iter().enumerate().map(judge).collect()
     }
