@@ -106,7 +106,13 @@ pub fn builder() -> Result<AmazonS3Builder, String> {
     let mut defaults =
         vec![(Key::Region, from_profile("region")), (Key::Endpoint, from_profile("endpoint_url"))];
     if builder.get_config_value(&Key::AccessKeyId).is_none() {
-        profile.check_identity()?;
+        // Unsigned requests, as to a public bucket, have no identity.
+        let is_unsigned = builder.get_config_value(&Key::SkipSignature).is_some_and(|word| {
+            ["1", "true", "on", "yes", "y"].contains(&&*word.to_ascii_lowercase())
+        });
+        if !is_unsigned {
+            profile.check_identity()?;
+        }
         if let Some(keys) = profile.keys() {
             let latest = Mutex::new(Arc::new(keys));
             builder = builder.with_credentials(Arc::new(ProfileKeys { profile, latest }));

@@ -1491,6 +1491,20 @@ fn a_profile_that_gets_its_keys_elsewhere_is_not_replaced_by_another_identity() 
 }
 
 #[test]
+fn a_public_bucket_is_read_whatever_the_profile_says() {
+    let mut sandbox = Sandbox::new();
+    let _server = Server::start_with(&mut sandbox, &[]);
+    s3(&sandbox, "echo word >text; s3 /in/text -T text");
+    sandbox.write("config", "[default]\nsso_session = made-up\n");
+    sandbox.shell(
+        "env -u AWS_ACCESS_KEY_ID -u AWS_SECRET_ACCESS_KEY AWS_SKIP_SIGNATURE=true \
+         AWS_SHARED_CREDENTIALS_FILE=$PWD/none AWS_CONFIG_FILE=$PWD/config \
+         sluice run wordcount s3://lab/in -o out",
+    );
+    assert_eq!(sandbox.parts("out"), b"word\t1\n");
+}
+
+#[test]
 fn a_bucket_that_takes_only_conditional_writes_is_delivered_to() {
     let mut sandbox = Sandbox::new();
     let server = Server::start(&mut sandbox);
