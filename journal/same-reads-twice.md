@@ -142,7 +142,10 @@ qualities that was refused, and the files of the first report are lost. A mark n
 
 **Wrong guess.** The first form measured chance only within each file. It refused one sample's lanes in all 48 tries if both had the same series of qualities, which neither repeats.
 
-**Cost.** A sketch has up to 9 kB, beside the sample's 6 kB, in a map output's report and in the ledger. That is the price of this change, until the index below takes both out of a night's way. A night holds the whole sketch only of suspects.
+**Two more were found by an independent test,** in 10 of 500 simulated sound inputs. Recalibrated qualities follow from the bases, so a deep lane repeats them, but a thin top-up does not. Each of the top-up's reads then matched many,
+if the lane's name came first. The thinner file's reads are now the ones that are counted, and chance is also taken from the other's repeats. And in a single amplicon no reads lie apart, so nothing showed that two files had one series of qualities. The marks that they have on opposite strands now do.
+
+**Cost.** A sketch has up to 9 kB, or about 7 kB if its reads lie in deep stacks. It lies beside the sample's 6 kB in a map output's report and in the ledger. That is the price of this change, until the index below takes both out of a night's way. A night holds the whole sketch only of suspects.
 The seven searches are now one, over the keys of `read_sample/keys.rs`, and a read with a sequencer's name gives two keys where it gave four. Finding a read's core got cheaper, which pays for most of the additional ones.
 
 | input, on one thread | instructions, by cachegrind on a lightly optimized build |
@@ -175,7 +178,7 @@ All keys follow from the record, so one pass over version 7's ledger makes its i
 ## What no program can tell
 
 **A copy without names and qualities.** Take a lane, drop or trim some reads, number the rest anew and flatten their qualities. A sequencer could have read just those bases at those places from other molecules, and the same tools would then give the same bytes.
-One history has duplicates and the other has none. The same holds for a few numbered reads with flat qualities that two lanes share, and for such a copy under another sample's name, which `lanes_and_twins_pass_at_any_depth` makes as a simulated twin.
+One history has duplicates and the other has none. That history is likely only if the reads are few or have no errors, since two readings seldom make the same ones. The same holds for a few numbered reads with flat qualities that two lanes share, and for such a copy under another sample's name, which `lanes_and_twins_pass_at_any_depth` makes as a simulated twin.
 
 **A small overlap.** A night must judge a new file against one that is archived, by what it stored. Let the old file have any subset of n possible reads that differ only in their names, so that the pileups do not tell which. If fewer than n bits were stored, two subsets gave
 the same record. A new file with a read that only one of them has must be refused in one history and counted in the other. So a record that finds every overlap grows with the reads, and a fixed one has a smallest overlap. A job that has both files
@@ -183,8 +186,11 @@ could read them again, but its verdict must be that of a night. The limit depend
 
 ## Left
 
-The reads that cross the border of touching regions count twice. So do a copy that was aligned to other places, a part of a FASTA file, and FASTQ that is both trimmed and renamed, which has no positions to choose reads by.
+The reads that cross the border of touching regions count twice. Three kinds of copy do too, although a program could tell them, so they are a [known issue](../docs/reference/known-issues.md#wrong-answers). One has all of its reads
+aligned to other places, and one is FASTQ that is both trimmed and renamed. Both would need reads that are chosen by a part of their bases. The third is trimmed and has neither names nor qualities, and would need marks of its errors.
 CRAM of over 256 MiB has at most 64 probes, so that a panel's reads may miss them all, and it is then compared by its sample alone.
+
+The sample's rules take equal qualities on equal reads for evidence, and so may refuse sound files whose qualities follow from their bases. That happened to 7 of those 500 inputs, as it did in version 7.
 
 The refusal comes when the mapping ends, not when the job begins.
 

@@ -190,6 +190,18 @@ fn the_same_reads_are_refused_in_any_form_and_other_reads_are_not() {
     }
 }
 
+/// This is expected to fail: see the known issues.
+#[test]
+#[should_panic = "it was counted twice"]
+fn a_copy_is_refused_that_is_both_trimmed_and_renamed() {
+    let fixture = Fixture::new();
+    fixture.write("draft", Reads::new().fastq(&[100; 1000], UNWRAPPED));
+    fixture.shell("awk 'NR % 4 == 1 { $0 = \"@r\" NR } 1' draft > one");
+    fixture.shell("sed -E '1~4s/r/RUN1./; 2~2s/.{9}$//' one > copy");
+    let outcome = fixture.run(&["kmers", "-k21"], &["one", "copy"], WHOLE);
+    assert!(outcome.is_err(), "it was counted twice");
+}
+
 #[test]
 fn two_samples_of_one_genome_pass_though_their_reads_have_many_lengths() {
     let fixture = Fixture::new();

@@ -1,4 +1,4 @@
-//! Four bytes for each of up to 2,048 reads, by which two files of one sample are compared thoroughly.
+//! Three or four bytes for each of up to 2,048 reads, by which two files of one sample are compared thoroughly.
 //!
 //! Each position has a *level*: 1 for every second one, 2 for every fourth, and so on. A read's *probe* is the position of
 //! the highest level that it covers, and a sketch has the reads of the highest probes. That choice needs neither names nor
@@ -34,6 +34,10 @@ const LEVELS: usize = POSITION_BITS as usize;
 pub(super) type Priority = u32;
 
 const MARK_BITS: u32 = 24;
+/// The bit of a mark that is set for a [plain](MarkedRead::is_plain) one.
+const PLAIN: u32 = 1;
+/// The one that is set for the reverse strand. Mates have one name, and may cover one probe.
+const REVERSE: u32 = 2;
 /// The priority that comes after those of all reads.
 const UNLIMITED: Priority = (LEVELS as u32) << MARK_BITS;
 
@@ -52,7 +56,11 @@ pub(super) struct MarkedRead {
 impl MarkedRead {
     /// Whether the mark is of a whole record, which lanes may share if their reads are merely numbered.
     pub fn is_plain(&self) -> bool {
-        self.mark % 2 == 1
+        self.mark & PLAIN != 0
+    }
+
+    pub fn on_other_strand(&self) -> MarkedRead {
+        MarkedRead { mark: self.mark ^ REVERSE, ..*self }
     }
 
     pub fn priority(&self) -> Priority {
@@ -77,7 +85,8 @@ pub(super) struct Marks {
     pub limit: Priority,
     /// The lowest level among them.
     shift: u8,
-    /// By probe, the step from the last probe and the mark. Only suspects are ever unpacked.
+    /// For each probe, twice the step from the last one, and then its marks. If those are several, the step has one
+    /// added and is followed by their number. Only suspects are ever unpacked.
     #[serde(with = "as_bytes")]
     packed: Vec<u8>,
 }
@@ -88,11 +97,17 @@ impl Marks {
         let shift = draft.reads.iter().map(|read| read.probe.trailing_zeros()).min().unwrap_or(0);
         let mut packed = Vec::new();
         let mut last_probe = 0;
-        for read in draft.reads {
-            let [mark @ .., _] = read.mark.to_le_bytes();
-            let step = (read.probe - last_probe) >> shift;
-            packed = postcard::to_extend(&(step, mark), packed).expect("a vector can grow");
-            last_probe = read.probe;
+        for stack in draft.reads.chunk_by(|one, next| one.probe == next.probe) {
+            let step = (stack[0].probe - last_probe) >> shift;
+            let head = match stack.len() {
+                1 => postcard::to_extend(&(2 * step), packed),
+                reads => postcard::to_extend(&(2 * step + 1, reads), packed),
+            };
+            packed = head.expect("a vector can grow");
+            for read in stack {
+                packed.extend(&read.mark.to_le_bytes()[..3]);
+            }
+            last_probe = stack[0].probe;
         }
         Marks { limit: draft.limit, shift: shift as u8, packed }
     }
@@ -107,17 +122,29 @@ impl Marks {
         let mut reads = Vec::new();
         let mut rest = &self.packed[..];
         let mut probe = 0u64;
-        while let Ok(((step, [low, middle, high]), after)) =
-            postcard::take_from_bytes::<(u64, [u8; 3])>(rest)
-        {
+        while let Some((step, marks)) = take_stack(&mut rest) {
             probe = probe.saturating_add(step.wrapping_shl(self.shift.into()));
             if probe.trailing_zeros() < POSITION_BITS {
-                reads.push(MarkedRead { probe, mark: u32::from_le_bytes([low, middle, high, 0]) });
+                for &[low, middle, high] in marks {
+                    let mark = u32::from_le_bytes([low, middle, high, 0]);
+                    reads.push(MarkedRead { probe, mark });
+                }
             }
-            rest = after;
         }
         reads
     }
+}
+
+/// Takes the step to the next probe, and its marks.
+fn take_stack<'a>(packed: &mut &'a [u8]) -> Option<(u64, &'a [[u8; 3]])> {
+    let (head, rest) = postcard::take_from_bytes::<u64>(packed).ok()?;
+    let (reads, rest) = match head % 2 {
+        0 => (1, rest),
+        _ => postcard::take_from_bytes::<usize>(rest).ok()?,
+    };
+    let marks = rest.as_chunks().0.get(..reads)?;
+    *packed = &rest[size_of_val(marks)..];
+    Some((head / 2, marks))
 }
 
 /// Serde would copy a vector byte by byte, and a night decodes every file's.
@@ -287,10 +314,10 @@ impl ReadSketcher {
     pub fn add(&mut self, read: &ReadContent, span: u32, name: Option<ReadName>, qualities: &[u8]) {
         let probe = probe_of(read.place, span);
         self.reads_by_level[LEVELS - 1 - probe.trailing_zeros() as usize] += 1;
-        // Mates have one name, and may cover one probe.
         let marked = |hash: u64, is_plain: bool| {
-            let hash = xxh3_64_with_seed(&hash.to_le_bytes(), read.is_reverse.into());
-            MarkedRead { probe, mark: (hash >> (64 - MARK_BITS)) as u32 & !1 | u32::from(is_plain) }
+            let bits = (xxh3_64(&hash.to_le_bytes()) >> (64 - MARK_BITS)) as u32;
+            let flags = (PLAIN * u32::from(is_plain)) | (REVERSE * u32::from(read.is_reverse));
+            MarkedRead { probe, mark: bits & !(PLAIN | REVERSE) | flags }
         };
         let core = Some(trimmed::core_of(qualities)).filter(|core| *core != ABSENT);
         let core = core.map(|core| marked(core.into(), false));

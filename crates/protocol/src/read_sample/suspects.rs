@@ -57,6 +57,11 @@ impl Side {
         self.by_mark.get(index).is_some_and(|own| are_alike(own, read))
     }
 
+    /// Its reads that come before a limit, by mark.
+    fn before(&self, limit: Priority) -> impl Iterator<Item = &MarkedRead> {
+        self.by_mark.iter().filter(move |read| read.priority() < limit)
+    }
+
     fn has_anywhere(&self, mark: u32) -> bool {
         self.by_mark.binary_search_by_key(&mark, |own| own.mark).is_ok()
     }
@@ -101,6 +106,24 @@ fn stray_rate(sides @ [ours, theirs]: [&Side; 2]) -> f64 {
     ours.by_probe.iter().filter(is_astray).count() as f64 / far_pairs.max(1) as f64
 }
 
+/// How many of the first file's marks the second has only on the other strand. That is chance, and shows it even in one amplicon.
+fn flipped_reads([ours, theirs]: [&Side; 2]) -> usize {
+    let is_flipped = |read: &&MarkedRead| {
+        let flipped = read.on_other_strand();
+        theirs.has(&flipped) && !theirs.has(read) && !ours.has(&flipped)
+    };
+    ours.by_probe.iter().filter(is_flipped).count()
+}
+
+/// How many of the first file's reads the second would have, if it had them as often as it repeats its own. A
+/// top-up is too thin to repeat any itself.
+fn expected_by_their_repeats([ours, theirs]: [&Side; 2]) -> f64 {
+    let our_reads = ours.before(theirs.limit).count();
+    let their_reads = Vec::from_iter(theirs.before(ours.limit).copied());
+    let repeated = their_reads.chunk_by(are_alike).map(<[_]>::len).filter(|reads| *reads > 1);
+    (repeated.sum::<usize>() * our_reads) as f64 / their_reads.len().max(1) as f64
+}
+
 /// How many of the first file's reads would be shared by chance, at the most that any estimate gives.
 fn expected_by_chance(sides @ [ours, theirs]: [&Side; 2], least_rate: f64) -> f64 {
     // Qualities may depend on the place, so that reads nearby repeat them more often than others.
@@ -109,7 +132,8 @@ fn expected_by_chance(sides @ [ours, theirs]: [&Side; 2], least_rate: f64) -> f6
     };
     let by_rates =
         near_pairs(sides) as f64 * repeat_rate(sides).max(stray_rate(sides)).max(least_rate);
-    by_rates.max(2.0 * near_repeats(ours).min(near_repeats(theirs)))
+    let by_repeats = 2.0 * near_repeats(ours).min(near_repeats(theirs));
+    by_rates.max(by_repeats).max(expected_by_their_repeats(sides)).max(flipped_reads(sides) as f64)
 }
 
 struct Comparison<'a> {
@@ -122,7 +146,11 @@ struct Comparison<'a> {
 
 impl<'a> Comparison<'a> {
     /// `least_rate` is a probability of equal marks that other reads of these files have shown.
-    fn new(sides @ [ours, theirs]: [&'a Side; 2], least_rate: f64) -> Comparison<'a> {
+    fn new(mut sides: [&'a Side; 2], least_rate: f64) -> Comparison<'a> {
+        // The thinner file comes first, since one of its reads may be like many of the other's.
+        let limit = sides[0].limit.min(sides[1].limit);
+        sides.sort_by_key(|side| (side.before(limit).count(), &side.by_probe));
+        let [ours, theirs] = sides;
         let is_shared = |read: &&MarkedRead| !read.is_plain() && theirs.has(read);
         let shared = Vec::from_iter(ours.by_probe.iter().filter(is_shared).copied());
         Comparison { sides, shared, expected: expected_by_chance(sides, least_rate) }

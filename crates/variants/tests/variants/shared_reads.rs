@@ -481,3 +481,85 @@ fn thin_amplicons_pass_though_each_file_has_the_same_series_of_qualities() {
         }
     }
 }
+
+#[test]
+fn one_amplicon_passes_though_each_file_has_the_same_series_of_qualities() {
+    let mut bench = bench!();
+    for (seed, other) in (0..).zip(["s", "t"].repeat(3)) {
+        simulate(&bench, "one", &["s"], 1, [seed, seed]);
+        simulate(&bench, "two", &[other], 1, [seed, seed]);
+        // Each file has its own strands and errors.
+        for (own_seed, name) in (2 * seed + 1..).zip(["one", "two"]) {
+            bench.shell(&format!(
+                r#"awk -v OFS='\t' 'BEGIN {{ srand({own_seed}) }} !/^@/ {{
+                    $1 = "{name}" NR; $2 = 16 * int(2 * rand()); at = int(100 * rand())
+                    $10 = substr($10, 1, at) substr("ACGT", 1 + int(4 * rand()), 1) substr($10, at + 2)
+                }} $3 !~ /small/' {name}.sam > {name}"#
+            ));
+        }
+        assert_verdict(&mut bench, &["one", "two"], true, &format!("seed {seed} of {other}"));
+    }
+}
+
+/// Spreads the reads into amplicons, and gives so many fifths of them qualities that follow from their place.
+/// Recalibration does that to clean reads, since it goes by the neighbouring bases.
+fn recalibrate(fifths: usize) -> String {
+    let change = format!("if (FNR % 5 < {fifths}) $11 = substr(genome, $4, 100)");
+    format!(
+        r"awk -v OFS='\t' 'NR == FNR {{ genome = $0; next }} !/^@/ {{ $4 = 1 + ($4 - 1) * 300; {change} }} 1' ref.fa"
+    )
+}
+
+#[test]
+fn a_thin_top_up_passes_though_many_qualities_follow_from_the_place() {
+    let mut bench = bench!();
+    let recalibrate = recalibrate(2);
+    for seed in 0..8 {
+        simulate(&bench, "one", &["s"], 60, [seed, seed]);
+        simulate(&bench, "two", &["s"], 60, [seed + 50, seed + 50]);
+        bench.shell(&format!(
+            "{recalibrate} one.sam | tee a.sam > c.sam
+            {recalibrate} two.sam | awk '/^@/ || NR % 31 == 0' | {RENAME} > b.sam"
+        ));
+        for files in [["a.sam", "b.sam"], ["b.sam", "c.sam"]] {
+            assert_verdict(&mut bench, &files, true, &format!("seed {seed}, {files:?}"));
+        }
+    }
+}
+
+/// This is expected to fail: see the known issues.
+#[test]
+#[should_panic = "the same reads"]
+fn lanes_pass_though_most_qualities_follow_from_the_place() {
+    let mut bench = Bench::new().expect("without the tools, no files have the same reads");
+    let recalibrate = recalibrate(4);
+    for seed in 0..12 {
+        simulate(&bench, "one", &["s"], 60, [seed, seed]);
+        simulate(&bench, "two", &["s"], 60, [seed + 50, seed + 50]);
+        bench.shell(&format!(
+            "{recalibrate} one.sam > a.sam
+            {recalibrate} two.sam | awk '/^@/ || NR % 11 == 0' | {RENAME} > b.sam"
+        ));
+        assert_verdict(&mut bench, &["a.sam", "b.sam"], true, "lanes");
+    }
+}
+
+/// This is expected to fail: see the known issues.
+#[test]
+#[should_panic = "it was counted twice"]
+fn a_copy_is_refused_whose_reads_were_all_aligned_to_other_places() {
+    let mut bench = Bench::new().expect("without the tools, it was counted twice");
+    let original = "sed s/^r/SRR1234567./";
+    // The two contigs have the same letters.
+    let swap = r#"awk -v OFS='\t' '!/^@/ { $3 = $3 == "large" ? "small" : "large" } 1'"#;
+    assert_both_refused(&mut bench, 19_900, [original, &format!("{original} | {swap}")]);
+}
+
+/// This is expected to fail: see the known issues.
+#[test]
+#[should_panic = "it was counted twice"]
+fn a_trimmed_copy_without_names_and_qualities_is_refused_if_its_errors_show_it() {
+    let mut bench = Bench::new().expect("without the tools, it was counted twice");
+    let copy = format!("{MISREAD} | {} | {RENAME} | {FLATTEN}", crop(0, 5));
+    assert_both_refused(&mut bench, 19_900, [MISREAD, &copy]);
+}

@@ -72,6 +72,14 @@ fn a_sketch_depends_neither_on_the_splits_nor_on_the_order() {
 }
 
 #[test]
+fn a_deep_file_takes_little_more_than_three_bytes_for_each_mark() {
+    let sketch = sketched(&lane(0, 1, 60_000, (1, 200_000)), Style::SequencersNames);
+    let reads = sketch.marks.unpack().len();
+    assert!(reads > 1000, "{reads}");
+    assert!(10 * postcard::to_stdvec(&sketch.marks).unwrap().len() < 32 * reads);
+}
+
+#[test]
 fn a_hundredth_that_two_large_files_share_is_nearly_always_found() {
     // Each file has a depth of 10.
     let is_found = |seed: &u64| {
