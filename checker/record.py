@@ -336,6 +336,49 @@ class Erasure:
 
 
 @dataclass
+class Act:
+    """What the only user of a registry asked for or met, and how it ended. A read group is written `FILE/HEADER'S NAME`."""
+
+    registry: str
+    # One of add, add-again, night, fetch, relabel, withdraw, remove, expire, back-up and go-back.
+    verb: str
+    time: float = 0
+    status: int | None = 0
+    error: str | None = None
+    # The lane of reads under each name in each new file's header, and the `--copies` that they were adopted with.
+    added: dict[str, dict[str, str]] = field(default_factory=dict)
+    copies: int | None = None
+    dropped: list[str] = field(default_factory=list)
+    # The sample of each read group.
+    sheet: dict[str, str] | None = None
+    # Those that are withdrawn, or the only ones that a night counts.
+    samples: list[str] = field(default_factory=list)
+    flags: list[str] = field(default_factory=list)
+    jobs: list[int] = field(default_factory=list)
+    # The job that `--since` names, or 0 for none. It is None unless changes are delivered.
+    since: int | None = None
+    # What a folder had, as in a `Delivery`, and the outputs that a withdrawal named.
+    found: dict[str, str] | None = None
+    outputs: list[dict] = field(default_factory=list)
+    # The files that it warned of, since their samples are not known.
+    unknown_files: list[str] = field(default_factory=list)
+    # Whether an earlier try, whose outcome is unknown, may have done the work.
+    is_repeat: bool = False
+
+
+@dataclass
+class Survey:
+    """What `data ls` showed of a registry: each file with its declared copies, its samples, and its outputs."""
+
+    registry: str
+    time: float
+    files: dict[str, int | None]
+    samples: list[dict]
+    unknown_files: list[str]
+    outputs: list[int]
+
+
+@dataclass
 class Panic:
     node: str
     line: str

@@ -8,7 +8,7 @@ from pathlib import Path
 from .. import hardware
 from ..judge import recount
 from ..record import Record
-from . import judge, recorder, truth, years
+from . import judge, ledger_judge, recorder, truth, years
 
 
 def main() -> int:
@@ -36,7 +36,7 @@ def main() -> int:
         recorder.record(options)
     case = judge.Case(Record.load(options.folder), truth.Truth(truth.count_lanes(options.folder / "input")))
     violations = judge.violations(case)
-    counts = judge.summary(case) | judge.chances(case) | recount(case.record)
+    counts = judge.summary(case) | judge.chances(case) | ledger_judge.chances(case.record) | recount(case.record)
     print(json.dumps(counts | {"violations": violations}, indent=2))
     return 1 if violations else 0
 

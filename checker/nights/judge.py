@@ -6,8 +6,8 @@ from collections import Counter
 from collections.abc import Callable, Iterator
 
 from .. import capture, judge
-from ..record import Call, Delivery, Erasure, Expiry, Fault, Holding, LookUp, Night, Record, Recovery, Withdrawal
-from . import questions
+from ..record import Act, Call, Delivery, Erasure, Expiry, Fault, Holding, LookUp, Night, Record, Recovery, Withdrawal
+from . import ledger_judge, questions
 from .questions import Question
 from .truth import OPTIONS, Allele, Samples, Truth, digest_of, files_of, samples_of
 
@@ -165,6 +165,7 @@ def promise(check: Callable) -> Callable:
 def violations(case: Case) -> dict[str, list[str]]:
     found = {check.__name__: list(check(case)) for check in PROMISES}
     found |= {check.__name__: list(dict.fromkeys(check(case.record))) for check in GENERAL}
+    found |= ledger_judge.violations(case.record, case.truth)
     found["the_run_tested_something"] = [f"the run had no {what}" for what, count in summary(case).items() if not count]
     return {name: lines for name, lines in found.items() if lines}
 
@@ -512,6 +513,7 @@ def summary(case: Case) -> dict[str, int]:
         "folders": len(folders),
         "folders of changes since a job": sum(bool(named_baseline(delivery)) for delivery in folders),
         "files of withdrawn samples": sum(erasure.traces_before for erasure in record.all(Erasure)),
+        "acts of a registrar": len(record.all(Act)),
         "peak": capture.peak(record.transfers()),
     }
 

@@ -1,14 +1,11 @@
 """Runs the cohorts' clients while nodes and racks fail. Then it destroys a rack, and has samples erased."""
 
 import itertools
-import re
 import subprocess
 import time
-import zlib
 from argparse import Namespace
 from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import suppress
 from functools import partial
 from pathlib import Path
 from random import Random
@@ -20,18 +17,15 @@ from ..record import Disks, Erasure, Setup
 from ..recorder import RACKS, collect, leader
 from ..stories import DOOMED_RACK
 from . import truth
-from .clients import GUEST, SAMPLE_NAME, Cohort, Step, datasets, fetch, pending_erasures, read_all
+from .clients import GUEST, Cohort, Step, datasets, fetch, pending_erasures, read_all
 from .mornings import MorningCohort
 from .old_cohort import OldCohort
+from .registry import REGISTRAR, Registry
+from .traces import DELETION_S, traces
 from .years import Years
 
 # Stores are filled, merged and erased only in idle time. So the clients rest for a part of each period, and the faults do not.
 PERIOD_S, REST_S = 22, 7
-# How long the workers may take to delete what the status no longer shows.
-DELETION_S = 45
-# The id of a read group, and then its sample or her pseudonym, as in a file's header.
-READ_GROUP = re.compile(rb"g(donor-\d+-z).(?:\1|\x01withdrawn \d)", re.DOTALL)
-BGZF_MAGIC = b"\x1f\x8b\x08\x04"
 
 
 def record(options: Namespace) -> None:
@@ -44,7 +38,7 @@ def record(options: Namespace) -> None:
     lab.note(Setup(options.seed, options.slots, options.port_kbit * 125, 0, 0, also, lab.racks))
     shape = [f"--workers={options.workers}", f"--threads={options.threads}", f"--racks={RACKS}"]
     switch = [f"--slots={options.slots}", f"--port-rate={options.port_kbit}kbit"]
-    others = [f"--clients={(5 + 2 * options.mornings) * options.cohorts + 6}"]
+    others = [f"--clients={(5 + 2 * options.mornings) * options.cohorts + 7}"]
     others += ["--keep-files", "--worker-flag=--allow-stream"]
     others += [f"--speeds={options.read_rates}", "--cache-blobs"] * bool(options.read_rates)
     others += hardware.prepare(lab, options)
@@ -58,9 +52,9 @@ def record(options: Namespace) -> None:
             seen = sorted(allele for reads in alt_reads.values() for allele in reads.elements())
             kind = OldCohort if options.years else MorningCohort
             cohorts = [kind(lab, number, genome, lanes, seen) for number in range(options.cohorts)]
-            for worker in lab.workers:
-                lab.insist("share", lab.node_folder(worker) / "input", "group:everyone")
-        for user in [GUEST, *(user for cohort in cohorts for user in (cohort.owner, cohort.reader))]:
+        for worker in lab.workers:
+            lab.insist("share", lab.node_folder(worker) / "input", "group:everyone")
+        for user in [GUEST, REGISTRAR, *(user for cohort in cohorts for user in (cohort.owner, cohort.reader))]:
             issue = ["--cluster=", "credentials", "issue", lab.credentials, "--user", user]
             subprocess.run([options.programs / "sluice", *issue], check=True, capture_output=True)
         lab.insist("share", lab.folder / "input", "group:everyone")
@@ -113,6 +107,11 @@ def load(lab: Lab, cohorts: list[Cohort], options: Namespace) -> None:
             fetch(lab, night.job, [])
         lab.fault("restart", rack)
 
+    def keep_a_registry(random: Random) -> None:
+        registry = Registry(lab, cohorts[0].genome, cohorts[0].lanes, random, has_lone_copies=True)
+        repeat(lambda _: registry.play(1), 0.1, True, random)
+        registry.close()
+
     doomed = [worker for worker, rack in lab.racks.items() if rack == DOOMED_RACK]
     on_the_leader = [faults.pause, restart_schedulers, faults.kill, faults.cut_off, faults.wipe, faults.kill_everything]
     on_workers = [faults.kill, faults.pause, faults.cut_off, faults.drain, faults.cut_pair, faults.fill_disk]
@@ -130,9 +129,11 @@ def load(lab: Lab, cohorts: list[Cohort], options: Namespace) -> None:
         actors += [(partial(cohort.random_night, user=cohort.owner), 0.5, True)]
         actors += [(partial(cohort.random_night, user=cohort.reader), 2, True)]
     actors += [(cohort.ask, 0.5, True) for cohort in with_mornings(cohorts)] * 2
-    with ThreadPoolExecutor(len(actors)) as pool:
+    with ThreadPoolExecutor(len(actors) + 1) as pool:
         randoms = (Random(f"{options.seed} {number}") for number in itertools.count())
-        for running in [pool.submit(repeat, *actor, next(randoms)) for actor in actors]:
+        everyone = [pool.submit(repeat, *actor, next(randoms)) for actor in actors]
+        everyone.append(pool.submit(keep_a_registry, next(randoms)))
+        for running in everyone:
             running.result()
 
 
@@ -236,39 +237,3 @@ def erase(lab: Lab, cohorts: list[Cohort], random: Random) -> None:
     for cohort in cohorts:
         cohort.change(random, cohort.new_files([cohort.new_sample()]), list(cohort.files))
     remove_outputs(set(), blobs)
-
-
-def traces(lab: Lab, samples: set[str], blobs: set[str], in_files: set[str]) -> list[str]:
-    """The workers' files that name one of these samples, or are one of these blobs.
-
-    A file of reads stays whole while it has another sample. Of those `in_files`, its read groups may be listed too.
-    """
-
-    def unless_in_files(read_group: re.Match) -> bytes:
-        return b"" if read_group[1].decode() in in_files else read_group[0]
-
-    found = []
-    for worker in lab.workers:
-        disk = lab.node_folder(worker) / "disk"
-        listing = subprocess.run(["find", disk, "-type", "f", "-printf", "%P\n"], capture_output=True, text=True)
-        for name in listing.stdout.splitlines():
-            with suppress(FileNotFoundError):
-                content, own_name = (disk / name).read_bytes(), (disk / name).name
-                in_header = names_in(bam_header(content))
-                named = samples & names_in(READ_GROUP.sub(unless_in_files, content))
-                named |= in_header if in_header <= samples else set()
-                if named or {own_name, own_name.split("-")[0]} & blobs:
-                    found.append(" ".join([f"{worker}/{name}", *sorted(named)]))
-    return found
-
-
-def names_in(content: bytes) -> set[str]:
-    return {match.decode() for match in SAMPLE_NAME.findall(content)}
-
-
-def bam_header(content: bytes) -> bytes:
-    """Of the BAM file that this holds, if it is an upload or a stand-in."""
-    try:
-        return zlib.decompressobj(31).decompress(content[content.index(BGZF_MAGIC) :])
-    except (ValueError, zlib.error):
-        return b""

@@ -15,18 +15,20 @@ from random import Random
 from typing import NamedTuple
 
 from .. import faults
-from ..history import Restore
+from ..history import Restore, Rollback
 from ..lab import Lab
 from ..record import Expiry, Fault, Restoration
 from ..recorder import leader
 from .clients import GUEST, Cohort, Step, datasets, pending_erasures, read_all
 from .old_cohort import Files, OldCohort
+from .registry import Registry
 
 
 class Backup(NamedTuple):
     name: str
     start: float
     files: dict[str, Files]
+    way: Rollback
 
 
 class Years:
@@ -185,18 +187,19 @@ class Years:
         for rack in sorted(set(self.lab.racks.values())):
             self.lab.fault(fault, rack)
 
-    def back_up(self) -> Backup:
+    def back_up(self, way: type[Rollback] = Restore) -> Backup:
         with ExitStack() as editors:
             for cohort in self.cohorts:
                 editors.enter_context(cohort.editing)
-            backup = Backup(self.lab.unique("backup"), self.lab.now(), {one.name: one.files for one in self.cohorts})
-            Restore(self.lab).save(backup.name)
+            files = {one.name: one.files for one in self.cohorts}
+            backup = Backup(self.lab.unique("backup"), self.lab.now(), files, way(self.lab))
+            backup.way.save(backup.name)
         return backup
 
     def restore(self, backup: Backup) -> set[int]:
         """Reads each output that it has and that nobody has removed. Returns its committed jobs."""
         lab, start = self.lab, self.lab.now()
-        Restore(lab).go_to(backup.name)
+        backup.way.go_to(backup.name)
         lab.wait_until(lambda: lab.all_up("workers"))
         jobs = {job["job"] for job in lab.insist("jobs").get("jobs", []) if job["state"] == "committed"}
         files = {cohort.name: cohort.listed_files() for cohort in self.cohorts}
@@ -204,7 +207,7 @@ class Years:
         read_all(lab, self.cohorts, among=jobs)
         return jobs
 
-    def carry_on_from(self, backup: Backup) -> None:
+    def carry_on_from(self, backup: Backup, registry: Registry | None = None) -> None:
         """Restores it, and repeats the removals and the shares that it undoes."""
         lab, jobs = self.lab, self.restore(backup)
         outputs = self.outputs()
@@ -217,7 +220,12 @@ class Years:
             cohort.go_back_to(backup.files[cohort.name], self.random)
         with self.steady_load():
             time.sleep(self.random.uniform(3, 8))
+            if registry:
+                registry.go_back()
+                registry.play(4)
         self.purge()
+        if registry:
+            registry.close()
 
     def purge(self) -> None:
         self.make_whole()
@@ -255,7 +263,12 @@ class Years:
                 cohort.remove(job)
         with self.steady_load(Cohort.edit):
             time.sleep(self.random.uniform(3, 8))
+            registry = self.new_registry()
+            registry.play(6)
+            registry.remove_outputs_of_the_withdrawn()
+            newcomer = registry.count_a_newcomer()
         lab, before, backup = self.lab, set(self.outputs()), self.back_up()
+        registry.note_backup()
         age_s = self.random.choice([1, 10])
         lab.insist("admin", "keep-outputs", f"{age_s}s")
         self.lab.await_recovery("keep-outputs", lambda: ["no output has expired"] * (before <= set(self.outputs())))
@@ -266,9 +279,34 @@ class Years:
             cohort.expired = {int(name.removeprefix("job-")) for name in expired}
         with self.steady_load(OldCohort.add_adopted):
             time.sleep(self.random.uniform(5, 15))
+            registry.note_expiry(expired)
+            registry.erase(newcomer)
+            registry.play(2)
         for cohort in self.cohorts:
             cohort.expired = set()
-        self.carry_on_from(backup)
+        self.carry_on_from(backup, registry)
+
+    def new_registry(self) -> Registry:
+        return Registry(self.lab, self.cohorts[0].genome, self.cohorts[0].lanes, Random(self.random.random()))
+
+    def lose_relabels(self, way: type[Rollback]) -> None:
+        """The schedulers go back behind a registry's sheets, relabels and withdrawals."""
+        with self.steady_load(OldCohort.edit_but_readmit_nobody):
+            registry = self.new_registry()
+            registry.play(6)
+        # No job runs now, so that a rollback has none to run again.
+        backup = self.back_up(way)
+        registry.note_backup()
+        with self.steady_load(OldCohort.edit_but_readmit_nobody):
+            registry.withdraw_after_a_relabel()
+            registry.play(5)
+        self.carry_on_from(backup, registry)
+
+    def lose_declared_copies(self) -> None:
+        with self.steady_load():
+            registry = self.new_registry()
+            registry.outlive_the_adopted_files()
+            registry.close()
 
     def mix_up(self) -> None:
         for cohort in self.cohorts:
@@ -285,6 +323,9 @@ CHAPTERS: dict[str, Callable[[Years], None]] = {
     "two-restores": Years.go_back_and_forth,
     "expiry": Years.expire,
     "mix-up": Years.mix_up,
+    "relabels-restored": lambda years: years.lose_relabels(Restore),
+    "relabels-rolled-back": lambda years: years.lose_relabels(Rollback),
+    "declared-copies": Years.lose_declared_copies,
 }
 
 
