@@ -143,6 +143,7 @@ These ten, in this order, explain most of the design. They use today's names and
 - [What those fixes cost](what-the-fixes-cost.md): a first night takes twice as long
 - [Checking the promises](checking-the-promises.md), [those of version 6](checking-version-6.md) and [those of the cohort store](checking-nights.md)
 - [Tests that were made strict again](strict-tests.md)
+- [Checking the recorded persons, the blobs' labels and the declared copies](checking-the-recorded-persons.md)
 
 **Correctness in version 7**
 - [What the fixes of version 7 cost](against-df2fab9d.md): a night on 30,000 samples takes five times as long

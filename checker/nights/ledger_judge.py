@@ -129,7 +129,9 @@ def the_list_of_samples_shows_the_record(ledger: Ledger, survey: Survey) -> Iter
     if set(survey.unknown_files) != ledger.unknown_files():
         yield f"does not know {survey.unknown_files}, and should not know {sorted(ledger.unknown_files())}"
     outputs = {line["sample"]: set(line["outputs"]) for line in survey.samples}
-    for name in set(ledger.persons.values()):
+    # Of any other sample the cluster keeps only a hash, so it cannot show the name.
+    columns = {name for job in ledger.jobs(State.KEPT) for name in ledger.outputs[job].columns.values()}
+    for name in files.keys() | columns:
         if missed := ledger.holders([name]) - set(ledger.jobs(State.HIDDEN)) - outputs.get(name, set()):
             yield f"does not show that the jobs {sorted(missed)} hold {name}"
 

@@ -131,6 +131,7 @@ FORGERIES = {
         [RELABEL, LISTING],
         [NEWCOMER, survey([1, 2], al="1", bo="2", cy="3", di="4")],
         [survey([2], al="1", bo="2", cy="3")],
+        [AL_LEAVES, survey([1, 2], bo="2", cy="3")],
     ],
     judge.a_file_keeps_its_declared_copies: [[replace(LISTING, files={"1": 2, "2": 1, "3": 2})]],
 }

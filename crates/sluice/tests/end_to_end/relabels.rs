@@ -209,3 +209,20 @@ fn a_subset_of_a_lazy_adoption_is_known_by_its_reads() {
     assert_eq!(sandbox.ok("data withdraw lazy T2 --outputs")["outputs"], json!([]));
     assert_eq!(sandbox.ok("data withdraw lazy T1 --outputs")["outputs"][0]["removed"], true);
 }
+
+/// This is expected to fail: see the known issues.
+#[test]
+#[should_panic = "T4 changed"]
+fn a_repeated_withdrawal_changes_nobody_in_a_file_that_came_after_the_first() {
+    let sandbox = on_one_scheduler();
+    let changes = || {
+        sandbox.ok(&format!("run {VARIANTS} --deliver changes --overwrite -o night data:cohort"));
+        sandbox.shell("tail -n +3 night/changes.tsv | xargs").trim().to_string()
+    };
+    sandbox.ok("data withdraw cohort T1");
+    write_file(&sandbox, "late", &["T1", "T4"]);
+    sandbox.ok("data add cohort cohort/late.sam");
+    assert_eq!(changes(), "T2 added T4 added");
+    sandbox.ok("data withdraw cohort T1");
+    assert_eq!(changes(), "");
+}

@@ -1,0 +1,36 @@
+# Checking the recorded persons, the blobs' labels and the declared copies
+
+Version 8 changed how the catalog knows whose reads are, what a blob holds, and how many copies a file should have. The [independent check](../checker/README.md) had
+none of that in its load: it never withdrew a sample that a sheet had renamed, and the years had no rollback. Someone who wrote none of that code listed
+[the new promises](../checker/PROMISES.md) from the manual (N1 to N7, W9 to W13, D18, D19 and A26), and added them.
+
+## How they are judged
+
+The cohorts' clients race each other, so their judge must accept any state that a data set may have had. That would leave a refusal open either way. So the new
+client, [the registry](../checker/README.md#the-registry), does one thing at a time beside them, under the same faults. A ledger of about 130 lines follows its acts, and says what
+each must give: a table, a refusal, or a list of outputs. `data ls` is compared with the ledger after every act.
+
+Two outcomes are left open, since the manual does not decide them. One is a sheet that uses the name of a sample that has no file any more. The other is a
+withdrawal without `--confirm` of a sample whose headers differ only in files that have left.
+
+## What was found
+
+None of these lost data or changed a count.
+
+| What | Outcome |
+|---|---|
+| `data ls --samples` went by the outputs' column names. It missed those that held a sample under another name, and did not warn. | Fixed. |
+| A withdrawal failed with "was edited meanwhile" if a night committed its sheet beside it. | Fixed: the client plans it again. |
+| A shared file is added after one of its samples was withdrawn. A repeated withdrawal, a relabel or a first sheet then marks the file, and the next changes list its other samples as `changed`. Version 7 did not, in the same script. | [Open](../docs/reference/known-issues.md#work-takes-longer-than-it-need), and the judge reports it. A member's identity is a stored hash of its file's marks and labels. Leaving the marks out could hide a true change. |
+| The manual promised to refuse any withdrawal beside a file that no sheet has named yet. Sluice only warns, if neither that header nor any sheet gives cause for doubt. | The manual now states that rule, and the judge demands it exactly. |
+| A sample without files is not listed once no output has its name, though an output may have its reads. | The manual now says so. The catalog keeps only a hash of that name, on purpose. The judge demands that a withdrawal finds those outputs. |
+
+## The edits that came with the changes
+
+| Edit of the check | Judgement |
+|---|---|
+| The cohorts' nights relabel when their sheet is refused. | Looser, since a wrong refusal would pass. The registry now judges each refusal. The edit also made the next try as the operator, which caused false alarms. |
+| Their withdrawals give `--confirm` in place of `--names-of`. | As strict. |
+| No interrupted part is excused in a trash any more. | Stricter. |
+| An indel's calls are worked out from all spellings, in place of three excuses for a refusal. | Stricter. |
+| D10 lets a job go on without a late copy that differs. | Another promise, by design. Copies are still never mixed. |
