@@ -12,7 +12,8 @@ use crate::{Entry, MetaState};
 use rustc_hash::{FxHashMap, FxHashSet};
 use serde::{Deserialize, Serialize};
 use sluice_protocol::{
-    BasePart, BlobId, IdMap, JobId, Lanes, MemberId, Members, Naming, id_ranges,
+    BasePart, BlobId, IdMap, JobId, LabelRules, Lanes, MemberId, Members, Naming, id_ranges,
+    name_hash,
 };
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -192,16 +193,24 @@ impl MetaState {
         keys: &[MemberKey],
         source: Source<'_>,
     ) -> Option<Lanes> {
-        let lanes = union_of(&self.lanes_by_key(store, keys))?;
+        let (Source::Files(night) | Source::Members(_, night)) = source;
+        // A night leaves out what was withheld when it was accepted, whatever a relabel has said since.
+        let rules =
+            night.and_then(|job| self.jobs.get(&job)).map(|record| &*record.spec.program.labels);
+        let lanes = union_of(&self.lanes_by_key(store, keys, rules))?;
         let store = self.stores.get(&store)?;
         let entry = self.datasets.get(&store.dataset)?;
-        let (night, originals) = match source {
-            Source::Files(night) => (night, None),
-            Source::Members(originals, night) => (night, store.lanes_of(originals)),
+        let originals = match source {
+            Source::Files(_) => None,
+            Source::Members(originals, _) => store.lanes_of(originals),
         };
+        let persons = entry.persons();
         // Lanes that have been split since have other numbers now.
-        let had =
-            originals.filter(|had| had.difference(entry.persons().present_lanes()).is_empty());
+        let are_current = |lanes: &Lanes| lanes.difference(persons.present_lanes()).is_empty();
+        // So have those of a file that left and came back beside a copy, which may have taken its record.
+        let are_its_own =
+            |had: &Lanes| had.difference(&lanes).difference(persons.withdrawn_lanes()).is_empty();
+        let had = originals.filter(|had| are_current(had) && are_its_own(had));
         let lanes = had.map_or(lanes.clone(), |had| lanes.intersection(&had));
         Some(lanes.difference(&self.withheld_by_name(entry, night)))
     }
@@ -224,7 +233,12 @@ impl MetaState {
     }
 
     /// Goes over all files of the data set only if some of these have a member already.
-    fn lanes_by_key(&self, store: StoreId, keys: &[MemberKey]) -> Vec<Option<Lanes>> {
+    fn lanes_by_key(
+        &self,
+        store: StoreId,
+        keys: &[MemberKey],
+        rules: Option<&LabelRules>,
+    ) -> Vec<Option<Lanes>> {
         let mut found = vec![None; keys.len()];
         let Some(store) = self.stores.get(&store).filter(|store| store.is_attached) else {
             return found;
@@ -239,7 +253,10 @@ impl MetaState {
                 break;
             }
             if let Some(place) = MemberKey::of(file).and_then(|key| sought.remove(&key)) {
-                found[place] = Some(entry.persons().counted_lanes_of_file(file));
+                let rule = rules.and_then(|rules| rules.files.get(&name_hash(&file.name)));
+                let withheld = rule.map(|rule| entry.persons().lanes_withheld_by(rule, file));
+                let counted = entry.persons().counted_lanes_of_file(file);
+                found[place] = Some(counted.difference(&withheld.unwrap_or_default()));
             }
         }
         found
@@ -254,7 +271,7 @@ impl MetaState {
         keys: &[MemberKey],
         blob: Option<BlobId>,
     ) {
-        let by_key = self.lanes_by_key(id, keys);
+        let by_key = self.lanes_by_key(id, keys, None);
         let label = blob.and_then(|blob| self.label_of(blob)?.label.lanes.clone());
         let is_split = label
             .as_ref()

@@ -28,7 +28,7 @@ pub use withdrawal::{Held, Parting, Ruling};
 
 use record::{FileRecord, Lane};
 use serde::{Deserialize, Serialize};
-use sluice_protocol::{ContentHash, DataFile, Lanes, PersonId, Whose, name_hash};
+use sluice_protocol::{ContentHash, DataFile, FileRule, Lanes, PersonId, Whose, name_hash};
 use std::collections::{BTreeMap, BTreeSet};
 
 /// A record's place in the table, which never changes.
@@ -128,6 +128,13 @@ impl Persons {
         let counted =
             self.lanes_in(file).filter(|lane| !file.labels.withdrawn.contains(&lane.mark));
         counted.map(|lane| lane.id).collect()
+    }
+
+    /// Those of them that a job's rule for the file withholds.
+    pub fn lanes_withheld_by(&self, rule: &FileRule, file: &DataFile) -> Lanes {
+        let is_withheld =
+            |lane: &&Lane| lane.is_certain() && rule.0.contains(&(lane.part, Whose::Withheld));
+        self.lanes_in(file).filter(is_withheld).map(|lane| lane.id).collect()
     }
 
     /// The lanes of the file that had this content, and if several did this name. There are none if nobody is known
