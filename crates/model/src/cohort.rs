@@ -9,6 +9,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 #[derive(Clone)]
 pub(crate) struct Cohort {
+    pub name: Dataset,
     pub life: Life,
     pub files: BTreeMap<FileName, File>,
     /// Whether its first files came without their headers.
@@ -65,8 +66,9 @@ pub(crate) enum Verdict {
 }
 
 impl Cohort {
-    pub fn new(life: Life) -> Cohort {
+    pub fn new(name: Dataset, life: Life) -> Cohort {
         Cohort {
+            name,
             life,
             files: BTreeMap::new(),
             is_lazy: false,
@@ -370,7 +372,7 @@ impl Cohort {
     // Jobs.
 
     /// What a job would be made of if it were accepted now.
-    pub fn record(&self, dataset: Dataset, kind: Kind, sheet: Option<&Sheet>) -> Record {
+    pub fn record(&self, kind: Kind, sheet: Option<&Sheet>) -> Record {
         let column = |lane: &Lane| sheet.map_or(lane.declared(), |sheet| sheet[lane]);
         let is_countable = |lane: &Lane| {
             let person = if self.is_recorded(*lane) { self.holder(*lane) } else { column(lane) };
@@ -391,7 +393,7 @@ impl Cohort {
         }
         let uploads = self.uploads().collect();
         Record {
-            request: Request::Over(dataset, kind),
+            request: Request::Over(self.name, kind),
             reads,
             relies_on,
             touches,

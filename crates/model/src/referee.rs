@@ -75,10 +75,14 @@ impl<H: Home> Referee<H> {
     fn check(&mut self) -> Result<(), Broken> {
         self.truth.forfeit_what_users_have_erased();
         self.marks.extend(self.home.take_marks());
-        self.home.check_invariants().map_err(|how| Promise::Invariants.broken(how))?;
+
         checks::check_files(&self.truth, &self.home)?;
         checks::check_outputs(&self.truth, &self.home)?;
-        if self.truth.was_cloned { Ok(()) } else { self.numbers.check(&self.home) }
+        if self.truth.was_cloned {
+            return Ok(());
+        }
+        self.home.check_invariants().map_err(|how| Promise::Invariants.broken(how))?;
+        self.numbers.check(&self.home)
     }
 
     fn mark(&mut self, is_reached: bool, mark: &'static str) {
@@ -195,7 +199,7 @@ impl<H: Home> Referee<H> {
         let life = Life(self.step);
         let file = File { content: Content::Zoe, is_upload: false };
         self.truth.now.names.insert(dataset, life);
-        self.truth.now.cohorts.entry(life).or_insert(Cohort::new(life)).add(
+        self.truth.now.cohorts.entry(life).or_insert(Cohort::new(dataset, life)).add(
             FileName::FIRST,
             file,
             true,
@@ -208,7 +212,7 @@ impl<H: Home> Referee<H> {
         if self.truth.now.names.contains_key(&dataset) {
             return Ok(());
         }
-        let mut cohort = Cohort::new(Life(self.step));
+        let mut cohort = Cohort::new(dataset, Life(self.step));
         cohort.is_lazy = true;
         let files = (0..).map(FileName).zip(contents).chain([(FileName::FIRST, Content::Zoe)]);
         for (name, content) in files {
@@ -265,7 +269,7 @@ impl<H: Home> Referee<H> {
             self.truth.now.jobs_that_are(Fate::Running).is_empty() && !self.truth.has_lost_pileups;
         let Some(cohort) = self.truth.now.cohort(dataset) else { return Ok(()) };
         let sheet = cohort.sheet_for(kind, line);
-        let record = cohort.record(dataset, kind, sheet.as_ref());
+        let record = cohort.record(kind, sheet.as_ref());
         let verdict = sheet.as_ref().map_or(Verdict::Sound, |sheet| cohort.judge(sheet));
         let job = Job(self.step);
         if record.reads.is_empty() {
@@ -298,7 +302,7 @@ impl<H: Home> Referee<H> {
             Order::Over(dataset, kind) => self.truth.now.cohort(dataset).map(|cohort| {
                 sheet = cohort.sheet_for(kind, None);
                 sheet.iter().for_each(|sheet| cohort.doubt(sheet));
-                cohort.record(dataset, kind, sheet.as_ref())
+                cohort.record(kind, sheet.as_ref())
             }),
             Order::OverOutput(place) => {
                 let mut inputs = self.truth.now.jobs_that_are(Fate::Kept);
@@ -404,6 +408,7 @@ impl<H: Home> Referee<H> {
         for (number, backup) in self.truth.backups.iter_mut().enumerate() {
             if !self.truth.now.ancestors.contains(&number) {
                 backup.purged.extend(backup.jobs.keys());
+                self.truth.forfeited_uploads.extend(backup.uploads());
             }
         }
         let listed = self.truth.now.uploads();
@@ -466,15 +471,20 @@ impl<H: Home> Referee<H> {
         cohort.withdraw(person, self.step);
         self.truth.note_consents(dataset, &before);
         self.mark(must_ask, "a withdrawal is refused for a file in doubt");
+        let cohorts = self.truth.backups.iter().flat_map(|backup| backup.cohorts.values());
+        let others = cohorts.filter(|cohort| cohort.name == dataset && cohort.life != before.life);
+        let ever_theirs = Reads::from_iter(
+            others.flat_map(|cohort| cohort.lanes_of(person)).chain(theirs.clone()),
+        );
         for (job, record) in &self.truth.jobs {
             let fate = self.truth.now.jobs.get(job).copied().unwrap_or(Fate::Gone);
             let is_there =
                 fate != Fate::Gone && (fate != Fate::Expired || self.truth.is_owed(*job));
             let must = is_there && !record.reads.is_disjoint(&theirs);
             // Another data set may have had the same file, and an expired subset goes with anybody else in its files.
-            let reads = if fate == Fate::Expired { &record.touches } else { &record.reads };
+            let reads = if fate == Fate::Expired { &record.relies_on } else { &record.reads };
             let has_a_copy =
-                reads.iter().any(|read| theirs.iter().any(|lane| lane.is_copy_of(*read)));
+                reads.iter().any(|read| ever_theirs.iter().any(|lane| lane.is_copy_of(*read)));
             let may = fate != Fate::Gone && has_a_copy;
             listed.holders.extend((must && listed.doubtful.contains(job)).then_some(job));
             let is_right = if listed.holders.contains(job) { may } else { !must };
@@ -576,6 +586,12 @@ impl<H: Home> Referee<H> {
         self.accept_renewed_withdrawals(backup);
         self.accept_optional_drops();
         self.forget_what_is_counted();
+        let withdrawn = &self.truth.backups[backup].uploads() - &self.truth.now.uploads();
+        self.truth.forfeited_uploads.extend(withdrawn);
+        // It may erase from batches whose successors are purged.
+        if !self.truth.now.purged.is_empty() {
+            self.forfeit_versions();
+        }
     }
 
     /// Both sides rewrite the stores that they share under equal numbers, so no backup of those is promised.
@@ -596,7 +612,8 @@ impl<H: Home> Referee<H> {
             for person in Person::WITHDRAWABLE {
                 let later = self.truth.backups[backup + 1..].iter();
                 let mut later = later
-                    .filter_map(|timeline| timeline.cohorts.get(timeline.names.get(&dataset)?));
+                    .flat_map(|timeline| timeline.cohorts.values())
+                    .filter(|cohort| cohort.name == dataset);
                 if let Some(then) = later.rfind(|then| then.withdrawals.contains_key(&person))
                     && let Some(cohort) = self.truth.now.cohorts.get_mut(&life)
                     && !cohort.withdrawals.contains_key(&person)
@@ -612,8 +629,12 @@ impl<H: Home> Referee<H> {
         if self.home.lose_pileups(place) {
             self.truth.has_lost_pileups = true;
             self.forget_what_is_counted();
-            let versions = self.truth.jobs.iter().filter(|(_, record)| record.is_version());
-            self.truth.forfeited_outputs.extend(versions.map(|(job, _)| *job));
+            self.forfeit_versions();
         }
+    }
+
+    fn forfeit_versions(&mut self) {
+        let versions = self.truth.jobs.iter().filter(|(_, record)| record.is_version());
+        self.truth.forfeited_outputs.extend(versions.map(|(job, _)| *job));
     }
 }

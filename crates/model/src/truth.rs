@@ -201,11 +201,13 @@ impl Truth {
                     false => asked_at.is_some_and(|step| step > job.0),
                 }
             };
+            let at_stake =
+                if now.jobs.contains_key(&job) { &record.relies_on } else { &record.touches };
             let is_removed = |life: Life| {
                 now.cohorts.contains_key(&life) && now.names.values().all(|other| *other != life)
             };
             may_be_mistaken
-                || record.touches.iter().any(is_erased)
+                || at_stake.iter().any(is_erased)
                 || record.is_version() && record.life.is_some_and(is_removed)
         });
     }

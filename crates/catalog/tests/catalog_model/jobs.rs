@@ -152,10 +152,14 @@ impl Cluster {
             return Ok(false);
         };
         let is_last = matches!(work.commit, Change::End { .. });
-        if is_last && may_end {
-            self.hash_all_files();
+        if !is_last {
+            self.end_work(Worker::Job(job));
+            return Ok(false);
+        } else if !may_end {
+            return Ok(false);
         }
-        if is_last && !may_end || !self.end_work(Worker::Job(job)) || !is_last {
+        self.hash_all_files();
+        if !self.end_work(Worker::Job(job)) {
             return Ok(false);
         }
         match &self.meta.jobs[&id].end {

@@ -277,6 +277,60 @@ fn a_file_that_came_during_a_withdrawal_counts_after_the_readmission() {
 // Holes in withdrawals.
 
 #[test]
+fn a_batch_of_a_file_that_came_back_beside_a_copy_during_its_night_is_erased() {
+    let shared = |name| adopt(name, Content::AnnAndBob);
+    holds(&[
+        shared(0),
+        Submit(Order::Over(Cohort, Kind::Night)),
+        Drop(Cohort, 0),
+        shared(1),
+        shared(0),
+        Finish(0),
+        WithdrawWithOutputs(Cohort, Person::Bob),
+    ]);
+}
+
+#[test]
+fn a_member_that_is_carved_for_a_copy_of_its_file_is_erased() {
+    let shared = |name| adopt(name, Content::BobCatAndDan);
+    holds(&[
+        shared(0),
+        NIGHT,
+        Drop(Cohort, 0),
+        Withdraw(Cohort, Person::Bob),
+        shared(1),
+        shared(0),
+        Restart,
+        NIGHT,
+        WithdrawWithOutputs(Cohort, Person::Cat),
+    ]);
+}
+
+#[test]
+fn a_night_that_was_accepted_before_a_relabel_does_not_hold_up_the_erasure() {
+    holds(&[
+        adopt(0, Content::Ann),
+        Withdraw(Cohort, Person::Ann),
+        adopt(1, Content::AnnAgain),
+        Submit(Order::Over(Cohort, Kind::Night)),
+        Relabel(Cohort, 0, Person::Dan),
+        NIGHT,
+        WithdrawWithOutputs(Cohort, Person::Dan),
+    ]);
+}
+
+#[test]
+fn a_night_whose_sheet_gave_a_stored_lane_to_a_withdrawn_person_does_not_hold_up_the_erasure() {
+    holds(&[
+        adopt(0, Content::AnnAndBob),
+        Withdraw(Cohort, Person::Bob),
+        NIGHT,
+        RunWithSheet(Cohort, Kind::Night, 0, Person::Bob),
+        WithdrawWithOutputs(Cohort, Person::Bob),
+    ]);
+}
+
+#[test]
 fn a_recalled_withdrawal_drops_a_file_that_was_hashed_after_an_earlier_one() {
     let adoption = AdoptLazily(Cohort, Content::Cat, Content::AnnAndBob);
     holds(&[
