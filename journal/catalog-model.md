@@ -21,7 +21,7 @@ An output may be gone only for a reason that the documents give, such as a remov
 ## On version 7
 
 The first driver was written against 9f91f8c7, without sheets and without files that lack a hash. It copied the leader's rules of deletion, and answered for the client which outputs hold a person.
-Of 30,000 histories, 181 lost an output or a file, and 771 left an erased person's blob in use or in the trash. 1,722 had other files than the model, most of them after a restore. Each of these scenes failed there.
+Of 30,000 histories, 181 lost an output or a file, 771 left an erased person's blob in use or in the trash, and 1,722 had other files than the model. Some of those alarms are among the excuses below, which the model did not have yet. Each of these scenes failed there.
 
 | Scene | Steps | Row of the known issues |
 |---|---|---|
@@ -41,3 +41,39 @@ Of 30,000 histories, 181 lost an output or a file, and 771 left an erased person
 Only the first was repeated on real processes. That matters, since the driver also reported two wrong answers, and a real cluster gave the right ones: the driver lacked the review in which a worker finds that a member has other samples than the job needs.
 It has that now, and both scenes stay.
 
+## On the new design
+
+The model was then the first test of the recorded persons and the labels by somebody who had not written them. It got sheets, relabels and lazy adoptions for that, and asks the catalog for every verdict that the catalog gives.
+All scenes above hold now. It found these in the new code, and each has a scene.
+
+| What went wrong | Cause |
+|---|---|
+| A restore counted a withdrawn person again. | The withdrawal got no memo, since that of an earlier data set of the name was equal. |
+| `--outputs` removed a night that never had the person. | The night had "read" a file's empty lane for reads without a group, which a sheet later gave to the person. |
+| A restore lost a version, if the backup was taken during a merge. | A lane counted as erased while a `--samples` version still kept a member with it. So the new batch was unlinked before the restored store could take it in. |
+| A recalled withdrawal erased a batch. | It spared the person's lanes, but not the empty lane of the file that it dropped. |
+| An erasure after a restore lost a newer backup's version. | The rewrite also left out a member that had only been renamed. |
+| A rollback lost a newer state's version. | Only a restore skipped the numbers of the lost members. |
+| A recalled withdrawal dropped others' reads, or kept the person's file. | It took all other read groups of a dropped file for the person's, and any second record of the content for another's copy. |
+| A person's pileups stayed in the trash for as long as a night without the person was kept. | That night's member was recorded with a lane that it had left out by name. |
+| A person's summaries stayed in the trash after a shared file's batch was wholly lost. | Its member was neither carved nor given up. |
+| After a lazy adoption, a withdrawal removed an expired subset of others, and an expiry unlinked a readmitted person's version. | Both went by the lane that a file has before its header is read. |
+| The same, after a rename, or for a night that was accepted before a relabel. | The first fix covered only members that were read from their files, by the table as it then was. |
+| A batch with a person's reads had an empty label, and outlasted the erasure. | The fix for that took the lanes of the original for those of a copy of its file. |
+| A withdrawal unlinked an upload of the losing side of a clone. | An upload's label may be anybody's. |
+
+CI plays 10,000 seeds, which took 34 s on one core of a busy machine. Of 100,000 further seeds, one fails. It is 186831, in which two data sets of one name have given a file to different withdrawn people, and a restore drops it where the model would keep it.
+Six [mutations](../scripts/mutations) of the new rules are each noticed within 2,000 histories, the rarest by 2 of them.
+
+## What it excuses, and what it does not reach
+
+Each excuse began as a failing history, and is a limit of the product.
+
+- A purge or a week forfeits whatever the present catalog does not keep. A purge also forfeits the backups of other histories, and to restore one of those forfeits all versions.
+- An erasure is not checked for a file that a lost history has added or hashed, since its blobs have lanes that the restored catalog never numbered. Nor is it checked after a clone, or for the members that a store keeps for a newer backup. All of those need a purge.
+- An output that is expired or forgotten may go with a withdrawal of anybody in its files. After a clone it may go with any withdrawal, and nothing is promised of a store that both sides had: it can take in a batch whose ids the winning side gives out again, so no invariant is checked then.
+- A recalled withdrawal may leave a file in the data set, uncounted, if that has a copy, or if the data set was made anew and had a sheet.
+- A lost readmission may be undone again by a later memo.
+
+The driver has one worker that is always up, so it has no late memos and no repairs. It has no changes between nights, no fills, no readers, no reads without a group, and no states of earlier releases.
+It copies the leader's choice of the next chore and the worker's rule for a withheld lane, so a fault in those two is not seen.
