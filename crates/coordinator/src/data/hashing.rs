@@ -48,7 +48,7 @@ impl Hashing {
     }
 
     /// Shares out the files that nobody has hashed, each to so `many` workers. One that is `present` in the data
-    /// set goes to the worker that had it, which may still know its hash.
+    /// set goes to the worker that has hashed it, which may still know its hash.
     pub fn order(
         &mut self,
         cluster: &Cluster,
@@ -65,7 +65,12 @@ impl Hashing {
             let mut copies = Vec::from_iter(copies);
             copies.sort_by_key(|(_, copy)| (copy.bytes, copy.hash, &copy.file));
             let had_it = |worker: NodeId| {
-                present.get(name).is_some_and(|file| file.ids.contains_key(&workers[worker].name))
+                let worker = &workers[worker].name;
+                // A trusted copy may differ, and must not become the file's content.
+                present.get(name).is_some_and(|file| {
+                    file.ids.contains_key(worker)
+                        && file.trusted_copies().all(|(holder, _)| holder != worker)
+                })
             };
             for file in
                 Vec::from_iter(copies.chunk_by(|one, other| self.are_alike(&one.1, &other.1)))

@@ -208,6 +208,22 @@ fn a_trusted_copy_that_differs_is_never_counted_and_is_replaced_by_a_stand_in() 
 }
 
 #[test]
+fn trusting_the_same_copies_again_keeps_each_files_content() {
+    let sandbox = cluster_without(&[]);
+    let text = |middle: &str| ["a ".repeat(10_000), middle.into(), " a".repeat(10_000)].concat();
+    // Each holder is given one of the two files to hash.
+    for name in ["x", "y"] {
+        lay(&sandbox, &[1], name, text(&format!("{name}1")));
+        lay(&sandbox, &[2], name, text(&format!("{name}2")));
+    }
+    sandbox.ok("data adopt reads reads --trust-copies");
+    sandbox.ok("data add reads --adopt reads --trust-copies");
+    sandbox.ok("data add reads --adopt reads --trust-copies --replace");
+    sandbox.ok(COUNT);
+    assert_eq!(sandbox.parts("out"), b"a\t40000\nx1\t1\ny2\t1\n");
+}
+
+#[test]
 fn trusted_copies_must_agree_at_their_ends() {
     let sandbox = cluster_without(&[]);
     lay(&sandbox, &[1], "text", "one");
