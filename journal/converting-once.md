@@ -45,6 +45,8 @@ and otherwise only by a withdrawal. A data set of version 7 that shows neither, 
 ## What went wrong
 
 - Git took the frozen copy of the old migrations for a rename, and carried another branch's edits into it. The compiler caught that, since the frozen crate cannot see live types.
+- Version 7 knew a withdrawn file without a hash by its copies' paths and times. The conversion at first kept only one name for all copies, which no hashed file has. If only a sheet had
+  named that sample, its file came back with the next adoption of its folder, and a job without the sheet counted it. An independent test found that. Each copy's name is now kept.
 - The disks of version 7 did not start after unpacking. Its schedulers notice a copied folder, so the tests give `--force-join`.
 
 ## Tests that were replaced

@@ -36,6 +36,7 @@ but those three might be gone for good.
 
 - A trusted copy that differs was at first only treated as a lost one. The answers were right, but nobody was told. It is now left out in the catalog, like a late copy. A hashed copy
   that rots is not, since its owner may restore it.
+- A second trusting adoption could hash the copy that the first had trusted, and with `--replace` change a file's content unnoticed. An independent test found that. It now hashes the same copy.
 - The simulator adopted most of its files without hashes, which the product can no longer do. They now have hashes and declare one copy, so each scenario still has no stand-in.
   The lab's benchmarks do the same, and hash every copy before the clock starts. Their figures were not measured again.
 
@@ -49,4 +50,6 @@ but those three might be gone for good.
 | Two tests demanded that `--trust-copies` be refused beside an upload or a stand-in, since it could not compare them. | They demand that the upload and the stand-in stay. |
 | A token of a trusting adoption never passed for a strict one's. | It does not if the copies differ. The repeat now hashes and compares them all. |
 | Unit tests of lazy adoptions took a moved `ctime` for harmless, as workers before version 6 could. | They use an untouched copy in its place. |
+| The simulator read the last word of a note on differing copies as the copy that was counted. | For a copy that was left out, it demands that the first one named was counted, and that the others differ from it. |
+| It expected a wrong guess's label if any split of that file was used from the same map output. Seed 8281 had rightly mapped that split again. | It expects that label only if that split was used, which then fails the run. |
 | The simulator allowed a lasting stand-in only for a drained worker's copy. | It also allows one for a declared copy that never was, and demands a hash for each file of a committed job. |

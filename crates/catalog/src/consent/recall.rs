@@ -7,7 +7,7 @@
 use super::{ConsentChange, Step};
 use crate::persons::NameHash;
 use crate::{Change, DatasetEdit, Entry, MetaState, dataset_names};
-use sluice_protocol::{Dataset, Edit, Fact, JobId, JobSpec, Memo, Refusal, WithheldFile};
+use sluice_protocol::{DataFile, Dataset, Edit, Fact, JobId, JobSpec, Memo, Refusal, WithheldFile};
 use std::collections::{BTreeMap, BTreeSet};
 
 /// The files of each withdrawn name.
@@ -17,6 +17,27 @@ type Recalled = BTreeMap<NameHash, Vec<WithheldFile>>;
 fn subject_of(fact: &Fact) -> Option<(&String, &String, NameHash)> {
     let Fact::Consent { owner, dataset, label, .. } = fact else { return None };
     Some((owner, dataset, *label))
+}
+
+/// Gives its hash to each of these files that a withdrawal knew only by an untouched copy.
+fn by_hashes(mut recalled: Recalled, files: &[DataFile]) -> Recalled {
+    let contents = BTreeSet::from_iter(recalled.values().flatten().map(|file| file.content));
+    let mut hashes = BTreeMap::new();
+    for file in files {
+        let recalled = file.identities().filter(|identity| contents.contains(identity));
+        hashes.extend(recalled.filter_map(|identity| Some((identity, file.hash?))));
+    }
+    for withheld in recalled.values_mut() {
+        let mut seen = BTreeSet::new();
+        withheld.retain_mut(|file| match hashes.get(&file.content) {
+            Some(&hash) if hash != file.content => {
+                file.content = hash;
+                seen.insert(hash)
+            }
+            _ => true,
+        });
+    }
+    recalled
 }
 
 impl MetaState {
@@ -73,8 +94,8 @@ impl MetaState {
 
     pub(crate) fn repeat_lost_withdrawals(&mut self, change: &Change) {
         for (name, recalled) in self.lost_withdrawals(change) {
-            self.change_persons(&name, |persons, _, numbering| {
-                persons.recall(&recalled, numbering);
+            self.change_persons(&name, |persons, entry, numbering| {
+                persons.recall(&by_hashes(recalled, &entry.dataset.files), numbering);
                 BTreeSet::new()
             });
             let last_job = Some(JobId(self.last_job));

@@ -91,8 +91,16 @@ impl Persons {
                 let record = self.record(place);
                 (!record.is_barred()).then(|| record.marks())
             }
-            Known::Not => Some(Box::default()),
+            Known::Not => {
+                let mut earlier = self.places_of_identities(file);
+                (!earlier.any(|place| self.record(place).is_barred())).then(Box::default)
+            }
         }
+    }
+
+    /// The records of a file's content, and those of a withdrawal that knew it only by an untouched copy.
+    fn places_of_identities(&self, file: &DataFile) -> impl Iterator<Item = Place> {
+        file.identities().flat_map(|identity| self.places_of_content(identity))
     }
 
     /// The record with a file's name and its content.
@@ -148,6 +156,7 @@ impl<'a> Editor<'a> {
     fn enter(&mut self, file: &'a DataFile, misnamed: &Misnamed) {
         let name = name_hash(&file.name);
         let known = self.table.known(file);
+        let was_listed = matches!(known, Known::Own(_));
         self.take_out(name);
         let place = match known {
             Known::Own(place) => place,
@@ -164,8 +173,11 @@ impl<'a> Editor<'a> {
             record.take_header(Detail::of(&file.labels.header), &parts, numbering);
         });
         if was_unhashed && let Some(content) = file.hash {
-            let others = self.table.places_of_content(content).filter(|other| *other != place);
-            for other in Vec::from_iter(others) {
+            let others = match was_listed {
+                true => Vec::from_iter(self.table.places_of_identities(file)),
+                false => Vec::from_iter(self.table.places_of_content(content)),
+            };
+            for other in others.into_iter().filter(|other| *other != place) {
                 self.withdraw_as_in(place, other);
             }
             self.suspect(place, misnamed);

@@ -8,17 +8,17 @@ pub fn convert(old: v7::Fact) -> Option<Fact> {
     match old {
         v7::Fact::Sheet { dataset, .. } => Some(Fact::Sheet { dataset }),
         v7::Fact::Consent { owner, dataset, label, files, former } => {
+            // A file without a hash has a further content for each of its copies.
             let withheld = |file: &v7::TracedFile| {
-                let content = ContentHash(file.contents.first()?.0);
-                Some(match file.sheet_lines.is_empty() {
+                let contents = file.contents.iter().map(|content| ContentHash(content.0));
+                Vec::from_iter(contents.map(|content| match file.sheet_lines.is_empty() {
                     _ if file.is_dropped => dropped(content, label),
                     true => by_header(content, label),
                     false => by_lines(content, &file.sheet_lines),
-                })
+                }))
             };
             let former = former.iter().map(|(_, content)| dropped(ContentHash(content.0), label));
-            let files =
-                files.map(|files| files.iter().filter_map(withheld).chain(former).collect());
+            let files = files.map(|files| files.iter().flat_map(withheld).chain(former).collect());
             Some(Fact::Consent { owner, dataset, label, files })
         }
         _ => None,

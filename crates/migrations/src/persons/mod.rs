@@ -3,6 +3,8 @@
 mod memos;
 mod reads;
 mod table;
+#[cfg(test)]
+mod tests;
 
 use crate::conversion::{Subject, carry};
 use crate::value::{Name, Result, Value};

@@ -61,7 +61,11 @@ fn imported(entry: &v7::Entry, has_sheet: bool) -> Imported {
         let files = withdrawal.files.iter().filter_map(|file| {
             Some(withheld(ContentHash(file.contents.first()?.0), label, Some(file), is_by_header))
         });
-        imported.withdrawn.insert(label, files.collect());
+        // A file without a hash is known again by any of its copies.
+        let dropped_files = withdrawal.files.iter().filter(|file| file.is_dropped);
+        let copies = dropped_files.flat_map(|file| file.contents.iter().skip(1));
+        let copies = copies.map(|copy| dropped(ContentHash(copy.0), label));
+        imported.withdrawn.insert(label, files.chain(copies).collect());
         let successors = entry.files_without_lines(label).into_iter().filter(|_| !is_by_header);
         for (file, _) in successors.filter(|(_, replaced)| replaced.is_some()) {
             imported.marked.push((name_hash(&file.name), label, unplaced(content_of(file))));
