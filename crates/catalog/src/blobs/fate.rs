@@ -5,7 +5,7 @@
 
 use super::{Kind, Span, Standing};
 use crate::{MetaState, blocks};
-use sluice_protocol::{BlobId, BlobLabel};
+use sluice_protocol::{BlobId, BlobLabel, Lanes};
 use std::collections::BTreeSet;
 
 /// A worker's copy of a blob that neither the catalog nor any running job or upload uses.
@@ -19,6 +19,14 @@ pub struct Sighting<'a> {
     /// Whether the worker has served a leader in an epoch that this log lacks. That leader may have confirmed a blob
     /// again which this log had removed before.
     pub has_strayed: bool,
+}
+
+impl<'a> Sighting<'a> {
+    /// Those of its label, or else those that the log has recorded.
+    fn lanes(&self, span: Option<&'a Span>) -> Option<&'a Lanes> {
+        let recorded = || span.and_then(|span| span.lanes.as_deref());
+        self.label.map_or_else(recorded, |label| label.lanes.as_ref())
+    }
 }
 
 /// When a blob's id was given out.
@@ -59,8 +67,10 @@ impl MetaState {
             _ => copy.issued != Issued::BeforeColdStart,
         };
         // Whichever history has put a blob into a trash has given it up. And a lane is erased only once it has left the store.
+        // But a batch that names no lanes may have no erased one, and be all that is left of those which it has replaced.
         let is_of_store = span.is_some_and(|span| matches!(span.kind, Kind::Store(_)));
-        let may_be_erased = is_given_up || copy.is_in_trash || is_of_store;
+        let has_lanes = copy.lanes(span).is_some();
+        let may_be_erased = is_given_up || copy.is_in_trash || is_of_store && has_lanes;
         if may_be_erased && self.names_erased_lane(copy, span) && !self.is_hidden(copy.blob) {
             Fate::Unlink
         } else if is_given_up {
@@ -79,8 +89,7 @@ impl MetaState {
     }
 
     fn names_erased_lane(&self, copy: &Sighting<'_>, span: Option<&Span>) -> bool {
-        let recorded = || span.and_then(|span| span.lanes.as_deref());
-        let lanes = copy.label.map_or_else(recorded, |label| label.lanes.as_ref());
+        let lanes = copy.lanes(span);
         match span.map(|span| span.kind) {
             Some(Kind::Store(store)) => {
                 self.blobs.erasures.erases(lanes)

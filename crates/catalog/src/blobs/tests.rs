@@ -1,5 +1,6 @@
 use super::spans::MAX_SPANS;
 use super::{BlobChange, Fate, Kind, Maker, Sighting, Span, Standing};
+use crate::cohort::StoreId;
 use crate::{Change, DatasetEdit, MetaState, PendingUpload};
 use sluice_protocol::{
     BlobId, BlobLabel, Consent, ContentHash, Copies, DataFile, Dataset, Edit, Fact, Header, Lanes,
@@ -118,4 +119,20 @@ fn a_full_record_refuses_new_blobs_until_a_purge_and_forgets_no_removal() {
     assert!(meta.check_room_for_blobs().is_err() && meta.was_removed(BlobId(0)));
     meta.apply(&Change::Blobs(BlobChange::Purge));
     assert!(meta.check_room_for_blobs().is_ok());
+}
+
+#[test]
+fn a_batch_of_unknown_lanes_that_a_lost_history_may_have_committed_outlasts_an_erasure() {
+    let mut meta = with_ada_and_bea();
+    withdraw_ada(&mut meta);
+    let label = BlobLabel { owner: OwnerId(1), lanes: None };
+    let kind = Kind::Store(StoreId(1));
+    let merge = Span { owner: Some(label.owner), lanes: None, kind, standing: Standing::Begun };
+    meta.record_blobs(5..7, merge);
+    let mut restored = MetaState::default();
+    restored.apply(&Change::Restore(meta.into()));
+    restored.apply(&COLD_START);
+    let batch = Sighting { blob: BlobId(5), label: Some(&label), ..Sighting::default() };
+    assert_eq!(restored.fate(&batch), Fate::SetAside);
+    assert_eq!(restored.fate(&Sighting { is_in_trash: true, ..batch }), Fate::Unlink);
 }
