@@ -46,10 +46,19 @@ impl MetaState {
         kept.or_else(|| self.lanes_of(job).cloned()).unwrap_or_default()
     }
 
+    /// Whether an output of these lanes is a version that keeps a withdrawn sample in its store. No erasure is on record
+    /// for a member whose lanes are unknown, so there any withdrawn lane counts.
+    fn holds_up_an_erasure(&self, job: JobId, lanes: &Lanes) -> bool {
+        let Some((store, version)) = self.version_of(job) else { return false };
+        self.blobs.erasures.is_any_withdrawn(lanes)
+            || lanes.intersects(&self.withdrawn_lanes())
+                && store.lanes_of(&version.members).is_none()
+    }
+
     /// Hides an output that is about to expire. A version that holds up the erasure of a withdrawn lane is removed instead.
     pub(crate) fn hide(&mut self, job: JobId, output: &Entry) -> Departure {
         let lanes = self.lanes_in_output(job);
-        if self.version_of(job).is_some() && self.blobs.erasures.is_any_withdrawn(&lanes) {
+        if self.holds_up_an_erasure(job, &lanes) {
             return Departure::Removed;
         }
         let mut ids = id_ranges(blobs_of(&output.dataset.files));

@@ -191,3 +191,19 @@ fn the_two_nights_of_the_readme_run_across_the_upgrade_and_after_it() {
     assert!(sandbox.vcf("monday") == sandbox.vcf("old/monday"));
     tuesday("again");
 }
+
+/// Version 7 has withdrawn Ann, and has kept the night that counted that sample.
+#[test]
+fn a_sample_that_was_withdrawn_before_the_upgrade_is_erased_when_its_last_version_expires() {
+    let Some(old) = Old::of_version(7) else { return };
+    let sandbox = &old.sandbox;
+    sandbox.restart();
+    let store = || sandbox.ok("data ls family")["stores"][0].take();
+    assert_eq!(store()["former_files"], 1);
+    sandbox.ok("admin keep-outputs 1s");
+    until("it shows nothing to erase", || {
+        let store = store();
+        store["former_files"] == 0 && store["files_to_erase"] == 0
+    });
+    assert_eq!(store()["expired_files"], 0);
+}
