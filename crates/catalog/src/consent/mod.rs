@@ -10,6 +10,7 @@ mod recording;
 
 pub use recording::Reads;
 
+use crate::blobs::Hidden;
 use crate::cohort::MemberKey;
 use crate::persons::{Held, Persons, Ruling};
 use crate::{DatasetEdit, Entry, MetaState};
@@ -177,13 +178,21 @@ impl MetaState {
             let held = after.lanes_of(ruling.names()).into_iter();
             BTreeMap::from_iter(held.map(|(name, held)| (name, withdrawn(held))))
         });
+        // Nothing tells any more whose the lanes of a removed data set were.
+        let recorded = LazyCell::new(|| {
+            let tables = self.datasets.values().map(Entry::persons);
+            tables.fold(Lanes::default(), |all, table| all.union(&table.lanes_of_files_after(0)))
+        });
+        let is_untraced = |hidden: &Hidden| {
+            hidden.has_paths || !hidden.lanes.is_empty() && !hidden.lanes.intersects(&recorded)
+        };
         let mut expired = Vec::new();
         for (job, hidden) in self.hidden_outputs() {
             let is_held = |label: &&String| {
                 held.get(&name_hash(label)).is_some_and(|lanes| lanes.intersects(&hidden.lanes))
             };
             let holds = BTreeSet::from_iter(labels.iter().filter(is_held).cloned());
-            if !holds.is_empty() || hidden.has_paths && hidden.user == entry.owner {
+            if !holds.is_empty() || hidden.user == entry.owner && is_untraced(hidden) {
                 expired.push(ExpiredOutput {
                     job,
                     user: hidden.user.clone(),

@@ -761,6 +761,22 @@ fn a_withdrawal_lists_an_expired_output_over_paths_and_leaves_it_to_a_purge() {
 }
 
 #[test]
+fn a_withdrawal_lists_an_expired_output_of_a_data_set_that_was_removed() {
+    let sandbox = Sandbox::with_cluster("--threads 1 --schedulers 1");
+    found(&sandbox, &["Ada", HER]);
+    sandbox.shell("sluice data put other cohort/Ada.sam");
+    for name in ["cohort", "other"] {
+        sandbox.ok(&format!("run {VARIANTS} -o of-{name} data:{name}"));
+    }
+    sandbox.shell("sluice data rm cohort && sluice data put cohort cohort/*.sam");
+    sandbox.ok("admin keep-outputs 1s");
+    until("both have expired", || !sandbox.ok("data ls")["datasets"].to_string().contains("job-"));
+    let listed = sandbox.ok(&format!("data withdraw cohort {HER} --outputs"))["outputs"].take();
+    assert!(listed[0]["job"] == 1 && listed[0]["doubt"].is_string(), "{listed}");
+    assert!(listed[0]["removed"] == false && listed[1].is_null(), "{listed}");
+}
+
+#[test]
 fn a_readmitted_samples_dropped_file_is_erased_with_its_last_output() {
     let sandbox = Sandbox::with_cluster("--threads 1 --schedulers 1");
     found(&sandbox, &["Ada", HER]);
