@@ -42,12 +42,19 @@ The record of ranges never forgets by itself. At 1,500,000 ranges it refuses job
 - **A member has all lanes of its file.** A file that comes after a withdrawal has no mark, so its member held up a later erasure of reads that it never had. A batch's label now leaves out whoever its job withholds.
 - **An output that holds a withdrawn sample need not be hidden.** An older test demanded that such an output wait in the trash. Only a version is removed at once, since an erasure is waiting for it.
 - **An upload of an unknown owner can go at any erasure, like old trash.** It may be one that a clone has confirmed.
+- **A store's blob that names no lanes can go at any erasure, like old trash.** After an upgrade, a merge may have such a label. A review showed that restoring a backup from the middle of that merge
+  unlinked the only batch that was left. It is now set aside.
+
+## What it costs
+
+The label is one more entry in the log, which the maps usually hide. With each sync of the scheduler delayed by 300 ms, a tiny job took 3.8 s instead of 3.2 s (medians of eight runs), since its plan waited for that commit.
+Proposing the label just before the plan saved that in four of eight runs, and was not kept. One entry for both should save it always. The same delay on the workers cost nothing that we could measure, and an upload took no longer either way.
 
 ## What is left to a purge
 
 - The two sides of a clone give the same numbers to different lanes. So no withdrawal touches the losing side's blobs while the log can tell them for a clone's.
 - A file that came after a backup gets new lanes when it is added again after the restore. What the lost history had of it counts as set aside.
-- A job over paths has no lanes. A withdrawal lists its owner's expired ones as doubtful.
+- A job over paths has no lanes, and those of a removed data set are nobody's. A withdrawal lists its owner's expired ones as doubtful.
 
 ## Tests that were replaced
 
