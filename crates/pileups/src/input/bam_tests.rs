@@ -47,7 +47,10 @@ impl Emit for Said {
         self.rest.push(hash.to_string());
     }
     fn reads(&mut self, reads: FileReads) {
-        self.rest.push(format!("{reads:?}"));
+        // A sketch's floor is estimated from the file's size, which differs between formats. Its reads must not.
+        let said = format!("{reads:?}");
+        let (before, floor) = said.split_once("Floor { level: ").unwrap();
+        self.rest.push([before, floor.trim_start_matches(char::is_numeric)].concat());
     }
     fn advance(&mut self, group: &[u8]) {
         self.rest.push(format!("{group:?}"));
