@@ -83,6 +83,8 @@ fn a_base_outlasts_the_leader_and_one_holder_and_a_job_outlasts_the_base() {
 #[test]
 fn a_sample_is_counted_afresh_if_anything_about_its_files_has_changed() {
     let sandbox = cluster_with_own_disks();
+    // A store would take the base's place as soon as it was filled.
+    sandbox.ok("admin store-room 0");
     sandbox.reconfigure_workers(&format!(r#"s|\(".*root-."\)|\1, {:?}|"#, sandbox.path("cohort")));
     let write = |name: &str, samples: [&str; 2], at| {
         let groups = format!("@RG\tID:g\tSM:{}\n@RG\tID:h\tSM:{}\n", samples[0], samples[1]);
