@@ -38,7 +38,7 @@ pub use lobby::Lobby;
 pub use settings::Settings;
 pub use sluice_catalog::{
     AdoptionStep, Asker, Change, DatasetEdit, Ending, LazyAdoption, MetaState, PendingUpload,
-    Profiles, Requested, SeenWorker, StandIn, cohort,
+    Profiles, Requested, SeenWorker, StandIn, blobs, cohort,
 };
 pub use spare_time::SpareTime;
 pub use strategy::{Installments, JobView, Strategy};
