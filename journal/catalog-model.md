@@ -62,8 +62,14 @@ All scenes above hold now. It found these in the new code, and each has a scene.
 | A batch with a person's reads had an empty label, and outlasted the erasure. | The fix for that took the lanes of the original for those of a copy of its file. |
 | A withdrawal unlinked an upload of the losing side of a clone. | An upload's label may be anybody's. |
 
-CI plays 10,000 seeds, which took 34 s on one core of a busy machine. Of 100,000 further seeds, one fails. It is 186831, in which two data sets of one name have given a file to different withdrawn people, and a restore drops it where the model would keep it.
+CI plays 10,000 seeds, which took 34 s on one core of a busy machine. The fixes and the excuses were worked out on those and on some 130,000 more, of which one still fails. It is 186831, in which two data sets of one name have given a file to different withdrawn people, and a restore drops it where the model would keep it.
 Six [mutations](../scripts/mutations) of the new rules are each noticed within 2,000 histories, the rarest by 2 of them.
+
+## Still open
+
+Of 32,000 seeds that had never been played, two lost a newer state's `--samples` version. Both are scenes that are expected to fail.
+In the first, the backup knows that a merge has begun, and the lost history has committed it. An erasure in the restored catalog unlinks that batch, as it does any step that a restart has interrupted, and the newer backup
+cannot take in the older batch instead, since only merged ones say what they have. The second has an append in the place of the merge. Its cause was not traced.
 
 ## What it excuses, and what it does not reach
 

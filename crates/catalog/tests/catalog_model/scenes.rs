@@ -247,6 +247,39 @@ fn a_recalled_withdrawal_drops_no_file_with_somebody_who_was_readmitted() {
     ]);
 }
 
+#[test]
+#[should_panic(expected = "NoLoss is broken")]
+fn an_erasure_spares_others_in_a_merge_that_only_a_lost_history_has_committed() {
+    holds(&[
+        adopt(2, Content::Ann),
+        NIGHT,
+        adopt(4, Content::Bob),
+        Relabel(Cohort, 0, Person::Eve),
+        RunWithSheet(Cohort, Kind::NightOf(Person::Dan), 1, Person::Dan),
+        Tend,
+        BackUp,
+        Settle,
+        RESTORE,
+        WithdrawWithOutputs(Cohort, Person::Eve),
+    ]);
+}
+
+#[test]
+#[should_panic(expected = "NoLoss is broken")]
+fn a_rollback_into_a_subset_of_a_replaced_shared_file_spares_its_batch() {
+    holds(&[
+        adopt(0, Content::BobCatAndDan),
+        Submit(Order::Over(Cohort, Kind::NightOf(Person::Dan))),
+        adopt(0, Content::Ann),
+        NIGHT,
+        Withdraw(Cohort, Person::Cat),
+        Work(0),
+        BackUp,
+        Finish(0),
+        GoBack(Way::Rollback, 0),
+    ]);
+}
+
 // Wrong answers.
 
 #[test]
