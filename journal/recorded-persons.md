@@ -43,6 +43,14 @@ and each remembers the numbers that it came from, so older jobs and blobs still 
 - **A subset of a lazy adoption** is accepted before any header is known. Its lanes are worked out again when it ends.
 - **The leader's index of kept pileups** followed only the files that an edit lists. A withdrawal now works its marks out when it is applied, and the second one from a shared file stopped the leader.
 
+A review then ran the same commands on this program and on version 7, and found these.
+
+- **A sheet could divide a sample unnoticed,** by leaving a read group to its header, or by a line for the reads without a group. The withdrawal of one part then dropped the other's file. Every column of a named file is now compared with the table.
+- **A file that left before the first sheet** kept its header's name. A withdrawal by that name took only this file and asked nothing, and one by the new name missed its outputs and its pileups.
+  It now follows a mere rename. After a swap nobody can tell whose it was, so its outputs are reported.
+- **An exome's nights** have `--regions`, so their sheet was a trial for ever, and every withdrawal was refused. A job that delivers changes is now no trial. Recording every sheet was rejected, since a draft is often tried on a region.
+- **After an upgrade,** a withdrawal from a shared file was refused for sums that did not exist, if the sheet named read groups. A night that gives each person a column proves that the store has them apart.
+
 ## What it costs
 
 A job with a sheet, or with chosen samples, has the leader go over all files once or twice, as a withdrawal does. Any other night touches only its new files.

@@ -229,9 +229,31 @@ impl Cohort {
         let contents = BTreeSet::from_iter(moved.iter().map(|lane| lane.content));
         self.counted.retain(|(_, name), _| !contents.contains(&self.files[name].content));
         self.has_sheet = true;
+        let is_first =
+            self.holders.keys().all(|lane| self.is_withheld(*lane) || !self.is_recorded(*lane));
+        let known = BTreeSet::from_iter(self.holders.values().copied());
         self.holders.extend(sheet);
         self.grounds.extend(sheet.keys().map(|lane| (*lane, Grounds::Recorded)));
+        for lane in moved.iter().filter(|lane| is_first && !known.contains(&sheet[lane])) {
+            self.rename_former_lanes(lane.declared(), sheet[lane]);
+        }
         !moved.is_empty()
+    }
+
+    /// The files that have left follow a person to whose every present lane a first sheet has given a new name.
+    fn rename_former_lanes(&mut self, old: Person, new: Person) {
+        let present = self.present_lanes();
+        let is_renamed = present.iter().all(|lane| {
+            self.holder(*lane) != old && (lane.declared() != old || self.holder(*lane) == new)
+        });
+        let is_free = [old, new].iter().all(|name| !self.withdrawals.contains_key(name));
+        let is_present = present.iter().any(|lane| lane.declared() == old);
+        for lane in self.lanes_of(old).into_iter().filter(|_| is_renamed && is_free && is_present) {
+            if lane.declared() == old && !self.is_recorded(lane) {
+                self.holders.insert(lane, new);
+                self.grounds.insert(lane, Grounds::InDoubt);
+            }
+        }
     }
 
     pub fn moves_withdrawn_reads(&self, sheet: &Sheet) -> bool {

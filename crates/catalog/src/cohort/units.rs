@@ -8,7 +8,7 @@ use crate::persons::{Parting, Ruling};
 use crate::{Entry, MetaState, hash_of};
 use serde::{Deserialize, Serialize};
 use sluice_protocol::{
-    DataFile, FilePart, LabelRules, MemberId, Members, Refusal, Sheet, name_hash,
+    DataFile, FilePart, JobId, LabelRules, MemberId, Members, Refusal, Sheet, name_hash,
 };
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -61,6 +61,14 @@ impl Units {
         recorded.keys().for_each(|part| _ = parts.entry(*part).or_default());
         let kinds = parts.into_iter().map(|(part, names)| (part, (names, recorded.get(&part))));
         Some(Units::by_kind(kinds)).filter(|units| *units != Units::of_header(file))
+    }
+
+    /// Whether they know all parts of some other units, and keep apart all that those do.
+    fn refine(&self, other: &Units) -> bool {
+        let mut within = BTreeMap::new();
+        other.0.iter().all(|(part, outer)| {
+            self.0.get(part).is_some_and(|unit| *within.entry(unit).or_insert(outer) == outer)
+        })
     }
 
     /// Whether no unit has parts of both sets. A part that it does not know may be in any.
@@ -147,6 +155,29 @@ impl MetaState {
              such file, so bring back any that is archived, and give --confirm",
             costs.join(", ")
         )))
+    }
+
+    /// Follows a night that has given each recorded person a column. No unit of its members has two persons' reads
+    /// then, which is news for those that were made before their read groups were known, as by an earlier release.
+    pub(crate) fn note_units_of_night(&mut self, job: JobId) {
+        let Some((store, version)) = self.version_of(job) else { return };
+        let Some(entry) = self.datasets.get(&store.dataset) else { return };
+        let finer = |file: &DataFile| {
+            let holders = entry.persons().settled_sharers(file)?;
+            let member =
+                store.member_of(file).filter(|member| version.members.contains(*member))?;
+            let by_person = Units::by_kind(holders);
+            let is_known = match store.units.unusual.get(&member) {
+                Some(noted) => noted.refine(&by_person),
+                None => Units::of_header(file).refine(&by_person),
+            };
+            (!is_known || store.units.summed.contains(member)).then_some((member, by_person))
+        };
+        let finer = Vec::from_iter(entry.dataset.files.iter().filter_map(finer));
+        let id = store.id;
+        let units = &mut self.stores.get_mut(&id).expect("it has the version").units;
+        units.summed = units.summed.difference(&finer.iter().map(|(member, _)| *member).collect());
+        units.note(finer);
     }
 
     /// Records that a store's members do not go by their headers.

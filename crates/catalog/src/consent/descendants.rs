@@ -32,7 +32,9 @@ impl JobRecord {
         let has_own = reads.lanes.intersects(&held.own);
         let has_undivided = reads.lanes.intersects(&held.undivided);
         if !has_own && !has_undivided {
-            if reads.lanes.intersects(&held.presumed) { Verdict::MayHold } else { Verdict::Lacks }
+            let may_have =
+                [&held.presumed, &held.doubtful].map(|lanes| reads.lanes.intersects(lanes));
+            if may_have.contains(&true) { Verdict::MayHold } else { Verdict::Lacks }
         } else if reads.is_partial || !has_own && self.spec.program.labels.is_subset {
             Verdict::MayHold
         } else {

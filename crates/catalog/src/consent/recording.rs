@@ -26,6 +26,12 @@ pub struct Reads {
     unresolved: Option<Arc<Naming>>,
 }
 
+/// Whether a job's sheet may be a mere try on a part of the data set. One that delivers changes is a night, also if
+/// it counts only some regions, as an exome's does.
+fn is_trial(spec: &JobSpec) -> bool {
+    !spec.stands_for_input && (spec.changes.is_none() || spec.program.labels.is_subset)
+}
+
 impl Entry {
     /// Whose its reads are. An output or an attachment has no lanes of its own.
     pub fn persons(&self) -> &Persons {
@@ -76,7 +82,7 @@ impl MetaState {
             reads.is_partial |= reading.is_partial;
             // It may choose any of the files that are yet to be listed.
             reads.is_partial |= entry.is_growing() && spec.program.labels.is_subset;
-            let is_recorded = spec.stands_for_input && may_write(spec, &entry.owner);
+            let is_recorded = !is_trial(spec) && may_write(spec, &entry.owner);
             reads.has_recorded_names &=
                 !reading.renames && (is_recorded || !reading.names_new_reads);
             rules.extend(reading.rules);
@@ -198,15 +204,18 @@ impl MetaState {
         for name in dataset_names(&spec.inputs) {
             let is_own = |entry: &&Entry| entry.has_lanes() && may_write(&spec, &entry.owner);
             let Some(entry) = self.datasets.get(name).filter(is_own) else { continue };
-            let is_first = spec.stands_for_input && !entry.persons.has_sheet();
+            let is_first = !is_trial(&spec) && !entry.persons.has_sheet();
             let fact = is_first.then(|| Fact::Sheet { dataset: entry.id() });
             self.change_persons(name, |persons, entry, numbering| {
                 let files = entry.files_for(Some(job));
-                persons.record_sheet(&sheet, &files, !spec.stands_for_input, numbering)
+                persons.record_sheet(&sheet, &files, is_trial(&spec), numbering)
             });
             if fact.is_some() {
                 self.remember(fact);
             }
+        }
+        if self.jobs[&job].reads.has_recorded_names {
+            self.note_units_of_night(job);
         }
     }
 }

@@ -89,6 +89,7 @@ impl Persons {
         numbering: &mut Numbering,
     ) -> (Lanes, BTreeSet<NameHash>) {
         let named = self.relabelled(files, sheet);
+        let is_first = sheet.is_some() && self.awaits_first_sheet();
         self.has_sheet = sheet.is_some();
         self.revision += 1;
         let mut moved = Vec::new();
@@ -118,6 +119,9 @@ impl Persons {
                 record.place_the_unplaced();
             });
             editor.withdraw_given(*place);
+        }
+        if is_first {
+            editor.rename_former_files();
         }
         (moved.into_iter().collect(), editor.finish())
     }

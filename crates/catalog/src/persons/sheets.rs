@@ -5,12 +5,13 @@
 //! or divide a person's reads.
 
 use super::editor::{Editor, Numbering};
-use super::record::{Basis, Detail, FileRecord, Lane, NameHash};
+use super::record::{Basis, Detail, FileRecord, Lane, NameHash, Presence};
 use super::{Persons, Place};
 use rustc_hash::FxHashMap;
 use sluice_protocol::{
     DataFile, FilePart, FileRule, Header, Lanes, Naming, Refusal, Sheet, Whose, name_hash, tails,
 };
+use std::cell::LazyCell;
 use std::collections::{BTreeMap, BTreeSet};
 
 /// What a job reads of one data set.
@@ -261,17 +262,43 @@ impl Persons {
         Some(Named { file, place, lines })
     }
 
-    /// Each lane with a column of which a sheet speaks, after its file and before the name that it gets.
+    /// Each lane with a column in the files that a sheet names, after its file and before the name that it gets.
     fn statements<'a: 'b, 'b>(
         &'b self,
         named: &'b [Named<'a>],
     ) -> impl Iterator<Item = (&'a DataFile, &'b Lane, &'a str)> {
-        named.iter().flat_map(move |Named { file, place, lines }| {
-            let record = self.record(*place);
-            let is_clear = !lines.are_vague();
-            let lanes = record.certain().filter(move |_| is_clear);
-            lanes.filter_map(move |lane| Some((*file, lane, self.line_for(record, lane, lines)?)))
+        let clear = named.iter().filter(|named| !named.lines.are_vague());
+        clear.flat_map(move |Named { file, place, lines }| {
+            let columns = self.columns_by(file, self.record(*place), lines);
+            columns.map(|(lane, given)| (*file, lane, given))
         })
+    }
+
+    /// The name that each lane of a file gets by these lines. A read group without a line goes by its header, which
+    /// can divide a person as well as a line can. So can a line that is only for the reads without a group.
+    fn columns_by<'a: 'b, 'b>(
+        &'b self,
+        file: &'a DataFile,
+        record: &'b FileRecord,
+        lines: &'b Lines<'a>,
+    ) -> impl Iterator<Item = (&'b Lane, &'a str)> {
+        let declared = LazyCell::new(|| {
+            let parts = file.labels.header.parts(&file.name).into_iter();
+            BTreeMap::from_iter(parts.filter_map(|part| Some((part.part, part.sample?))))
+        });
+        let grouped = record.certain().filter_map(move |lane| {
+            let by_header =
+                || declared.get(&lane.part).copied().filter(|_| !self.is_withheld(lane));
+            Some((lane, self.line_for(record, lane, lines).or_else(by_header)?))
+        });
+        let is_named_alone = |lane: &&Lane| {
+            lane.reads == Presence::Presumed
+                && lane.is_settled()
+                && !self.is_withheld(lane)
+                && lane.holder.is_some_and(|holder| self.has_column(holder))
+                && record.certain().all(|other| lines.groups.contains_key(&other.part))
+        };
+        grouped.chain(record.lane(FilePart::Rest).filter(is_named_alone).zip(lines.rest))
     }
 
     /// Refuses a sheet that does more to settled reads than rename or pool their columns.
@@ -310,7 +337,8 @@ impl Persons {
             false => format!(
                 "the sample sheet gives {given} reads of {file} that are recorded as {}'s; if the \
                  sheet is right, have the owner run `sluice data relabel NAME --sample-sheet FILE` \
-                 with it first",
+                 with it first; if either name is a pool, relabel with a sheet that names each \
+                 person instead",
                 self.name_of(holder).unwrap_or("another sample")
             ),
         })
@@ -332,12 +360,10 @@ impl Persons {
                 return sheet.clone();
             }
             let record = self.record(place);
-            let agrees = |lane: &Lane| {
-                let given = self.line_for(record, lane, &lines);
-                lane.is_settled() && given.is_none_or(|given| self.is_called(lane, given))
-            };
-            let mut is_repeat =
-                !lines.are_vague() && record.unplaced.is_empty() && record.certain().all(agrees);
+            let mut is_repeat = !lines.are_vague()
+                && record.unplaced.is_empty()
+                && record.certain().all(Lane::is_settled)
+                && self.columns_by(file, record, &lines).all(|(lane, to)| self.is_called(lane, to));
             // Other lines must not come to stand for the file.
             let shorter = lines.path.into_iter().flat_map(|path| tails(path).skip(1));
             is_repeat &= shorter.filter(|tail| sheet.0.contains_key(*tail)).count() == 0;
@@ -387,6 +413,7 @@ impl Persons {
         let is_trial = is_trial || renames.is_err();
         let renames = renames.unwrap_or_default();
         let renamed = BTreeSet::from_iter(renames.values().copied());
+        let is_first = !is_trial && self.awaits_first_sheet();
         self.has_sheet |= !is_trial;
         self.revision += 1;
         let mut editor = Editor::new(self, numbering);
@@ -427,7 +454,15 @@ impl Persons {
                 record.place_the_unplaced();
             });
         }
+        if is_first {
+            editor.rename_former_files();
+        }
         editor.finish()
+    }
+
+    pub(super) fn awaits_first_sheet(&self) -> bool {
+        let mut lanes = self.records.iter().flat_map(FileRecord::certain);
+        lanes.all(|lane| lane.is_withdrawn || !lane.is_settled())
     }
 
     /// Whether recording a sheet would give any of these persons a lane, or take one.
@@ -456,6 +491,41 @@ impl<'a> Editor<'a> {
             file.labels.header.parts(&file.name).into_iter().filter_map(|part| part.sample);
         for name in lines.groups.values().chain(&lines.rest).copied().chain(declared) {
             self.spell(name);
+        }
+    }
+
+    /// Follows a first sheet, which cannot name the files that have left. If it has given all of a person's present
+    /// reads one name that nobody had, that is the same person, and the former files stay that person's.
+    pub(super) fn rename_former_files(&mut self) {
+        let table = &*self.table;
+        let present = table.records.iter().filter(|record| record.is_present);
+        let mut given = BTreeMap::<_, BTreeSet<_>>::new();
+        let mut in_use = BTreeSet::new();
+        for lane in present.flat_map(FileRecord::certain) {
+            given.entry(lane.declared).or_default().insert(lane.holder);
+            in_use.insert(lane.holder);
+        }
+        let new_name = |lane: &Lane| {
+            let is_open = lane.is_certain() && !lane.is_settled() && !table.is_withheld(lane);
+            let old = lane.holder.filter(|_| is_open && lane.holder == lane.declared)?;
+            let names = given.get(&Some(old)).filter(|names| names.len() == 1)?;
+            let new = (*names.first()?)?;
+            // Until the editor finishes, the persons are those of before the sheet.
+            let is_fresh = !table.has_column(new) && !table.is_withdrawn(new);
+            (is_fresh && !in_use.contains(&Some(old))).then_some(new)
+        };
+        let former = table.places().filter(|(_, record)| !record.is_present);
+        let renamed = former
+            .map(|(place, record)| (place, Vec::from_iter(record.lanes.iter().map(new_name))));
+        for (place, names) in Vec::from_iter(renamed) {
+            self.change(place, |record, _| {
+                for (lane, name) in record.lanes.iter_mut().zip(names) {
+                    if name.is_some() {
+                        lane.holder = name;
+                        lane.basis = Basis::Disputed(name);
+                    }
+                }
+            });
         }
     }
 

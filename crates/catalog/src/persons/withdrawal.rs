@@ -41,7 +41,7 @@ struct Leaving<'a> {
     table: &'a Persons,
     request: &'a Withdraw,
     names: BTreeMap<NameHash, &'a str>,
-    /// Those of them that nobody has, but that a sheet has replaced in some header.
+    /// Those of them that nobody is known to have, but that a sheet has replaced in some header.
     replaced: BTreeSet<NameHash>,
     files: BTreeMap<Place, &'a DataFile>,
 }
@@ -62,11 +62,7 @@ impl Persons {
                 "{MAX_WITHDRAWN} samples at most can be withdrawn from a data set; make a new one"
             )));
         }
-        let lanes = self.records.iter().flat_map(FileRecord::certain);
-        let mut replaced = BTreeSet::from_iter(
-            lanes.filter_map(|lane| lane.declared).filter(|name| names.contains_key(name)),
-        );
-        replaced.retain(|name| !self.has_column(*name) && !self.is_withdrawn(*name));
+        let replaced = self.replaced_names(|name| names.contains_key(&name));
         let placed = files.iter().filter_map(|file| Some((self.place_of(file)?, file)));
         let leaving = Leaving { table: self, request, names, replaced, files: placed.collect() };
         if !request.is_confirmed {
@@ -76,12 +72,38 @@ impl Persons {
         Ok(leaving.plan())
     }
 
+    /// Those of some names that a sheet has replaced in a header, and that nobody is known to have. A file that has
+    /// left in doubt shows nothing, since the sheet might have replaced the name there too.
+    fn replaced_names(&self, is_meant: impl Fn(NameHash) -> bool) -> BTreeSet<NameHash> {
+        let lanes = self.records.iter().flat_map(FileRecord::certain);
+        let declared =
+            lanes.filter(|lane| lane.holder != lane.declared).flat_map(|lane| lane.declared);
+        let mut replaced = BTreeSet::from_iter(
+            declared.filter(|name| is_meant(*name) && !self.is_withdrawn(*name)),
+        );
+        let known = self.records.iter().filter(|record| !self.has_left_in_doubt(record));
+        for holder in known.flat_map(FileRecord::certain).filter_map(|lane| lane.holder) {
+            replaced.remove(&holder);
+        }
+        replaced
+    }
+
     /// Whose each part of a file is that is certain to have a column.
     pub fn holders_in(
         &self,
         file: &DataFile,
     ) -> impl Iterator<Item = (FilePart, Option<NameHash>)> {
         self.lanes_in(file).filter(|lane| lane.is_certain()).map(|lane| (lane.part, lane.holder))
+    }
+
+    /// The same, if the file has several persons' reads and all of them are settled.
+    pub fn settled_sharers(
+        &self,
+        file: &DataFile,
+    ) -> Option<impl Iterator<Item = (FilePart, Option<NameHash>)>> {
+        let record = self.record(self.place_of(file)?);
+        (record.is_shared() && record.certain().all(Lane::is_settled))
+            .then(|| record.certain().map(|lane| (lane.part, lane.holder)))
     }
 
     /// How a withdrawal that has been planned divides one of the data set's files.
@@ -153,13 +175,27 @@ impl Persons {
                 }
             }
         }
-        let held = |mut lanes: Vec<(&FileRecord, &Lane)>| {
+        let mut by_header = BTreeMap::<_, Vec<_>>::new();
+        let mut by_trial = BTreeMap::<_, Vec<_>>::new();
+        for record in self.records.iter().filter(|record| self.has_left_in_doubt(record)) {
+            for lane in record.certain().filter(|lane| !lane.is_settled()) {
+                if let Some(declared) = lane.declared {
+                    by_header.entry(declared).or_default().extend(lane.ids());
+                }
+                if let Basis::Disputed(Some(said)) = lane.basis {
+                    by_trial.entry(said).or_default().extend(lane.ids());
+                }
+            }
+        }
+        let held = |name: NameHash, mut lanes: Vec<(&FileRecord, &Lane)>| {
             // Who is withdrawn does not get a lane by a header alone, before a withdrawal has seen it.
             lanes.retain(|(_, lane)| {
                 lane.is_withdrawn || !self.is_withheld(lane) || lane.is_settled()
             });
             let certain = || lanes.iter().map(|(_, lane)| lane).filter(|lane| lane.is_certain());
+            let alike = lanes.iter().filter_map(|(_, lane)| by_header.get(&lane.declared?));
             Held {
+                doubtful: alike.chain(by_trial.get(&name)).flatten().copied().collect(),
                 own: certain().map(|lane| lane.id).collect(),
                 undivided: certain().flat_map(|lane| lane.within.iter().copied()).collect(),
                 presumed: lanes
@@ -170,7 +206,7 @@ impl Persons {
                 contents: lanes.iter().filter_map(|(record, _)| record.content).collect(),
             }
         };
-        found.into_iter().map(|(name, lanes)| (name, held(lanes))).collect()
+        found.into_iter().map(|(name, lanes)| (name, held(name, lanes))).collect()
     }
 
     /// Whether it has ever had a file with one of these contents, or may have.
@@ -207,6 +243,11 @@ impl Persons {
         record.certain().any(is_open) || !record.unplaced.is_empty()
     }
 
+    /// Whether no sheet or relabel can settle a file any more.
+    fn has_left_in_doubt(&self, record: &FileRecord) -> bool {
+        !record.is_present && self.is_in_doubt(record)
+    }
+
     pub(super) fn has_column(&self, name: NameHash) -> bool {
         self.persons.get(&name).is_some_and(|person| person.certain_lanes > 0)
     }
@@ -220,6 +261,9 @@ pub struct Held {
     pub undivided: Lanes,
     /// The lanes that are theirs if they have any reads.
     pub presumed: Lanes,
+    /// The lanes of files that have left before a sheet settled them, and that may be theirs: a trial said so, or their
+    /// own reads have the same name in a header. That is enough to report an output, and never to take a file.
+    pub doubtful: Lanes,
     /// The contents of their files.
     pub contents: BTreeSet<sluice_protocol::ContentHash>,
 }
@@ -282,16 +326,19 @@ impl Leaving<'_> {
             let file = self.files.get(&place).map_or("a file that has left", |file| &file.name);
             for lane in record.certain() {
                 let Some((own, holder)) = lane.declared.zip(lane.holder) else { continue };
-                if self.replaced.contains(&own) {
+                if self.replaced.contains(&own) && holder != own {
+                    let taken = match self.table.has_column(own) {
+                        true => "only the files that left with this one before a sheet named them",
+                        false => "all reads that have this one in their headers",
+                    };
                     return Err(Refusal::conflict(format!(
                         "nobody was withdrawn, since {file} has {} in its header, but a sample sheet \
-                         calls it {}; give that name, or give --confirm to withdraw all reads that \
-                         have this one in their headers",
+                         calls it {}; give that name, or give --confirm to withdraw {taken}",
                         self.names[&own],
                         self.table.name_of(holder).unwrap_or("otherwise")
                     )));
                 } else if self.is_new(holder)
-                    && (record.is_present || !self.table.is_in_doubt(record))
+                    && !self.table.has_left_in_doubt(record)
                     && let (first, first_file) = *declared.entry(holder).or_insert((own, file))
                     && first != own
                 {
@@ -315,7 +362,9 @@ impl Leaving<'_> {
     /// The name under which a lane is withdrawn, if it is one of theirs.
     fn taker(&self, record: &FileRecord, lane: &Lane) -> Option<NameHash> {
         let by_header = |lane: &Lane| {
-            lane.declared.filter(|name| self.replaced.contains(name) && lane.is_certain())
+            let is_nobodys = |name: &NameHash| !self.table.has_column(*name);
+            let replaced = lane.declared.filter(|name| self.replaced.contains(name));
+            replaced.filter(is_nobodys).filter(|_| lane.is_certain())
         };
         if lane.is_withdrawn || lane.reads == Presence::Empty {
             return lane.holder.filter(|name| self.names.contains_key(name) && lane.is_withdrawn);

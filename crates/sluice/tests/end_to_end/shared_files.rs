@@ -82,6 +82,20 @@ fn readers_job(sandbox: &Sandbox, name: &str) -> String {
 }
 
 #[test]
+fn a_night_with_the_sheet_shows_that_an_old_store_has_kept_its_samples_apart() {
+    let sandbox = upgraded();
+    sandbox.ok("data drop swapped-present other.sam");
+    let night = format!("{OLD_RUN} --deliver changes --since none data:swapped-present");
+    let new_files = |sheet: &str| {
+        let job = sandbox.ok(&format!("{night} --sample-sheet {sheet}"));
+        (job["report"]["store"]["used"]["new_files"].clone(), counted(&sandbox, &job["job"]))
+    };
+    assert_eq!(new_files("sheet"), (0.into(), "Ann Bea 100 200".into()));
+    sandbox.ok("data withdraw swapped-present Ann");
+    assert_eq!(new_files("pruned").1, "Bea 200");
+}
+
+#[test]
 fn a_sheet_of_version_6_holds_for_a_file_that_was_replaced_before_her_withdrawal() {
     for replacement in ["realigned", "right"] {
         let sandbox = upgraded();

@@ -618,8 +618,6 @@ fn a_dropped_lane_is_erased_though_a_later_sheet_has_renamed_her() {
         store(&sandbox).expired_files == 1 && !files_with(&sandbox, "?", "lane.sam").is_empty()
     );
     sandbox.ok("data withdraw cohort Ann --outputs");
-    // No sheet has named the dropped file, so it is still recorded under the name in its header.
-    sandbox.ok(&format!("data withdraw cohort {HER} --outputs"));
     until("her lane is erased", || files_with(&sandbox, "?", "lane.sam").is_empty());
 }
 

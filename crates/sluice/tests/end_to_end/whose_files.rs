@@ -60,6 +60,71 @@ fn a_new_sheet_overrules_the_headers_once_it_has_counted_the_whole_genome() {
 }
 
 #[test]
+fn the_sheet_of_a_night_over_some_regions_is_no_trial() {
+    let (sandbox, run) = swapped();
+    let night = format!("{run} --regions c:1-9000 --deliver changes --sample-sheet");
+    sandbox.ok(&format!("{night} sheet"));
+    sandbox.write("stale", "sample,file\nS1,one.sam\nS2,two.sam\nS4,four.sam\n");
+    sandbox.fails(&format!("{night} stale"), "sluice data relabel");
+    assert_eq!(dropped(&sandbox, "S1"), json!(["two.sam"]));
+}
+
+#[test]
+fn a_sheet_cannot_divide_a_sample_by_leaving_a_line_out_or_by_its_reads_without_a_group() {
+    let two_groups = "@RG\tID:0\tSM:Ann\n@RG\tID:1\tSM:Ann\n";
+    let sandbox = three_files();
+    for (name, tag, lines) in [
+        ("omitted", "\tRG:Z:1", "Bea,both.sam,1"),
+        ("ungrouped", "", "Ann,both.sam,0\nAnn,both.sam,1\nBea,both.sam,"),
+    ] {
+        write_reads(&sandbox, "both.sam", two_groups, &[(100, "G", "\tRG:Z:0"), (200, "G", tag)]);
+        sandbox.ok(&format!("data put {name} both.sam"));
+        let run = format!("run {VARIANTS} --sample-sheet sheet data:{name}");
+        sandbox.write("sheet", "sample,file\nAnn,both.sam\n");
+        sandbox.ok(&run);
+        sandbox.write("sheet", format!("sample,file,read_group\n{lines}\n"));
+        sandbox.fails(&run, "gives Bea reads of both.sam that are recorded as Ann's");
+        sandbox.ok(&format!("data relabel {name} --sample-sheet sheet"));
+        assert_eq!(columns(&sandbox, &sandbox.ok(&run)), "Ann Bea");
+        assert_eq!(sandbox.ok(&format!("data withdraw {name} Ann"))["dropped_files"], json!([]));
+        assert_eq!(columns(&sandbox, &sandbox.ok(&run)), "Bea");
+    }
+}
+
+/// Job 1 has pooled a file of S2's, which was then replaced. Job 2 has the first sheet, with these lines.
+fn replaced_before_the_first_sheet(lines: &str) -> Sandbox {
+    let sandbox = three_files();
+    write_file(&sandbox, "four", &["S4"]);
+    sandbox.ok("data put cohort cohort/one.sam cohort/two.sam cohort/four.sam");
+    sandbox.ok(&format!("run {VARIANTS} --pooled data:cohort"));
+    sandbox.shell("sed '1a @CO\trealigned' cohort/two.sam > two.sam");
+    sandbox.ok("data add cohort --replace two.sam");
+    sandbox.write("sheet", format!("sample,file\nS4,four.sam\n{lines}\n"));
+    sandbox.ok(&format!("run {VARIANTS} --sample-sheet sheet data:cohort"));
+    sandbox
+}
+
+#[test]
+fn a_file_that_left_before_the_first_sheet_goes_with_its_renamed_sample() {
+    let sandbox = replaced_before_the_first_sheet("Ann,one.sam\nBea,two.sam");
+    sandbox
+        .fails("data withdraw cohort S2", "has S2 in its header, but a sample sheet calls it Bea");
+    let outputs = sandbox.ok("data withdraw cohort Bea --outputs")["outputs"].take();
+    assert!(outputs[0]["job"] == 1 && outputs[0]["removed"] == true, "{outputs}");
+}
+
+#[test]
+fn one_whose_successor_went_to_another_sample_stays_in_doubt() {
+    let sandbox = replaced_before_the_first_sheet("S1,one.sam\nS1,two.sam");
+    sandbox.fails("data withdraw cohort S2", "two.sam has S2 in its header, but a sample sheet");
+    assert_eq!(dropped(&sandbox, "S2 --confirm"), json!([]));
+
+    let sandbox = replaced_before_the_first_sheet("S2,one.sam\nS1,two.sam");
+    let outputs = sandbox.ok("data withdraw cohort S1 --outputs")["outputs"].take();
+    assert!(outputs[0]["job"] == 1 && outputs[0]["doubt"].is_string(), "{outputs}");
+}
+
+#[test]
 fn a_sheet_counts_whoever_has_given_it_and_however_mates_were_counted() {
     let (sandbox, run) = swapped();
     sandbox.ok(&format!("{run} --sample-sheet sheet --count-mates-once"));
