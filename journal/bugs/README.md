@@ -302,6 +302,7 @@ Each page is as it was written. [Rules](../README.md#all-entries) have since rep
 - [A site that was not shifted left was called 0/0](unshifted-site-is-called-reference.md)
 - [A skipped transfer read its bytes twice](skipped-transfer-reads-twice.md)
 - [A small reference that could not be saved failed its task](small-cache-fails-tasks.md)
+- [A sort of even keys is sometimes divided, and takes up to five times as long](even-sort-is-divided.md)
 - [A sound check before `&&` failed a `stream` job](sound-check-before-and-fails-a-stream-job.md)
 - [A sparse CRAM was decoded with the wrong reference](sparse-cram-other-reference.md)
 - [A split was raced only once](two-hung-tries-of-one-split.md)
