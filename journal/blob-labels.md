@@ -66,5 +66,5 @@ Proposing the label just before the plan saved that in four of eight runs, and w
 | `a_batch_that_a_lost_history_may_have_committed_does_not_go_with_a_dropped_file` demanded the deletion while the night still ran. | It demands it once that night has ended. The night's own leader deletes its tries at once. |
 | `what_a_cold_start_has_set_aside_goes_when_its_own_file_is_dropped_and_not_before` demanded it at the drop. | It demands it once the file has left the store, which the status shows. |
 | `a_dropped_lane_is_erased_though_a_later_sheet_has_renamed_her` waited for the file in the trash. | It asserts that a hidden version keeps the file. No sheet has named that file, so the test now withdraws its recorded name too. The guess by shared names is gone. |
-| `a_cut_that_catches_both_slots_costs_under_five_seconds` was expected to fail for one seed. | The new messages have shifted that run, which now loses 2.3 s and has joined the other 99. A search of further seeds found no such cut, so that bug is open and has no test. |
+| `a_cut_that_catches_both_slots_costs_under_five_seconds` was expected to fail for one seed. | The new messages have shifted that run, which now loses 2.3 s and has joined the other 99. The expected failure now runs [other seeds](bugs/two-seeds-over-their-time.md) that lose over five seconds. |
 | The check of nights excused an interrupted part in the trash. | It excuses nothing. |

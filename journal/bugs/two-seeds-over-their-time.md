@@ -11,6 +11,9 @@ Giving them all slots on an idle cluster would make a look-up wait for them. It 
 
 **Fix.** None yet. No limit was changed, and all other seeds still run.
 
-**Test.** `a_cut_that_catches_both_slots_costs_under_five_seconds` and `third_copies_over_slow_ports_are_made_within_five_idle_minutes` run those two, and are expected to fail.
+**Test.** `a_cut_that_catches_both_slots_costs_under_five_seconds` and `third_copies_over_slow_ports_are_made_within_five_idle_minutes` are expected to fail. The second runs seed 1418.
+
+Labels then [changed the course of all seeds](even-sort-is-divided.md). Seed 1418 passed, and failed again once the simulator kept their draws apart. Seed 5 now loses 2.3 s, and runs with the other 99, of which the worst loses 4.9 s.
+Of 20,000 worlds, 16 lose over five seconds, and at most 5.5. The first test runs three of those. We chose them by their loss, and did not trace their transfers.
 
 Seed 1100326 of `gangs` began to pass at the same time, though nothing was done for [a map that crawls](second-tries-are-raced-too-late.md). No test shows that bug now.
