@@ -209,7 +209,7 @@ impl Persons {
         lines.groups.get(&lane.part).copied().or(lines.rest.filter(|_| !is_passed_over))
     }
 
-    /// Refuses a job that might count a withdrawn person under another's name.
+    /// Refuses a job that might count a withdrawn person under another's name, or leave another out in that person's place.
     fn check_countable(
         &self,
         record: &FileRecord,
@@ -225,12 +225,21 @@ impl Persons {
                 && lane.holder.is_none()
                 && self.line_for(record, lane, lines).is_none()
         };
+        // Leaving it out by its header could lose another person without a word.
+        let may_be_swapped = |lane: &Lane| {
+            matches!(lane.basis, Basis::Disputed(_))
+                && self.is_withheld(lane)
+                && self.line_for(record, lane, lines).is_none()
+                && lane.holder.is_some_and(|name| self.was_misnamed(name))
+        };
         let why = if record.lanes.iter().any(is_open) {
             "has a read group that may have been a withdrawn sample's in an earlier file"
         } else if !record.unplaced.iter().all(|name| lines.gives_reads_to(*name)) {
             "has a sample that an earlier release has withdrawn without recording its read groups"
         } else if record.has_withdrawn() && record.certain().any(is_unnamed) {
             "has a sample that an earlier release has withdrawn by a sheet, whose other names it did not keep"
+        } else if record.certain().any(may_be_swapped) {
+            "has the name of a withdrawn sample that a sheet has found under another name"
         } else {
             return Ok(());
         };
@@ -241,6 +250,13 @@ impl Persons {
              each of its read groups; if its header is right, `sluice data relabel --headers` will do",
             file.map_or("a file", |file| &file.name)
         )))
+    }
+
+    /// Whether a header has another name for some of the reads that are withdrawn as this person's.
+    fn was_misnamed(&self, name: NameHash) -> bool {
+        let records = self.with_withdrawn.iter().map(|place| self.record(*place));
+        let mut lanes = records.flat_map(FileRecord::withdrawn).filter(|lane| lane.is_certain());
+        lanes.any(|lane| lane.holder == Some(name) && lane.declared.is_some_and(|own| own != name))
     }
 
     /// Those of some files of which a sheet says anything, or may.

@@ -128,3 +128,36 @@ fn a_recalled_withdrawal_takes_its_read_group_from_a_file_that_is_hashed_later()
     let is_withheld = |id: &[u8]| rule.whose(Some(id), b"X") == sluice_protocol::Whose::Withheld;
     assert_eq!([is_withheld(b"0"), is_withheld(b"1")], [true, false]);
 }
+
+#[test]
+fn after_a_recall_a_job_needs_the_sheet_that_corrected_a_swap() {
+    let shared = vec![file("pair", "first", &["Bea", "Ann"])];
+    let apart = vec![file("one", "first", &["Bea"]), file("two", "second", &["Ann"])];
+    for (files, lines) in [
+        (shared, [["pair", "0", "Ann"], ["pair", "1", "Bea"]]),
+        (apart, [["one", "0", "Ann"], ["two", "0", "Bea"]]),
+    ] {
+        let mut lost = Cohort::default();
+        lost.set(files.clone());
+        lost.record(&sheet(lines));
+        let request = Withdraw {
+            labels: ["Ann".into()].into(),
+            ungrouped: files.iter().map(|file| (file.name.clone(), false)).collect(),
+            is_confirmed: true,
+            ..Withdraw::default()
+        };
+        let (ruling, _) = lost.table.plan_withdrawal(&files, &request).unwrap();
+        lost.table.withdraw(&ruling, &mut lost.numbering);
+        let memos = lost.table.withheld_files(&BTreeSet::from([name_hash("Ann")]));
+        let memos = memos.into_iter().map(|(name, files)| (name, files.unwrap())).collect();
+
+        let mut restored = Cohort::default();
+        restored.set(files.clone());
+        restored.table.recall(&memos, &mut restored.numbering);
+        let read_with =
+            |sheet| restored.table.reading(&files, Some(&Naming { sheet, chosen: None }));
+        let refusal = read_with(None).err().expect("Bea is left out without a word");
+        assert!(refusal.reason.contains("found under another name"), "{refusal:?}");
+        assert!(!read_with(Some(sheet(lines))).unwrap().lanes.is_empty());
+    }
+}
