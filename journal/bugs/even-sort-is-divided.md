@@ -15,6 +15,8 @@ almost two minutes more. We have not found why it takes those partitions to stan
 **What had changed the seeds.** A job's label took draws from the world's stream of random numbers, and its reserved ids changed the keys that each attempt samples. The simulator now keeps both apart.
 The sort's trace then agrees with the old one to the microsecond, until the old leader asks the workers about files without a hash. Every file has one now, so the old runs cannot return exactly.
 
+The test of a worker that is lost late failed by chance as well. It wants over 15% of the time to be charged to lost work, and 14 of 30 seeds charge less, both before and after. The mean times are 23.0 and 22.8 s.
+
 **Fix.** None yet. The forecast's tests run one seed, which does not meet this bug now. Any change to the leader's messages may make it do so again.
 
 **Test.** `a_sort_of_even_keys_is_not_slowed_by_divisions` is expected to fail. It tries seeds until one shows the bug.

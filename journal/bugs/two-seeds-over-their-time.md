@@ -15,5 +15,6 @@ Giving them all slots on an idle cluster would make a look-up wait for them. It 
 
 Labels then [changed the course of all seeds](even-sort-is-divided.md). Seed 1418 passed, and failed again once the simulator kept their draws apart. Seed 5 now loses 2.3 s, and runs with the other 99, of which the worst loses 4.9 s.
 Of 20,000 worlds, 16 lose over five seconds, and at most 5.5. The first test runs three of those. We chose them by their loss, and did not trace their transfers.
+In the test without pauses, seed 48 of the first plan now loses 5.1 s. It runs as the expected failure `a_cut_beside_third_copies_costs_under_five_seconds`.
 
 Seed 1100326 of `gangs` began to pass at the same time, though nothing was done for [a map that crawls](second-tries-are-raced-too-late.md). No test shows that bug now.
