@@ -15,7 +15,7 @@ withdrawal without `--confirm` of a sample whose headers differ only in files th
 
 ## What was found
 
-None of these lost data or changed a count.
+None of these lost data or changed a count. The first two were found on builds before that of the verdicts.
 
 | What | Outcome |
 |---|---|
@@ -24,6 +24,32 @@ None of these lost data or changed a count.
 | A shared file is added after one of its samples was withdrawn. A repeated withdrawal, a relabel or a first sheet then marks the file, and the next changes list its other samples as `changed`. Version 7 did not, in the same script. | [Open](../docs/reference/known-issues.md#work-takes-longer-than-it-need), and the judge reports it. A member's identity is a stored hash of its file's marks and labels. Leaving the marks out could hide a true change. |
 | The manual promised to refuse any withdrawal beside a file that no sheet has named yet. Sluice only warns, if neither that header nor any sheet gives cause for doubt. | The manual now states that rule, and the judge demands it exactly. |
 | A sample without files is not listed once no output has its name, though an output may have its reads. | The manual now says so. The catalog keeps only a hash of that name, on purpose. The judge demands that a withdrawal finds those outputs. |
+
+The open bug has a second sign, by the records of two runs. Once the file is marked, its old member counts as `former_files` for as long as a version has it. So the wait that the
+manual asks for before an erasure is complete does not end, though no disk has the sample.
+One fix was tried and dropped: a carved copy that loses nothing keeps its original's identity. The test still failed, probably since a night reads a carved file again if it is there.
+
+## Verdicts
+
+The programs were those of the commit "Record what the check of the recorded persons has found". Later fixes were not checked.
+
+| Run | Seed | Faults | Calls | Commits | Folders | Look-ups | Registry's acts | Verdict |
+|---|---|---|---|---|---|---|---|---|
+| faults | 116 | 78 | 357 | 36 | 100 | | | holds |
+| owners, with a restore | 115 | 68 | 447 | 38 | 77 | | | holds |
+| mornings | 114 | 92 | 1,366 | 97 | 151 | 138 | 57 | both signs of the open bug |
+| years: `restore`, `two-restores`, `expiry`, `relabels-restored`, `mix-up` | 112 | 113 | 3,192 | 296 | 443 | 572 | 179 | one trace, see below |
+| years: the other seven chapters | 113 | 109 | 2,837 | 249 | 459 | 468 | 116 | the open bug in five deliveries, and a false alarm |
+
+The registry's own rules held in all of them. On the earlier build of 0014f756, the nights (seed 108), the mornings (109), the faults (110) and the owners with a rollback (111) held.
+
+**The trace is not explained.** After five restores, two copies of one blob in a trash had a withdrawn sample's name, and the last purge removed them before they could be read.
+That sample's pileups would have shown in every range of a batch. So it was probably a ledger with the id of a read group, from a shared file that had been dropped.
+
+**The false alarm** was the new chapter's. It restarted the schedulers to copy their folders, so the jobs that the rollback lost had higher ids than those after it, and the judge takes ids for
+the order of jobs. The chapter now pauses them instead. With seed 117 no rule broke in it, and that run then met the second sign of the open bug. So no chapter has ids that go down.
+
+Not tried: a loss of power, an upgrade under load, readmissions and `--pooled` in a registry, reads without a group, trusted copies that differ, and `--sites` in repeats under faults.
 
 ## The edits that came with the changes
 

@@ -31,6 +31,20 @@ class Backup(NamedTuple):
     way: Rollback
 
 
+class PausedRollback(Rollback):
+    """Copies the schedulers' folders without a restart.
+
+    A restart skips a random number of job ids, so the lost jobs could have higher ones than those after the rollback.
+    The judge takes ids for the order of the jobs.
+    """
+
+    def save(self, name: str) -> None:
+        self.each("pause")
+        for node in self.lab.schedulers:
+            shutil.copytree(self.disk(node), self.lab.folder / name / node)
+        self.each("resume")
+
+
 class Years:
     def __init__(self, lab: Lab, cohorts: list[OldCohort], random: Random) -> None:
         self.lab, self.cohorts, self.random = lab, cohorts, random
@@ -324,7 +338,7 @@ CHAPTERS: dict[str, Callable[[Years], None]] = {
     "expiry": Years.expire,
     "mix-up": Years.mix_up,
     "relabels-restored": lambda years: years.lose_relabels(Restore),
-    "relabels-rolled-back": lambda years: years.lose_relabels(Rollback),
+    "relabels-rolled-back": lambda years: years.lose_relabels(PausedRollback),
     "declared-copies": Years.lose_declared_copies,
 }
 
