@@ -75,4 +75,7 @@ These accepted jobs on what version 6 had not recorded, which is how a withdrawn
 | `right_headers_need_no_sheet_after_a_withdrawal_by_version_6`, `a_repeat_of_a_withdrawal_by_version_6_serves_readers_even_if_her_line_is_gone`, and the expected failure `a_reader_needs_no_repeat_of_a_withdrawal_by_version_6` | `right_headers_need_no_sheet_once_the_owner_has_said_so_after_a_withdrawal_by_version_6` |
 | `large_options_of_version_6_that_only_a_store_has_are_no_sheet` | `large_options_of_version_6_that_only_a_store_has_may_be_a_sheet` |
 
+Three tests of `whose_files.rs` and `shared_files.rs` keep their names and have one more step. `a_sheet_of_version_6_holds_for_a_file_that_was_replaced_before_her_withdrawal` and
+`a_sheet_of_version_6_that_undid_a_swap_is_not_overruled_by_a_job_without_one` first relabel, since the old sheet is not on record. `a_file_is_dropped_if_the_sheet_gives_her_all_of_its_read_groups` confirms a joined name.
+
 The model's nights now demand that the outputs which hold a person are exactly those with that person's reads. In the checker's nights, the owner answers a refused sheet with a relabel.

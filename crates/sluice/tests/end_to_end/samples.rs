@@ -273,6 +273,8 @@ fn a_sheet_can_give_a_copy_of_her_shared_file_to_others() {
     sandbox.write("sheet", format!("{sheet}Ada,late.sam,\n"));
     assert_eq!(columns(&sandbox, &sandbox.ok(&run)), "Ada Cleo Dora");
     // No sheet brings withdrawn reads back, whatever it calls them.
+    sandbox.write("sheet", format!("{sheet}Ada,late.sam,1\n"));
+    assert_eq!(columns(&sandbox, &sandbox.ok(&run)), "Ada Cleo Dora");
     sandbox.write("sheet", format!("{sheet}Ada,late.sam,\n").replace("Bea", "Fay"));
     assert_eq!(columns(&sandbox, &sandbox.ok(&run)), "Ada Cleo Dora");
     sandbox.write("sheet", format!("{sheet}Ada,late.sam,\n").replace("Bea", "Dora"));

@@ -240,6 +240,24 @@ fn a_sheet_counts_before_its_job_has_ended() {
 }
 
 #[test]
+fn a_pooled_job_leaves_nobody_else_out_after_a_restore_has_lost_a_relabel() {
+    let sandbox = Sandbox::with_cluster("--threads 1");
+    ["S1", "S2"].iter().for_each(|name| write_file(&sandbox, name, &[name]));
+    sandbox.ok("data put cohort cohort/*.sam");
+    sandbox.ok("admin backup before");
+    sandbox.write("sheet", "sample,file\nS2,S1.sam\nS1,S2.sam\n");
+    sandbox.ok("data relabel cohort --sample-sheet sheet");
+    assert_eq!(dropped(&sandbox, "S1"), json!(["S2.sam"]));
+    let pooled = format!("run {VARIANTS} --pooled data:cohort");
+    sandbox.ok(&format!("{pooled} -o first"));
+    crate::backup::wipe_and_restore(&sandbox, "before");
+    sandbox.fails(&pooled, "sluice data relabel");
+    sandbox.ok("data relabel cohort --sample-sheet sheet");
+    sandbox.ok(&format!("{pooled} -o second"));
+    assert!(sandbox.vcf("second") == sandbox.vcf("first"));
+}
+
+#[test]
 fn a_sheet_outlasts_a_restore() {
     let sandbox = Sandbox::with_cluster("--threads 1 --workers 2");
     ["S1", "S2"].iter().for_each(|name| write_file(&sandbox, name, &[name]));
