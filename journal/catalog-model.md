@@ -65,11 +65,13 @@ All scenes above hold now. It found these in the new code, and each has a scene.
 CI plays 10,000 seeds, which took 34 s on one core of a busy machine. The fixes and the excuses were worked out on those and on some 130,000 more, of which one still fails. It is 186831, in which two data sets of one name have given a file to different withdrawn people, and a restore drops it where the model would keep it.
 Six [mutations](../scripts/mutations) of the new rules are each noticed within 2,000 histories, the rarest by 2 of them.
 
-## Still open
+## What new seeds have found
 
-Of 32,000 seeds that had never been played, two lost a newer state's `--samples` version. Both are scenes that are expected to fail.
-In the first, the backup knows that a merge has begun, and the lost history has committed it. An erasure in the restored catalog unlinks that batch, as it does any step that a restart has interrupted, and the newer backup
-cannot take in the older batch instead, since only merged ones say what they have. The second has an append in the place of the merge. Its cause was not traced.
+Of 32,000 seeds that had never been played, two lost a newer state's `--samples` version. In each, the backup knew that a merge or an append had begun, and the lost history had committed it.
+An erasure in the restored catalog unlinked that batch, as it does any step that a restart has interrupted. Such blobs now stay set aside once a history is known to be lost, as the rule for forgotten blobs says. Both histories are scenes.
+The first try at that fix kept a restored store from taking such a batch in, which two older scenes showed at once.
+
+Those 32,000 now pass. Of 16,000 further ones, seed 915817 fails, and its cause was not traced. After two restores, a readmission and four withdrawals, a restored backup keeps a file both of whose samples are withdrawn. It is a scene that is expected to fail.
 
 ## What it excuses, and what it does not reach
 

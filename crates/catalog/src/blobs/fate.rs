@@ -68,7 +68,10 @@ impl MetaState {
         };
         // Whichever history has put a blob into a trash has given it up. And a lane is erased only once it has left the store.
         // But a batch that names no lanes may have no erased one, and be all that is left of those which it has replaced.
-        let is_of_store = span.is_some_and(|span| matches!(span.kind, Kind::Store(_)));
+        // So may one that a lost history has committed, whatever it names.
+        let is_of_store = span.is_some_and(|span| {
+            matches!(span.kind, Kind::Store(_)) && span.standing != Standing::Forgotten
+        });
         let has_lanes = copy.lanes(span).is_some();
         let may_be_erased = is_given_up || copy.is_in_trash || is_of_store && has_lanes;
         if may_be_erased && self.names_erased_lane(copy, span) && !self.is_hidden(copy.blob) {

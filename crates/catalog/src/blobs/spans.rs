@@ -50,6 +50,8 @@ pub enum Standing {
     RemovedBeforeColdStart,
     /// A user has removed them, or they were never committed, and no history can confirm them again.
     Erased,
+    /// They were in doubt for a store when a history was lost for certain. A newer backup may read other samples from them.
+    Forgotten,
 }
 
 impl Standing {
@@ -193,21 +195,26 @@ impl Blobs {
     /// Follows a restore. Another history may have kept whatever the backup has given up, or have had it added again.
     pub(crate) fn follow_restore(&mut self) {
         self.turn_all(|span| match span.standing {
-            Standing::Committed | Standing::InDoubt | Standing::Abandoned | Standing::Erased => {
-                None
-            }
+            Standing::Committed
+            | Standing::InDoubt
+            | Standing::Abandoned
+            | Standing::Erased
+            | Standing::Forgotten => None,
             _ => Some(Standing::InDoubt),
         });
     }
 
     /// Notes that a history is lost for certain, so a version that was being made may be an output there.
     pub(crate) fn follow_lost_history(&mut self) {
-        let is_of_version = |ids: &Range<u64>| {
-            self.spans.get(BlobId(ids.start)).is_some_and(|span| {
-                span.standing == Standing::InDoubt && matches!(span.kind, Kind::Store(_))
-            })
+        self.turn_all(|span| {
+            let is_of_store = matches!(span.kind, Kind::Store(_));
+            (is_of_store && span.standing == Standing::InDoubt).then_some(Standing::Forgotten)
+        });
+        let is_forgotten = |ids: &Range<u64>| {
+            let span = self.spans.get(BlobId(ids.start));
+            span.is_some_and(|span| span.standing == Standing::Forgotten)
         };
-        self.of_jobs.values_mut().for_each(|tries| tries.retain(|ids| !is_of_version(ids)));
+        self.of_jobs.values_mut().for_each(|tries| tries.retain(|ids| !is_forgotten(ids)));
     }
 
     /// Forgets the blobs that have left the catalog, if that is needed. A purge has just deleted those on the workers
@@ -322,6 +329,9 @@ impl MetaState {
 
     /// Whether this log has neither committed it nor given it up.
     pub fn may_commit(&self, blob: BlobId) -> bool {
-        matches!(self.blobs.standing(blob), None | Some(Standing::Begun | Standing::InDoubt))
+        matches!(
+            self.blobs.standing(blob),
+            None | Some(Standing::Begun | Standing::InDoubt | Standing::Forgotten)
+        )
     }
 }

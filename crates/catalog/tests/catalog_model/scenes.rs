@@ -248,7 +248,6 @@ fn a_recalled_withdrawal_drops_no_file_with_somebody_who_was_readmitted() {
 }
 
 #[test]
-#[should_panic(expected = "NoLoss is broken")]
 fn an_erasure_spares_others_in_a_merge_that_only_a_lost_history_has_committed() {
     holds(&[
         adopt(2, Content::Ann),
@@ -265,7 +264,6 @@ fn an_erasure_spares_others_in_a_merge_that_only_a_lost_history_has_committed() 
 }
 
 #[test]
-#[should_panic(expected = "NoLoss is broken")]
 fn a_rollback_into_a_subset_of_a_replaced_shared_file_spares_its_batch() {
     holds(&[
         adopt(0, Content::BobCatAndDan),
@@ -277,6 +275,23 @@ fn a_rollback_into_a_subset_of_a_replaced_shared_file_spares_its_batch() {
         BackUp,
         Finish(0),
         GoBack(Way::Rollback, 0),
+    ]);
+}
+
+/// This is expected to fail: see the known issues.
+#[test]
+#[should_panic(expected = "RightFiles is broken")]
+fn a_file_whose_samples_were_withdrawn_in_different_histories_leaves_a_restored_backup() {
+    holds(&[
+        adopt(2, Content::AnnAndBob),
+        BackUp,
+        Withdraw(Cohort, Person::Bob),
+        RESTORE,
+        Withdraw(Cohort, Person::Ann),
+        BackUp,
+        Readmit(Cohort, 0),
+        RESTORE,
+        Withdraw(Cohort, Person::Ann),
     ]);
 }
 
