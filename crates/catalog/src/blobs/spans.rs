@@ -173,12 +173,17 @@ impl Blobs {
         self.of_jobs.extend((!tries.is_empty()).then_some((job, tries)));
     }
 
-    /// Follows an output out of the catalog. Its job's tries from before a cold start go with it.
+    /// Follows an output out of the catalog. Its job's tries from before a cold start go with it. But if it only
+    /// expires, their parts stay set aside: a lost history may have committed them, and be meant to keep them.
     pub(crate) fn end_output(&mut self, job: JobId, why: Departure) -> Vec<Range<u64>> {
         let tries = self.of_jobs.remove(&job).unwrap_or_default();
         for ids in tries.iter().cloned() {
             self.removals += 1;
-            self.turn(ids, |span| (span.standing == Standing::InDoubt).then_some(why.in_store()));
+            self.turn(ids, |span| match (span.standing, span.kind, why) {
+                (_, Kind::Output, Departure::Expired) => None,
+                (Standing::InDoubt, ..) => Some(why.in_store()),
+                _ => None,
+            });
         }
         tries
     }
