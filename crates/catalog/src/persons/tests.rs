@@ -156,7 +156,7 @@ fn after_a_recall_a_job_needs_the_sheet_that_corrected_a_swap() {
         restored.table.recall(&memos, &mut restored.numbering);
         let read_with =
             |sheet| restored.table.reading(&files, Some(&Naming { sheet, chosen: None }));
-        let refusal = read_with(None).err().expect("Bea is left out without a word");
+        let refusal = read_with(None).expect_err("Bea is left out without a word");
         assert!(refusal.reason.contains("found under another name"), "{refusal:?}");
         assert!(!read_with(Some(sheet(lines))).unwrap().lanes.is_empty());
     }
