@@ -3,63 +3,64 @@
 //! Every scheduler applies the same changes in the same order, so each race between clients or
 //! leaders is settled here, once. A job ends by its first [`Change::End`], and a commit publishes
 //! the whole output in that same step.
+//!
+//! This file has the types that all share. Each folder names only what those below it define, which the test `layers` checks.
+//!
+//! | folder | has |
+//! |---|---|
+//! | `state` | backups, and the invariants |
+//! | `jobs` | bases, deliveries, checkpoints, and what a question is about |
+//! | `datasets` | edits, withdrawals, and the receipts of requests |
+//! | [`blobs`] | each blob's label, and the rule that deletes it |
+//! | [`cohort`] | the cohort stores |
+//! | `rights` | access, the audit log, the roster, and the memos that outlast a rollback |
+//! | `files` | hashes, copies, lazy adoptions and stand-ins |
+//! | [`persons`] | whose reads are |
+//! | `bounds` | the limits of requests |
 
 #![allow(missing_docs, reason = "only the coordinator reads these tables, by their plain names")]
 
-pub mod access;
-pub mod attachments;
-mod audit;
-pub mod backup;
-pub mod baseline;
-pub mod bases;
 pub mod blobs;
-pub mod checkpoint;
+mod bounds;
 pub mod cohort;
-mod consent;
-mod deliveries;
-pub mod duplicates;
-mod edits;
-mod file_index;
+mod datasets;
 mod files;
-mod input_paths;
-mod invariants;
-mod known_workers;
-mod lazy_adoption;
-pub mod limits;
-mod memos;
-mod missed_copies;
+mod jobs;
 pub mod persons;
-mod profiles;
-mod receipts;
-pub mod request_hashes;
-mod rereads;
-mod stand_ins;
-mod topics;
-mod unknowns;
-mod witnesses;
+mod rights;
+mod state;
 
-pub use bases::Provenance;
-pub use consent::{ConsentChange, Reads};
-pub use edits::DatasetEdit;
-pub use file_index::{HolderGroup, Totals};
+pub use bounds::limits;
+pub use bounds::request_hashes;
+pub use datasets::attachments;
+pub use datasets::consent::{ConsentChange, Reads};
+pub use datasets::duplicates;
+pub use datasets::edits::DatasetEdit;
+pub use datasets::receipts::{Asker, Requested};
+pub use datasets::receipts::{MadeEdit, stamps};
 pub use files::declare_copies;
-pub use files::identity_of_upload;
-pub use known_workers::{KnownWorkers, Place, RosterChange, StatedSize};
-pub use lazy_adoption::{AdoptionState, Listings, Supposed, was_listed_by};
-pub use lazy_adoption::{AdoptionStep, LazyAdoption};
-pub use memos::{Doubt, Seen};
-pub use missed_copies::{CopySearch, SearchStep};
-pub use profiles::Profiles;
-pub use receipts::{Asker, Requested};
-pub use receipts::{MadeEdit, stamps};
-pub use rereads::FilesReread;
-pub use stand_ins::{StandIn, StandInBlobs, StandIns};
+pub use files::file_index::{HolderGroup, Totals};
+pub use files::lazy_adoption::{AdoptionState, Listings, Supposed, was_listed_by};
+pub use files::lazy_adoption::{AdoptionStep, LazyAdoption};
+pub use files::missed_copies::{CopySearch, SearchStep};
+pub use files::stand_ins::{StandIn, StandInBlobs, StandIns};
+pub use files::{FileKeys, identity_of_upload};
+pub use jobs::baseline;
+pub use jobs::bases;
+pub use jobs::bases::Provenance;
+pub use jobs::checkpoint;
+pub use jobs::profiles::Profiles;
+pub use jobs::rereads::FilesReread;
+pub use rights::access;
+pub use rights::known_workers::{KnownWorkers, Place, RosterChange, StatedSize};
+pub use rights::memos::{Doubt, Seen};
+pub use state::backup;
 
-use crate::access::{AccessLists, output_entry};
-use crate::audit::AuditLog;
-use crate::blobs::{BlobChange, Departure};
+use crate::blobs::BlobChange;
+use crate::bounds::limits::InputSize;
 use crate::cohort::{NewVersion, Store, StoreChange, StoreId};
-use crate::limits::InputSize;
+use crate::rights::access::{AccessLists, output_entry};
+use crate::rights::audit::AuditLog;
 use rand::Rng;
 use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
@@ -89,7 +90,7 @@ pub struct MetaState {
     pub keep_outputs: Option<Option<Duration>>,
     pub draining: BTreeSet<String>,
     /// Every worker that has ever joined, so that a new leader knows who is missing.
-    pub workers: known_workers::KnownWorkers,
+    pub workers: rights::known_workers::KnownWorkers,
     pub uploads: Vec<PendingUpload>,
     pub access: AccessLists,
     pub audit: AuditLog,
@@ -97,17 +98,17 @@ pub struct MetaState {
     revoked_holders: BTreeSet<RevokedHolder>,
     /// What committed jobs have measured.
     pub profiles: Profiles,
-    pub receipts: receipts::Receipts,
+    pub receipts: datasets::receipts::Receipts,
     /// A random mark for each restore that has led to this state.
     restores: Vec<u128>,
     /// The mark of each [`Change::ColdStart`] since the last of those.
     cold_starts: Vec<u64>,
-    pub rereads: rereads::Rereads,
+    pub rereads: jobs::rereads::Rereads,
     /// The last job number that the latest [`Change::ColdStart`] has skipped.
     skipped_to: JobId,
     /// For how long each output has existed at least, by [`Change::Elapsed`].
     pub output_ages: BTreeMap<JobId, Duration>,
-    pub memos: memos::Memos,
+    pub memos: rights::memos::Memos,
     pub seen_draining: BTreeMap<String, SeenWorker>,
     /// Where each worker is that has stated a rack or a rate.
     pub places: BTreeMap<String, Place>,
@@ -138,14 +139,14 @@ pub struct JobRecord {
     pub fingerprint: Fingerprint,
     /// Its [`MetaState::lineage`], as of its submission.
     pub lineage: Option<ContentHash>,
-    pub counted: Option<topics::Counted>,
+    pub counted: Option<jobs::topics::Counted>,
     pub plan: Option<Arc<JobPlan>>,
-    pub checkpoint: checkpoint::Checkpoint,
+    pub checkpoint: jobs::checkpoint::Checkpoint,
     pub end: Option<(JobState, Option<String>, JobReport)>,
     /// Whether its own user is known to have got what it was submitted for: its changes, or else its whole
     /// output. Only such a job is [`Since::LastDelivered`], so a delivery that fails loses no sample.
     pub is_delivered: bool,
-    pub handover: deliveries::Handover,
+    pub handover: jobs::deliveries::Handover,
     pub reads: Arc<Reads>,
     /// Its [`JobReport::unchecked_files`], until it ends. A later leader may not ask about its files again.
     pub unchecked_files: Vec<String>,
@@ -198,16 +199,16 @@ pub struct Entry {
     pub identity: ContentHash,
     pub owner: String,
     pub origin: Origin,
-    history: edits::History,
+    history: datasets::edits::History,
     pub adoption: Option<LazyAdoption>,
     /// For an output on which later jobs may build, what it was made from.
     provenance: Option<Arc<Provenance>>,
-    pub making: Option<receipts::Making>,
+    pub making: Option<datasets::receipts::Making>,
     pub absences: Absences,
     /// For an output, where the input lay that a delivery could replace.
     pub input_paths: Vec<String>,
     #[serde(skip)]
-    index: file_index::FileIndex,
+    index: files::file_index::FileIndex,
     /// For an output, the [ids](Entry::id) of the data sets that it was made from, also by way of other
     /// outputs, if they are known.
     sources: Option<BTreeSet<String>>,
@@ -336,7 +337,7 @@ pub enum Change {
     /// Changes a cohort store.
     Store(StoreId, Arc<StoreChange>),
     /// Brings a job's checkpoint up to date, unless the job has ended.
-    Checkpoint(JobId, Arc<checkpoint::CheckpointUpdate>),
+    Checkpoint(JobId, Arc<jobs::checkpoint::CheckpointUpdate>),
     /// Names blobs that stand in for copies of adopted files, and gives others up.
     StandIns { added: Vec<StandIn>, dropped: BTreeSet<BlobId> },
     /// Takes a step of a search for further copies of this data set's files.
@@ -381,6 +382,15 @@ pub enum Ending {
     Cancelled,
     /// Committed, with a version of a cohort store as its output.
     Version(Box<NewVersion>),
+}
+
+/// Why blobs leave the catalog.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub(crate) enum Departure {
+    /// A user has wished it.
+    Removed,
+    /// Nobody has, and a log that is rolled back may name them.
+    Expired,
 }
 
 pub fn output_name(job: JobId) -> String {
@@ -747,7 +757,9 @@ impl MetaState {
                     "{MAX_REVOKED} credentials can be revoked at most; let replaced ones expire"
                 )))
             }
-            Change::Configure(Setting::StoreCopies(copies)) => limits::check_copies(*copies),
+            Change::Configure(Setting::StoreCopies(copies)) => {
+                bounds::limits::check_copies(*copies)
+            }
             Change::Configure(Setting::Slots(0) | Setting::UplinkSlots(_, Some(0))) => {
                 Err(Refusal::invalid("a switch needs at least one slot"))
             }
@@ -796,7 +808,7 @@ impl MetaState {
     fn fingerprint(&self, spec: &JobSpec) -> Fingerprint {
         let identity = |name| self.datasets.get(name).map(Entry::countable_identity);
         let datasets = dataset_names(&spec.inputs).map(identity).collect();
-        Fingerprint { request: request_hashes::of_job(spec), datasets }
+        Fingerprint { request: bounds::request_hashes::of_job(spec), datasets }
     }
 
     /// The data set that an earlier request with this token added, or a refusal if another request
@@ -1028,7 +1040,7 @@ impl MetaState {
         let shared_options = spec.program.shared_options.take();
         spec.program.labels = spec.program.labels.as_submitted().into();
         if let Ending::Committed(parts) = ending {
-            input_paths.extend(input_paths::to_remember(&inputs));
+            input_paths.extend(datasets::input_paths::to_remember(&inputs));
             let program = Program { options, shared_options, ..spec.program.clone() };
             let dataset = Arc::new(Dataset {
                 name: output_name(job),

@@ -1,4 +1,4 @@
-//! The modules of the coordinator, the worker and the client depend on each other in one direction only.
+//! The modules of the catalog, the coordinator, the worker and the client depend on each other in one direction only.
 
 use std::fs;
 use std::path::{Path, PathBuf};
@@ -36,7 +36,12 @@ impl Layers {
             return;
         }
         let height = self.names.iter().position(|name| *name == layer).expect("a known layer");
-        let text = fs::read_to_string(path).unwrap();
+        let mut text = fs::read_to_string(path).unwrap();
+        // The catalog's unit tests apply whole changes, which pass through every layer.
+        if self.source.ends_with("catalog/src") {
+            let tests = text.find("#[cfg(test)]\nmod tests {").unwrap_or(text.len());
+            text.truncate(if path.ends_with("tests.rs") { 0 } else { tests });
+        }
         let lines =
             Vec::from_iter(text.lines().filter(|line| !line.trim_start().starts_with("//")));
         let (code, place) = (lines.join("\n"), path.display());
@@ -80,6 +85,11 @@ fn first_steps(text: &str) -> Vec<&str> {
         Some(group) => group.split(',').filter_map(|path| words(path).next()).collect(),
         None => words(text).take(1).collect(),
     }
+}
+
+#[test]
+fn each_layer_of_the_catalog_uses_only_those_below_it() {
+    Layers::check("catalog", "bounds persons files rights cohort blobs datasets jobs state");
 }
 
 #[test]

@@ -17,6 +17,7 @@ pub use fate::{Fate, Issued, Sighting};
 pub use hidden::Hidden;
 pub use spans::{Kind, Span, Standing};
 
+use crate::Departure;
 use crate::cohort::StoreId;
 use crate::{Change, MetaState};
 use serde::{Deserialize, Serialize};
@@ -63,15 +64,6 @@ pub enum Maker {
     },
 }
 
-/// Why blobs leave the catalog.
-#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
-pub(crate) enum Departure {
-    /// A user has wished it.
-    Removed,
-    /// Nobody has, and a log that is rolled back may name them.
-    Expired,
-}
-
 impl Change {
     /// Whether it may end the last hold on a lane that is to be erased.
     pub(crate) fn may_free_lanes(&self) -> bool {
@@ -110,7 +102,7 @@ impl MetaState {
     }
 
     pub(crate) fn check_blob_invariants(&self) -> Result<(), String> {
-        use crate::invariants::require;
+        use crate::bounds::require;
         let is_given_up = |blob| self.has_expired(blob) || self.was_erased(blob);
         let used = self.blobs_in_use();
         require(!used.into_iter().any(is_given_up), "no blob that is in use is given up")?;

@@ -6,7 +6,7 @@ use super::{
     Batch, BatchId, MAX_STORES, MemberKey, Placement, Store, StoreId, Units, Version, cohort_of,
     dataset_of,
 };
-use crate::blobs::Departure;
+use crate::Departure;
 use crate::{Change, Ending, MetaState};
 use rustc_hash::FxHashSet;
 use serde::{Deserialize, Serialize};

@@ -6,8 +6,8 @@
 //! to the trash.
 
 use super::{Batch, MemberKey, Store, StoreId};
-use crate::blobs::Departure;
-use crate::invariants::require;
+use crate::Departure;
+use crate::bounds::require;
 use crate::{Entry, MetaState};
 use rustc_hash::{FxHashMap, FxHashSet};
 use serde::{Deserialize, Serialize};

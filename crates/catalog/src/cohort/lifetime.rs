@@ -5,7 +5,7 @@
 //! store whose data set is removed loses its head, and lives for as long as its versions do.
 
 use super::{Store, StoreId, Version};
-use crate::blobs::Departure;
+use crate::Departure;
 use crate::{Entry, MetaState};
 use rustc_hash::FxHashSet;
 use serde::{Deserialize, Serialize};

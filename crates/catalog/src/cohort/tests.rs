@@ -2,7 +2,7 @@
 
 use super::{MemberKey, NewVersion, Store, StoreChange, StoreId, Version};
 use crate::blobs::{BlobChange, Fate, Issued, Maker, Sighting};
-use crate::limits::{check_job, needs_store};
+use crate::bounds::limits::{check_job, needs_store};
 use crate::{Change, DatasetEdit, Ending, MetaState, output_name};
 use rand::seq::{IndexedRandom, IteratorRandom};
 use rand::{Rng, SeedableRng, rngs::StdRng};

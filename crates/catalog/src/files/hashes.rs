@@ -8,8 +8,8 @@
 //! | differs, and a job has committed on the file's content | left out. It is no copy, and stops no job. |
 //! | differs before that, or a job has counted it | disputed. Nothing says which content is meant, so no job may read the file. |
 
-use crate::invariants::require;
-use crate::limits::{MAX_NOTED_DIFFERENCES, MAX_REMEMBERED_READERS};
+use crate::bounds::limits::{MAX_NOTED_DIFFERENCES, MAX_REMEMBERED_READERS};
+use crate::bounds::require;
 use crate::{Entry, MetaState};
 use sluice_protocol::{
     ContentHash, DataFile, FileId, FileLabels, HashedCopy, JobId, Location, PlainFile, Refusal,

@@ -1,8 +1,7 @@
 //! What stands for as much of a data set, or of one of its files, as a job may count.
 
-use crate::Entry;
-use crate::bases::FileKeys;
-use sluice_protocol::{ContentHash, DataFile, FileKey, Location};
+use crate::{Entry, hash_of};
+use sluice_protocol::{ContentHash, DataFile, FileKey, Location, Reread};
 
 const MAX_HASHED_LABELS: usize = 10_000_000;
 
@@ -11,7 +10,43 @@ const MAX_HASHED_LABELS: usize = 10_000_000;
 pub fn identity_of_upload(file: &DataFile) -> Option<ContentHash> {
     let Location::Blocks(blocks) = &file.location else { return None };
     let blocks = Vec::from_iter(blocks.iter().map(|block| (block.range.end, block.hash)));
-    Some(crate::hash_of(&(file.hash, blocks)))
+    Some(hash_of(&(file.hash, blocks)))
+}
+
+/// The identity of a data set that has gained or lost this file. An edit that undoes another restores it.
+pub(crate) fn toggle(identity: ContentHash, file: &DataFile) -> ContentHash {
+    let of_file = hash_of(&(&file.name, file.labels.countable(file.identity())));
+    ContentHash(std::array::from_fn(|at| identity.0[at] ^ of_file.0[at]))
+}
+
+/// The keys by which a job's files are recognized. A file's name counts, since it can give a label.
+pub struct FileKeys(pub(crate) Vec<KeyedFile>);
+
+pub(crate) struct KeyedFile {
+    /// The key of the content that the job reads.
+    pub key: ContentHash,
+    /// All that an earlier job may have called that content.
+    pub known_as: Vec<ContentHash>,
+    pub bytes: u64,
+    pub reread: Reread,
+}
+
+impl FileKeys {
+    /// Those of some files. Each comes with the keys under which runs of the content that is read
+    /// would be kept, the present one first, so a base tells apart all that kept runs do.
+    pub fn of<'a>(
+        files: impl IntoIterator<Item = (&'a DataFile, Vec<FileKey>, Reread)>,
+    ) -> FileKeys {
+        let keyed = |(file, keys, reread): (&DataFile, Vec<FileKey>, Reread)| {
+            let known_as = Vec::from_iter(keys.iter().map(|key| hash_of(&(&file.name, key))));
+            KeyedFile { key: known_as[0], known_as, bytes: file.bytes, reread }
+        };
+        FileKeys(files.into_iter().map(keyed).collect())
+    }
+
+    pub fn bytes(&self) -> u64 {
+        self.0.iter().map(|file| file.bytes).fold(0, u64::saturating_add)
+    }
 }
 
 fn keys_of(entry: &Entry, file: &DataFile) -> Vec<FileKey> {
@@ -36,14 +71,14 @@ impl Entry {
     fn with_withdrawals(&self, identity: ContentHash) -> ContentHash {
         match Vec::from_iter(self.persons.withdrawn_names()) {
             withdrawn if withdrawn.is_empty() => identity,
-            withdrawn => crate::hash_of(&(identity, withdrawn)),
+            withdrawn => hash_of(&(identity, withdrawn)),
         }
     }
 
     /// Its countable identity, then that without its last file, and so on for as long as that is cheap.
     pub(crate) fn identities_of_prefixes(&self) -> impl Iterator<Item = ContentHash> {
         let shorter = self.dataset.files.iter().rev().scan(self.identity, |identity, file| {
-            Some(std::mem::replace(identity, crate::edits::toggle(*identity, file)))
+            Some(std::mem::replace(identity, toggle(*identity, file)))
         });
         let limit = MAX_HASHED_LABELS / self.persons.withdrawn_names().len().max(1);
         shorter.take(limit).map(|identity| self.with_withdrawals(identity))

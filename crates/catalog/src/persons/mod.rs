@@ -211,7 +211,7 @@ impl Persons {
 
     /// Names an invariant that is broken, given the data set's files.
     pub fn check_invariants(&self, files: &[DataFile]) -> Result<(), String> {
-        use crate::invariants::require;
+        use crate::bounds::require;
         let is_recorded = |file: &DataFile| {
             let place = self.present.get(&name_hash(&file.name));
             place.is_some_and(|place| self.record(*place).content == file.hash)

@@ -9,8 +9,9 @@
 //! Giving the base up is one more such change. No leader records it, since the parts are the same.
 
 use super::context::Context;
+use sluice_catalog::FileKeys;
 use sluice_catalog::MetaState;
-use sluice_catalog::bases::{Comparison, FileKeys, Layout};
+use sluice_catalog::bases::{Comparison, Layout};
 use sluice_protocol::*;
 use std::collections::BTreeSet;
 use std::sync::Arc;

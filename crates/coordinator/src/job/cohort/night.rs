@@ -19,7 +19,7 @@ use crate::job::report::trace::Trace;
 use crate::job::{RunningJob, report};
 use crate::tuning::{MAX_BATCH_MEMBERS, MAX_TRIES, MAX_UPKEEP_DELAY};
 use rustc_hash::FxHashMap;
-use sluice_catalog::bases::FileKeys;
+use sluice_catalog::FileKeys;
 use sluice_catalog::cohort::{
     Coverage, MemberKey, NewVersion, Store, StoreChange, StoreId, Version,
 };

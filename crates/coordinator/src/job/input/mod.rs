@@ -60,7 +60,7 @@ use readers::Readers;
 use reuse::KeptInput;
 use shares::{Piece, Shares};
 use sluice_catalog::Change;
-use sluice_catalog::bases::FileKeys;
+use sluice_catalog::FileKeys;
 use sluice_protocol::*;
 use sluice_slots::{NodeId, Outcome, Route};
 use std::collections::{BTreeMap, BTreeSet};

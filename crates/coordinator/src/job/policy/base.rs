@@ -5,7 +5,7 @@ use super::sites::is_available;
 use crate::cluster::Cluster;
 use crate::job::base::Base;
 use crate::tuning::*;
-use sluice_catalog::bases::FileKeys;
+use sluice_catalog::FileKeys;
 use sluice_protocol::*;
 
 /// The plan that builds on the best base, if there is one and the user has left the choice open.

@@ -7,7 +7,7 @@
 //! The leader asks this before it accepts a job or an adoption. What only the files can tell comes back
 //! as [`Doubts`], which the running job has workers settle. Applying the log never asks.
 
-use super::{MetaState, Origin};
+use crate::{MetaState, Origin};
 use rustc_hash::FxHashMap;
 use sluice_protocol::*;
 use std::collections::BTreeMap;

@@ -4,8 +4,8 @@
 //! submission is judged by sums. Both follow from the list, and neither is stored: each is made when it is first
 //! needed, follows every edit, and is dropped by any other change to the files.
 
+use crate::bounds::limits::{plan_size, weight};
 use crate::files::is_paired;
-use crate::limits::{plan_size, weight};
 use sluice_protocol::{
     ContentHash, DataFile, DeclaredCopies, FileKind, Location, PlainFile, Unproved,
 };
@@ -367,7 +367,7 @@ impl crate::Entry {
         &mut Arc::make_mut(&mut self.dataset).files
     }
 
-    /// Whether two of its files may be [duplicates](crate::duplicates).
+    /// Whether two of its files may be [duplicates](crate::datasets::duplicates).
     pub fn may_have_duplicates(&self) -> bool {
         self.totals().doubtful > 0 || self.places().repeats > 0
     }

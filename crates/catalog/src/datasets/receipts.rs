@@ -12,7 +12,7 @@
 //! When a token's record is pushed out, eight bytes of its hash stay, so that its repeat is refused. Only
 //! the leader looks at those, before it proposes.
 
-use super::{Change, DatasetEdit, Entry, MetaState, dataset_identity, hash_of};
+use crate::{Change, DatasetEdit, Entry, MetaState, dataset_identity, hash_of};
 use serde::{Deserialize, Serialize};
 use sluice_protocol::*;
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
@@ -54,13 +54,13 @@ impl Change {
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Receipts {
     /// The commands that have taken effect, each with the job that it was about.
-    pub(super) commands: Ledger<(Nonce, Option<JobId>)>,
+    pub(crate) commands: Ledger<(Nonce, Option<JobId>)>,
     /// The hashes of the tokens of jobs. They outlast the jobs' records.
-    pub(super) jobs: Ledger<(ContentHash, JobId)>,
+    pub(crate) jobs: Ledger<(ContentHash, JobId)>,
     /// These outlast their data sets, and are kept under the data sets' owners.
-    pub(super) edits: Ledger<MadeEdit>,
+    pub(crate) edits: Ledger<MadeEdit>,
     /// For each data set that is gone, the hash of its name and of the token that made it.
-    pub(super) removed: Ledger<ContentId>,
+    pub(crate) removed: Ledger<ContentId>,
 }
 
 /// An edit as it was asked for.
@@ -93,15 +93,15 @@ fn mark(name: &str, bytes: u64, hash: Option<ContentHash>, copy: &PlainFile) -> 
 /// The latest records of each user. Room is made at the cost of the user who has most, so a flood
 /// of requests pushes out only its own kind.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-pub(super) struct Ledger<T> {
-    pub(super) users: BTreeMap<String, Account<T>>,
-    pub(super) weight: u64,
+pub(crate) struct Ledger<T> {
+    pub(crate) users: BTreeMap<String, Account<T>>,
+    pub(crate) weight: u64,
     /// For each user, the tokens whose records have been pushed out.
-    pub(super) spent: BTreeMap<String, BTreeSet<ContentId>>,
+    pub(crate) spent: BTreeMap<String, BTreeSet<ContentId>>,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-pub(super) struct Account<T> {
+pub(crate) struct Account<T> {
     /// Each with its weight, the oldest first.
     records: VecDeque<(u64, T)>,
     weight: u64,
@@ -211,8 +211,8 @@ impl Receipts {
     }
 
     /// Keeps the token of a data set that is gone. An attachment is rightly uploaded again when a job needs it.
-    pub(super) fn retire_token(&mut self, Entry { dataset, owner, origin, .. }: &Entry) {
-        if let super::Origin::Client { token } = origin
+    pub(crate) fn retire_token(&mut self, Entry { dataset, owner, origin, .. }: &Entry) {
+        if let crate::Origin::Client { token } = origin
             && !token.is_empty()
             && !Attachment::is_dataset(&dataset.name)
         {
@@ -244,10 +244,10 @@ impl Receipts {
 #[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Making {
     /// The command that made it, if that is known.
-    pub(super) nonce: Option<Nonce>,
+    pub(crate) nonce: Option<Nonce>,
     /// The identity of the files that it had then. A lazy adoption has none then, so its first edit
     /// puts their [`stamps`] here.
-    pub(super) files: ContentHash,
+    pub(crate) files: ContentHash,
 }
 
 /// Stands for copies as a lazy listing finds them, given their files' names and lengths.
@@ -259,8 +259,8 @@ pub fn stamps<'a>(copies: impl Iterator<Item = (&'a String, u64, &'a PlainFile)>
 impl Entry {
     /// Notes what a lazy adoption has found, or what a data set without a `Making` has, before an edit changes that.
     /// Returns whether this is the first edit since a lazy adoption.
-    pub(super) fn note_first_files(&mut self) -> bool {
-        let none = super::identity(std::iter::empty());
+    pub(crate) fn note_first_files(&mut self) -> bool {
+        let none = crate::identity(std::iter::empty());
         if self.making.is_none() && self.edits() == 0 {
             // Only a lazy adoption has an identity that does not follow from its files.
             let is_lazy = self.identity != dataset_identity(&self.dataset);
@@ -281,7 +281,7 @@ impl Entry {
 
     /// Tells it from any earlier or later data set of its name. An edit does not change it.
     pub fn id(&self) -> String {
-        let token = if let super::Origin::Client { token } = &self.origin { token } else { "" };
+        let token = if let crate::Origin::Client { token } = &self.origin { token } else { "" };
         let nonce = self.making.and_then(|making| making.nonce);
         let made = (&self.dataset.name, &self.owner, token, nonce);
         format!("{:016x}", hash_of(&made).id().0)
@@ -314,7 +314,7 @@ impl MetaState {
         }
     }
 
-    pub(super) fn apply_requested(&mut self, requested: &Requested) {
+    pub(crate) fn apply_requested(&mut self, requested: &Requested) {
         if self.check_requested(requested).is_err() {
             return;
         }
@@ -437,7 +437,7 @@ fn an_upload_of_version_4_is_known_by_its_first_files_after_edits() {
             copies: Copies::Exactly(2),
         }
     };
-    let (owner, absences) = (String::from("ada"), super::Absences::new());
+    let (owner, absences) = (String::from("ada"), crate::Absences::new());
     let upload = |names| Change::Add {
         dataset: files(names).into(),
         owner: owner.clone(),
@@ -468,7 +468,7 @@ fn an_upload_of_version_4_is_known_by_its_first_files_after_edits() {
     let adopted = Location::Adopted(vec![("w".into(), copy.clone())]);
     let dataset =
         Dataset { files: vec![DataFile::new(name.clone(), 9, None, adopted)], ..files(&[]) };
-    let entry = Entry::new(dataset.into(), &owner, super::Origin::Client { token: "lazy".into() });
+    let entry = Entry::new(dataset.into(), &owner, crate::Origin::Client { token: "lazy".into() });
     let mut lazy = Entry { identity: ContentHash::default(), ..entry };
     lazy.note_first_files();
     assert_eq!(lazy.first_files(), stamps([(&name, 9, &copy)].into_iter()));

@@ -1,13 +1,13 @@
 //! Attachments in the catalog. Each is a hidden data set of one file, so it is on two machines and
 //! is repaired like any other, and only its name enters the log.
 
-use super::{MetaState, Origin, output_name};
+use crate::{MetaState, Origin, output_name};
 use sluice_protocol::*;
 use std::collections::BTreeMap;
 
 impl MetaState {
     /// The block that holds an attachment, if it was uploaded as one.
-    pub(super) fn attachment_block(&self, attachment: &Attachment) -> Result<&Block, Refusal> {
+    pub(crate) fn attachment_block(&self, attachment: &Attachment) -> Result<&Block, Refusal> {
         let Attachment { name, dataset, .. } = attachment;
         if !Attachment::is_dataset(dataset) || !self.datasets.contains_key(dataset) {
             let reason = format!("the attachment `{name}` is not stored; submit again");
@@ -34,7 +34,7 @@ impl MetaState {
     /// were uploaded for its token, so their blobs are deleted when they expire, however old they are.
     /// A cohort store that has taken them over only puts that off.
     /// The wish does not cover on-demand files, which the jobs of a lost history may share.
-    pub(super) fn remove_with_attachments(&mut self, name: &str) {
+    pub(crate) fn remove_with_attachments(&mut self, name: &str) {
         let attachments = match self.datasets.get(name).map(|entry| &entry.origin) {
             Some(Origin::Job { program, .. }) => program.attachments.clone(),
             _ => Vec::new(),
@@ -62,7 +62,7 @@ impl MetaState {
 
     /// The data sets of the attachments that an unfinished job or a kept output needs, or a cohort
     /// store, each with words for one of those.
-    pub(super) fn attachments_in_use(&self) -> BTreeMap<&str, String> {
+    pub(crate) fn attachments_in_use(&self) -> BTreeMap<&str, String> {
         let mut used = BTreeMap::new();
         for store in self.stores.values() {
             let names = store.spec.program.attached_datasets();

@@ -13,10 +13,10 @@ use std::collections::{BTreeMap, BTreeSet};
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct KnownWorkers {
-    pub(super) all: BTreeSet<String>,
-    pub(super) gone: BTreeSet<String>,
-    pub(super) storage: BTreeMap<String, Storage>,
-    pub(super) stated_size: Option<StatedSize>,
+    pub(crate) all: BTreeSet<String>,
+    pub(crate) gone: BTreeSet<String>,
+    pub(crate) storage: BTreeMap<String, Storage>,
+    pub(crate) stated_size: Option<StatedSize>,
 }
 
 /// Where a worker is. What it states is the whole machine's, so it also holds for neighbours that
@@ -47,12 +47,12 @@ pub enum RosterChange {
 }
 
 impl KnownWorkers {
-    pub(super) fn register(&mut self, name: &str) {
+    pub(crate) fn register(&mut self, name: &str) {
         self.all.insert(name.into());
         self.gone.remove(name);
     }
 
-    pub(super) fn note_gone(&mut self, names: &[String]) {
+    pub(crate) fn note_gone(&mut self, names: &[String]) {
         self.gone.extend(names.iter().filter(|name| self.all.contains(*name)).cloned());
     }
 
@@ -61,11 +61,11 @@ impl KnownWorkers {
     }
 
     /// The log has lost this worker's first joining.
-    pub(super) fn recall(&mut self, name: &str) {
+    pub(crate) fn recall(&mut self, name: &str) {
         self.all.insert(name.into());
     }
 
-    pub(super) fn apply(&mut self, change: &RosterChange) {
+    pub(crate) fn apply(&mut self, change: &RosterChange) {
         match change {
             RosterChange::Storage(name, storage) if self.all.contains(name) => {
                 self.storage.insert(name.clone(), storage.clone());

@@ -3,8 +3,8 @@
 //! An output holds the person if its job has read one of the person's lanes. The catalog does not have an output's
 //! labels, which may be 250,000. Where a job's lanes do not tell all, a client reads those from the output itself.
 
-use crate::access::Caller;
 use crate::persons::Held;
+use crate::rights::access::Caller;
 use crate::{Entry, JobRecord, MetaState, Origin, dataset_names, output_name};
 use sluice_protocol::{
     Action, Descendant, Descendants, FilePage, Header, Input, Resource, name_hash,

@@ -10,9 +10,9 @@
 //! but cannot commit before the seal says that no file is missing. Each copy is
 //! [unproved](Unproved) until it has been hashed.
 
-use super::files::reject_copy;
-use super::limits::{MAX_LAZY_FILES, MAX_NOTED_DIFFERENCES, MAX_REMEMBERED_READERS};
-use super::{Change, Entry, MetaState, Origin, dataset_names, hash_of};
+use crate::bounds::limits::{MAX_LAZY_FILES, MAX_NOTED_DIFFERENCES, MAX_REMEMBERED_READERS};
+use crate::files::reject_copy;
+use crate::{Change, Entry, MetaState, Origin, dataset_names, hash_of};
 use serde::{Deserialize, Serialize};
 use sluice_protocol::*;
 use std::collections::{BTreeMap, BTreeSet};
@@ -97,7 +97,7 @@ impl Entry {
 
     /// An edit is about to take out the files in these places. A worker that answers only later may have
     /// them as they were, so it is asked only about the others.
-    pub(super) fn narrow_adoption(&mut self, places: impl Iterator<Item = usize>) {
+    pub(crate) fn narrow_adoption(&mut self, places: impl Iterator<Item = usize>) {
         let (Some(adoption), files) = (&mut self.adoption, &self.dataset.files) else { return };
         let unedited = Edited { identity: self.identity, files: files.len() };
         let edited = adoption.edited.get_or_insert(unedited);
@@ -136,7 +136,7 @@ impl Entry {
     }
 
     /// How many of its files are those of its lazy adoption. They come first.
-    pub(super) fn lazily_adopted(&self) -> usize {
+    pub(crate) fn lazily_adopted(&self) -> usize {
         let edited = self.adoption.as_ref().and_then(|adoption| adoption.edited);
         edited.map_or(self.dataset.files.len(), |edited| edited.files)
     }
@@ -236,7 +236,7 @@ pub fn was_listed_by(file: &DataFile, worker: &String, copy: &PlainFile) -> bool
 }
 
 impl MetaState {
-    pub(super) fn check_step(&self, step: &AdoptionStep) -> Result<(), Refusal> {
+    pub(crate) fn check_step(&self, step: &AdoptionStep) -> Result<(), Refusal> {
         let AdoptionStep::Begin { name, owner, token, adoption } = step else { return Ok(()) };
         let Some(entry) = self.added_by(name, token)? else {
             return self.receipts.check_new_dataset((name, owner), token, true);
@@ -254,7 +254,7 @@ impl MetaState {
         let entry = Entry::new(dataset.into(), owner, Origin::Client { token: token.into() });
         // Its content is not known, so no job of an earlier data set may pass for one of its.
         let LazyAdoption { folder, options, .. } = adoption;
-        let options = crate::request_hashes::adopt_options(options);
+        let options = crate::bounds::request_hashes::adopt_options(options);
         let identity = hash_of(&(name, owner, token, folder, options, self.last_job));
         let absent =
             Some(Absent::from_roll_call(&adoption.options.roll_call)).filter(|all| !all.is_empty());
@@ -284,7 +284,7 @@ impl MetaState {
         }
     }
 
-    pub(super) fn take_step(&mut self, step: &AdoptionStep) {
+    pub(crate) fn take_step(&mut self, step: &AdoptionStep) {
         match step {
             AdoptionStep::Begin { name, owner, token, adoption } => {
                 self.add(self.begun(name, owner, token, adoption))
@@ -353,7 +353,7 @@ impl MetaState {
     }
 
     /// A night has committed. Its store does not say from which copies it was filled.
-    pub(super) fn note_night(&mut self, job: JobId, name: &str) {
+    pub(crate) fn note_night(&mut self, job: JobId, name: &str) {
         let entry = self.datasets.get(name).filter(|entry| entry.is_in_doubt());
         if let Some((entry, record)) = entry.zip(self.jobs.get_mut(&job)) {
             let (marks, mark) = (&mut record.fingerprint.datasets, entry.mark_for_readers());
@@ -363,7 +363,7 @@ impl MetaState {
 
     /// Tells the committed readers of a data set which of their files have copies that differ, and
     /// forgets the readers of files that can no longer turn out to have any.
-    pub(super) fn review_readers(&mut self, name: &str) {
+    pub(crate) fn review_readers(&mut self, name: &str) {
         let Some(entry) = self.datasets.get_mut(name) else { return };
         let has_needless_readers = |file: &DataFile| {
             !file.unproved.readers.is_empty()

@@ -2,15 +2,11 @@
 //!
 //! The checks go over the whole state, so only tests run them. The model test does so after each step.
 
+use crate::bounds::require;
 use crate::cohort::Store;
 use crate::{MetaState, output_name};
 use sluice_protocol::{JobState, Members};
 use std::collections::BTreeSet;
-
-/// Fails with the `invariant`, unless it `holds`.
-pub(crate) fn require(holds: bool, invariant: &str) -> Result<(), String> {
-    if holds { Ok(()) } else { Err(format!("it is no longer true that {invariant}")) }
-}
 
 impl MetaState {
     /// Names an invariant that is broken, if there is one.

@@ -11,7 +11,7 @@
 //! owner's older withdrawals were summed up, all of her shares go. Workers are believed, as they are
 //! about all else. They can only take rights away.
 
-use super::{Change, MetaState, Place};
+use crate::{Change, MetaState, Place};
 use serde::{Deserialize, Serialize};
 use sluice_protocol::{
     Credential, Fact, Input, JobId, Memo, Revocation, RevokedHolder, Right, Role, Sharing,
@@ -21,20 +21,20 @@ use std::collections::{BTreeMap, BTreeSet};
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Memos {
     pub seen: Seen,
-    pub(super) latest: Vec<Memo>,
-    pub(super) doubt: Option<Doubt>,
+    pub(crate) latest: Vec<Memo>,
+    pub(crate) doubt: Option<Doubt>,
     /// The withdrawals and readmissions that have been recalled during the doubt. They wait for its end, since a
     /// worker that was away may know of a withdrawal, and not that it was undone.
-    pub(super) waiting: Vec<Memo>,
-    pub(super) witnesses: crate::witnesses::Witnesses,
+    pub(crate) waiting: Vec<Memo>,
+    pub(crate) witnesses: crate::rights::witnesses::Witnesses,
     /// The jobs over files' paths that were unfinished when a label was withdrawn.
-    pub(super) path_readers: BTreeSet<JobId>,
+    pub(crate) path_readers: BTreeSet<JobId>,
     /// The unfinished jobs of users who have been revoked.
     pub dismissed_jobs: BTreeSet<JobId>,
     /// The workers that have entered or left service, in order, until [enough](MetaState::half_that_lacks) have stored that.
-    pub roster_changes: Vec<(String, crate::witnesses::RosterStep)>,
+    pub roster_changes: Vec<(String, crate::rights::witnesses::RosterStep)>,
     /// The drained workers that were gone when the last one left service. They do not count even if all are drained.
-    pub(super) retired: BTreeSet<String>,
+    pub(crate) retired: BTreeSet<String>,
 }
 
 /// Why the log may lack a withdrawal that the workers have yet to show.
@@ -48,7 +48,7 @@ pub enum Doubt {
 
 /// The highest number in each epoch.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
-pub struct Seen(pub(super) BTreeMap<u64, u64>);
+pub struct Seen(pub(crate) BTreeMap<u64, u64>);
 
 impl Seen {
     fn lacks(&self, Memo { id: (epoch, number), .. }: &Memo) -> bool {
@@ -81,7 +81,7 @@ impl Memos {
     }
 
     /// The recalled ones whose withdrawals are made again with this change.
-    pub(super) fn due_with(&self, change: &Change) -> Vec<Memo> {
+    pub(crate) fn due_with(&self, change: &Change) -> Vec<Memo> {
         match change {
             Change::Recall(held) if self.doubt.is_none() => self.forgotten(held),
             Change::RightsChecked(()) => self.waiting.clone(),
@@ -146,7 +146,7 @@ impl MetaState {
         serials.chain(holders.cloned().map(Revocation::Holder)).collect()
     }
 
-    pub(super) fn revoke(&mut self, all: &[Credential], holder: &Option<RevokedHolder>) {
+    pub(crate) fn revoke(&mut self, all: &[Credential], holder: &Option<RevokedHolder>) {
         self.revoked.extend(all.iter().map(|credential| (credential.serial, credential.role)));
         self.revoked_holders.extend(holder.clone());
         let rights =
@@ -155,17 +155,18 @@ impl MetaState {
     }
 
     /// Dooms a user's unfinished jobs up to this one.
-    pub(super) fn dismiss_jobs(&mut self, user: &str, role: Role, last: JobId) {
+    pub(crate) fn dismiss_jobs(&mut self, user: &str, role: Role, last: JobId) {
         let earlier = std::mem::take(&mut self.memos.dismissed_jobs);
         let doomed = self.jobs.iter().filter(|(job, record)| {
-            let is_hers = **job <= last && crate::access::submitter(&record.spec) == (user, role);
+            let is_hers =
+                **job <= last && crate::rights::access::submitter(&record.spec) == (user, role);
             record.end.is_none() && (is_hers || earlier.contains(job))
         });
         self.memos.dismissed_jobs = doomed.map(|(job, _)| *job).collect();
     }
 
     /// A folder is unshared together with those below it.
-    pub(super) fn unshare(&mut self, sharing @ Sharing { resource, with }: &Sharing) {
+    pub(crate) fn unshare(&mut self, sharing @ Sharing { resource, with }: &Sharing) {
         self.unshare_one(sharing);
         let shared = self.access.iter().map(|(other, _)| other);
         for resource in Vec::from_iter(shared.filter(|other| resource.covers(other)).cloned()) {
@@ -183,7 +184,7 @@ impl MetaState {
         self.access.unshare(sharing);
     }
 
-    pub(super) fn remember(&mut self, facts: impl IntoIterator<Item = Fact>) {
+    pub(crate) fn remember(&mut self, facts: impl IntoIterator<Item = Fact>) {
         let facts = Vec::from_iter(facts);
         self.note_path_readers(&facts);
         let Memos { seen, latest, .. } = &mut self.memos;
@@ -203,7 +204,7 @@ impl MetaState {
         }
     }
 
-    pub(super) fn note_ended_path_readers(&mut self) {
+    pub(crate) fn note_ended_path_readers(&mut self) {
         let before = self.memos.path_readers.len();
         let runs = |job: &JobId| self.jobs.get(job).is_some_and(|record| record.end.is_none());
         self.memos.path_readers.retain(runs);
@@ -212,7 +213,7 @@ impl MetaState {
         }
     }
 
-    pub(super) fn set_place(&mut self, worker: &str, place: &Option<Place>) {
+    pub(crate) fn set_place(&mut self, worker: &str, place: &Option<Place>) {
         let before = match place {
             Some(place) => self.places.insert(worker.into(), place.clone()),
             None => self.places.remove(worker),
@@ -225,14 +226,14 @@ impl MetaState {
     }
 
     /// Follows a worker that is off the roster. If it comes back, that is news again.
-    pub(super) fn forget_worker(&mut self, worker: &str) {
+    pub(crate) fn forget_worker(&mut self, worker: &str) {
         self.places.remove(worker);
         self.memos.retired.remove(worker);
         let joined = Fact::OnRoster(worker.into());
         self.memos.latest.retain(|memo| memo.fact != joined);
     }
 
-    pub(super) fn recall(&mut self, held: &[Memo]) {
+    pub(crate) fn recall(&mut self, held: &[Memo]) {
         let forgotten = self.memos.forgotten(held);
         self.note_path_readers(forgotten.iter().map(|memo| &memo.fact));
         if forgotten.iter().any(|memo| memo.fact == Fact::Version) {

@@ -11,7 +11,7 @@
 //! before it had that hash is checked by the worker that has kept it, and
 //! [a base with such counts](crate::Provenance::is_unchecked) is retired.
 
-use super::MetaState;
+use crate::MetaState;
 use serde::{Deserialize, Serialize};
 use sluice_protocol::{DataFile, FileKey, JobId, Reread};
 use std::collections::BTreeMap;
@@ -66,7 +66,7 @@ impl MetaState {
         Reread { newest: job, by: job }
     }
 
-    pub(super) fn note_reread(&mut self, FilesReread { job, analyst, files }: &FilesReread) {
+    pub(crate) fn note_reread(&mut self, FilesReread { job, analyst, files }: &FilesReread) {
         let reread = Reread { newest: JobId(self.last_job), by: *job };
         let user =
             self.rereads.0.entry(analyst.as_deref().unwrap_or(OPERATORS).into()).or_default();

@@ -3,9 +3,9 @@
 //! A version of the same cohort store is compared by its members, and one of another store by its ledger. An ordinary output is compared by its
 //! [provenance](crate::Provenance), from which each label gets the digest that a store would give her.
 
-use crate::access::Caller;
-use crate::bases::FileKeys;
 use crate::cohort::{MemberKey, Version, cohort_of};
+use crate::files::FileKeys;
+use crate::rights::access::Caller;
 use crate::{MetaState, Provenance, hash_of};
 use sluice_protocol::{
     Action, BasePart, Baseline, CohortUse, ContentHash, DataFile, FileKey, Input, JobId, JobSpec,

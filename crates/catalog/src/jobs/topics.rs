@@ -6,8 +6,8 @@
 //! An ordinary output has only its rows. But a cohort store is filled after its job, and the head that this
 //! leaves is the output's *twin*: it has the same rows, and the records too.
 
-use crate::access::Caller;
 use crate::cohort::{Store, Version, may_write};
+use crate::rights::access::Caller;
 use crate::{Entry, MetaState, Origin, output_name};
 use serde::{Deserialize, Serialize};
 use sluice_protocol::{

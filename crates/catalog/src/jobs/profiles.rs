@@ -25,7 +25,7 @@ impl Profiles {
         self.0.get(&key(spec)).or_else(of_operators).map_or(&[], Vec::as_slice)
     }
 
-    pub(super) fn add(&mut self, spec: &JobSpec, profile: Arc<Profile>) {
+    pub(crate) fn add(&mut self, spec: &JobSpec, profile: Arc<Profile>) {
         sluice_plan::remember(self.0.entry(key(spec)).or_default(), profile);
     }
 }

@@ -8,10 +8,11 @@
 //! new ones only if those date from before a cold start and seem to be gone. Nobody has removed them,
 //! and a backup may know where they are, so they are then only set aside.
 
-use super::consent::ConsentChange;
-use super::file_index::take_out;
-use super::limits::{MAX_DATASET_ITEMS, MAX_REMEMBERED_DROPS, MAX_REMEMBERED_EDITS};
-use super::{Absences, Entry, MetaState, Origin, blocks, dataset_identity, hash_of};
+use crate::bounds::limits::{MAX_DATASET_ITEMS, MAX_REMEMBERED_DROPS, MAX_REMEMBERED_EDITS};
+use crate::datasets::consent::ConsentChange;
+use crate::files::file_index::take_out;
+use crate::files::toggle;
+use crate::{Absences, Entry, MetaState, Origin, blocks, dataset_identity, hash_of};
 use serde::{Deserialize, Serialize};
 use sluice_protocol::*;
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
@@ -43,22 +44,22 @@ pub struct DatasetEdit {
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct History {
     /// The hashes of the token and of the request of each of the latest.
-    pub(super) made: VecDeque<(ContentHash, ContentHash)>,
-    pub(super) undo: VecDeque<Undo>,
+    pub(crate) made: VecDeque<(ContentHash, ContentHash)>,
+    pub(crate) undo: VecDeque<Undo>,
     /// The [`name_hash`] of each [tail](tails) of the names of the files that were dropped. The names
     /// themselves are not kept, since a file may be dropped for privacy.
-    pub(super) dropped: VecDeque<u64>,
+    pub(crate) dropped: VecDeque<u64>,
 }
 
 /// An edit takes some files out of the list, and appends the new ones.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Undo {
     /// The last job that was accepted before it.
-    pub(super) last_job: JobId,
+    pub(crate) last_job: JobId,
     /// With their places in the list, in ascending order.
-    pub(super) removed: Vec<(usize, DataFile)>,
-    pub(super) added: usize,
-    pub(super) absences: Absences,
+    pub(crate) removed: Vec<(usize, DataFile)>,
+    pub(crate) added: usize,
+    pub(crate) absences: Absences,
 }
 
 impl Undo {
@@ -91,7 +92,7 @@ impl Entry {
         self.dataset.copies
     }
 
-    pub(super) fn kept_files_mut(&mut self) -> impl Iterator<Item = &mut DataFile> {
+    pub(crate) fn kept_files_mut(&mut self) -> impl Iterator<Item = &mut DataFile> {
         self.index = Default::default();
         let retired = self.history.undo.iter_mut().flat_map(|undo| &mut undo.removed);
         Arc::make_mut(&mut self.dataset).files.iter_mut().chain(retired.map(|(_, file)| file))
@@ -177,7 +178,7 @@ impl Entry {
     }
 
     /// The files that it has lost since this unfinished job was accepted, and those that it has gained.
-    pub(super) fn edited_since(&self, job: Option<JobId>) -> (Vec<&DataFile>, &[DataFile]) {
+    pub(crate) fn edited_since(&self, job: Option<JobId>) -> (Vec<&DataFile>, &[DataFile]) {
         let later =
             self.history.undo.iter().filter(|undo| job.is_some_and(|job| job <= undo.last_job));
         let before = |count, undo: &Undo| count - undo.added + undo.removed.len();
@@ -192,7 +193,7 @@ impl Entry {
     }
 
     /// What the latest edit took out of which places, and how many files it appended.
-    pub(super) fn latest_edit(&self) -> Option<(&[(usize, DataFile)], usize)> {
+    pub(crate) fn latest_edit(&self) -> Option<(&[(usize, DataFile)], usize)> {
         self.history.undo.back().map(|undo| (&undo.removed[..], undo.added))
     }
 
@@ -265,12 +266,6 @@ impl Entry {
     }
 }
 
-/// The identity of a data set that has gained or lost this file. An edit that undoes another restores it.
-pub(crate) fn toggle(identity: ContentHash, file: &DataFile) -> ContentHash {
-    let of_file = hash_of(&(&file.name, file.labels.countable(file.identity())));
-    ContentHash(std::array::from_fn(|at| identity.0[at] ^ of_file.0[at]))
-}
-
 impl DatasetEdit {
     fn displaced(&self, entry: &Entry) -> Result<BTreeSet<&String>, Refusal> {
         let present = entry.files_named(self.added.files.iter().map(|file| &file.name));
@@ -320,7 +315,7 @@ impl MetaState {
 
     /// An edit without the adopted files that would take the place of equal uploaded ones. Those stay
     /// as they are, since only they are replicated and repaired. Nor does it bring back what was withdrawn.
-    pub(super) fn sparing_uploads(&self, edit: &DatasetEdit) -> Result<DatasetEdit, Refusal> {
+    pub(crate) fn sparing_uploads(&self, edit: &DatasetEdit) -> Result<DatasetEdit, Refusal> {
         let Dataset { name, files: added, .. } = &edit.added;
         if self.has_had(name, &edit.token, edit.request)? {
             return Ok(edit.clone());
@@ -346,7 +341,7 @@ impl MetaState {
         Ok(sparing)
     }
 
-    pub(super) fn check_edit(&self, edit: &DatasetEdit) -> Result<(), Refusal> {
+    pub(crate) fn check_edit(&self, edit: &DatasetEdit) -> Result<(), Refusal> {
         let Dataset { name, files: added, copies } = &edit.added;
         let entry = self.editable(name)?;
         if entry.owner != edit.owner || entry.dataset.copies != *copies {
@@ -374,7 +369,7 @@ impl MetaState {
     }
 
     /// Makes an edit that has passed its check, unless it is a repeat.
-    pub(super) fn edit(&mut self, edit: &DatasetEdit) {
+    pub(crate) fn edit(&mut self, edit: &DatasetEdit) {
         let Dataset { name, files: added, .. } = &edit.added;
         let Some(entry) = self.datasets.get_mut(name) else { return };
         let (Ok(false), Ok(displaced)) =
@@ -419,7 +414,7 @@ impl MetaState {
     }
 
     /// Lets go of the versions of a data set that are older than its oldest unfinished reader.
-    pub(super) fn forget_old_versions(&mut self, name: &str) {
+    pub(crate) fn forget_old_versions(&mut self, name: &str) {
         if self.datasets.get(name).is_none_or(|entry| entry.history.undo.is_empty()) {
             return;
         }

@@ -4,7 +4,7 @@
 //! absent worker answers when it is back. A copy is taken only if it has the hash of the file that then has its
 //! name, and is otherwise noted as left out. So a search never changes what a data set holds, however late it ends.
 
-use crate::file_index::name_key;
+use crate::files::file_index::name_key;
 use crate::files::reject_copy;
 use crate::{Entry, MetaState};
 use serde::{Deserialize, Serialize};
@@ -162,7 +162,7 @@ fn may_gain_copy(file: &DataFile, search: &CopySearch, worker: &str) -> bool {
 }
 
 impl MetaState {
-    pub(super) fn take_search_step(&mut self, dataset: &str, step: &SearchStep) {
+    pub(crate) fn take_search_step(&mut self, dataset: &str, step: &SearchStep) {
         let Some(entry) = self.datasets.get_mut(dataset) else { return };
         match step {
             SearchStep::Differs { file, copy } => entry.distrust(file, copy),
@@ -209,7 +209,7 @@ impl MetaState {
     }
 
     /// A worker is about to be registered.
-    pub(super) fn seek_on_newcomer(&mut self, worker: &String) {
+    pub(crate) fn seek_on_newcomer(&mut self, worker: &String) {
         let entries = self.datasets.values_mut().filter(|_| !self.workers.contains(worker));
         for search in
             entries.flat_map(|entry| &mut entry.searches).filter(|search| search.vacancies > 0)

@@ -2,7 +2,7 @@
 //!
 //! That is fixed when the doubt arises. Neither a further restart nor a drain makes a worker's word count for more.
 
-use super::MetaState;
+use crate::MetaState;
 use serde::{Deserialize, Serialize};
 use sluice_protocol::Fact;
 use std::collections::{BTreeMap, BTreeSet};
@@ -142,7 +142,7 @@ impl MetaState {
     }
 
     /// Makes a change that may take a worker into service, or out of it.
-    pub(super) fn change_service(&mut self, worker: &str, change: impl FnOnce(&mut MetaState)) {
+    pub(crate) fn change_service(&mut self, worker: &str, change: impl FnOnce(&mut MetaState)) {
         let (was_in, is_new) = (self.is_in_service(worker), !self.workers.contains(worker));
         change(self);
         if self.is_in_service(worker) == was_in {
@@ -173,7 +173,7 @@ impl MetaState {
         self.remember(new.into_iter().map(Fact::Retired));
     }
 
-    pub(super) fn note_joining(&mut self, worker: &str) {
+    pub(crate) fn note_joining(&mut self, worker: &str) {
         self.memos.roster_changes.push((worker.into(), RosterStep::Joined));
     }
 
@@ -188,14 +188,14 @@ impl MetaState {
     }
 
     /// A lost drain is not made again. It only tells whom to wait for.
-    pub(super) fn recall_service(&mut self, worker: String, is_in: bool) {
+    pub(crate) fn recall_service(&mut self, worker: String, is_in: bool) {
         if self.memos.doubt.is_some() {
             self.memos.witnesses.recalled.insert(worker, is_in);
         }
     }
 
     /// Follows the end of the doubt. To the workers, the lost history's roster changes into this one's.
-    pub(super) fn dismiss_witnesses(&mut self) {
+    pub(crate) fn dismiss_witnesses(&mut self) {
         for (worker, was_in) in std::mem::take(&mut self.memos.witnesses).recalled {
             if self.is_in_service(&worker) != was_in {
                 self.note_service(worker, !was_in);
@@ -215,12 +215,12 @@ impl MetaState {
     }
 
     /// Follows a cold start.
-    pub(super) fn call_witnesses(&mut self) {
+    pub(crate) fn call_witnesses(&mut self) {
         self.memos.witnesses.counted = self.witnesses().cloned().collect();
         self.memos.witnesses.epochs.insert(self.id_offset);
     }
 
-    pub(super) fn note_drained_witness(&mut self, worker: &str, is_draining: bool) {
+    pub(crate) fn note_drained_witness(&mut self, worker: &str, is_draining: bool) {
         match is_draining && self.memos.doubt.is_some() {
             true => self.memos.witnesses.given_up.insert(worker.into()),
             false => self.memos.witnesses.given_up.remove(worker),

@@ -4,9 +4,10 @@
 //! the same files. A label, such as a sample's name, is *settled* if exactly the same files have it
 //! now as then. Only a user's own outputs serve, since a series is what its client says it is.
 
-use super::limits::size_of;
-use super::{Entry, MetaState, hash_of, output_name};
+use crate::bounds::limits::size_of;
 use crate::cohort::cohort_of;
+use crate::files::{FileKeys, KeyedFile};
+use crate::{Entry, MetaState, hash_of, output_name};
 use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
 use sluice_protocol::*;
@@ -49,36 +50,6 @@ pub(crate) struct LabelledFile {
     key: ContentHash,
     bytes: u64,
     labelling: Labelling,
-}
-
-/// The keys by which a job's files are recognized. A file's name counts, since it can give a label.
-pub struct FileKeys(Vec<KeyedFile>);
-
-struct KeyedFile {
-    /// The key of the content that the job reads.
-    key: ContentHash,
-    /// All that an earlier job may have called that content.
-    known_as: Vec<ContentHash>,
-    bytes: u64,
-    reread: Reread,
-}
-
-impl FileKeys {
-    /// Those of some files. Each comes with the keys under which runs of the content that is read
-    /// would be kept, the present one first, so a base tells apart all that kept runs do.
-    pub fn of<'a>(
-        files: impl IntoIterator<Item = (&'a DataFile, Vec<FileKey>, Reread)>,
-    ) -> FileKeys {
-        let keyed = |(file, keys, reread): (&DataFile, Vec<FileKey>, Reread)| {
-            let known_as = Vec::from_iter(keys.iter().map(|key| hash_of(&(&file.name, key))));
-            KeyedFile { key: known_as[0], known_as, bytes: file.bytes, reread }
-        };
-        FileKeys(files.into_iter().map(keyed).collect())
-    }
-
-    pub fn bytes(&self) -> u64 {
-        self.0.iter().map(|file| file.bytes).fold(0, u64::saturating_add)
-    }
 }
 
 /// How a job's files compare with those of its base.
@@ -210,7 +181,7 @@ impl MetaState {
     }
 
     /// Keeps a user's provenances within their limit.
-    pub(super) fn forget_old_provenances(&mut self, user: &str) {
+    pub(crate) fn forget_old_provenances(&mut self, user: &str) {
         let mut bytes = 0;
         let surplus = self.bases_of(user).skip_while(|(_, provenance)| {
             bytes += size_of(provenance);

@@ -1,6 +1,6 @@
 //! Which files the cluster reads where they lie, so that `--overwrite` can spare them.
 
-use crate::file_index::folder_of;
+use crate::files::file_index::folder_of;
 use crate::{Entry, MetaState, output_name};
 use rustc_hash::FxHashSet;
 use sluice_protocol::{
@@ -147,7 +147,7 @@ impl Entry {
 }
 
 /// What a job keeps of its inputs when it is committed.
-pub(super) fn to_remember(inputs: &[Input]) -> Vec<String> {
+pub(crate) fn to_remember(inputs: &[Input]) -> Vec<String> {
     some_of(shared(inputs).map(|(_, file)| file.path.as_str()), REMEMBERED_BYTES)
 }
 

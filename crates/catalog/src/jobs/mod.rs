@@ -1,0 +1,9 @@
+//! What is kept of jobs and their outputs, for the jobs and the questions that follow.
+
+pub mod baseline;
+pub mod bases;
+pub mod checkpoint;
+pub(crate) mod deliveries;
+pub(crate) mod profiles;
+pub(crate) mod rereads;
+pub(crate) mod topics;

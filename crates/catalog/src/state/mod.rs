@@ -1,0 +1,4 @@
+//! The catalog as a whole: applying a change, backups, and what always holds.
+
+pub mod backup;
+pub(crate) mod invariants;
