@@ -21,7 +21,7 @@ None of these lost data or changed a count. The first two were found on builds b
 |---|---|
 | `data ls --samples` went by the outputs' column names. It missed those that held a sample under another name, and did not warn. | Fixed. |
 | A withdrawal failed with "was edited meanwhile" if a night committed its sheet beside it. | Fixed: the client plans it again. |
-| A shared file is added after one of its samples was withdrawn. A repeated withdrawal, a relabel or a first sheet then marks the file, and the next changes list its other samples as `changed`. Version 7 did not, in the same script. | [Open](../docs/reference/known-issues.md#work-takes-longer-than-it-need), and the judge reports it. A member's identity is a stored hash of its file's marks and labels. Leaving the marks out could hide a true change. |
+| A shared file is added after one of its samples was withdrawn. A repeated withdrawal, a relabel or a first sheet then marks the file, and the next changes list its other samples as `changed`. Version 7 did not, in the same script. | Fixed: a lane that has been withheld ever since it came gets no mark. Documenting the change and excusing it in the judge was proposed, and refused. Letting a carved copy keep its original's identity was tried and did not help, since a night maps a carved file again. A file that came so before the upgrade, or by a lazy adoption, still gets its mark. |
 | The manual promised to refuse any withdrawal beside a file that no sheet has named yet. Sluice only warns, if neither that header nor any sheet gives cause for doubt. | The manual now states that rule, and the judge demands it exactly. |
 | A sample without files is not listed once no output has its name, though an output may have its reads. | The manual now says so. The catalog keeps only a hash of that name, on purpose. The judge demands that a withdrawal finds those outputs. |
 

@@ -632,7 +632,7 @@ fn a_revocation_outlasts_a_rollback_to_any_of_the_rosters_before_it() {
     assert!(retiring > 20 && served > 1000, "{retiring} {served}");
 }
 
-/// This is expected to fail: see the known issues.
+/// This is expected to fail: see the assumptions about rights.
 #[test]
 #[should_panic = "the revocation is undone"]
 fn a_revocation_outlasts_a_rollback_after_which_only_workers_return_that_were_given_up() {

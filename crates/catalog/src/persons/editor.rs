@@ -71,13 +71,19 @@ impl<'a> Editor<'a> {
     }
 
     pub fn change(&mut self, place: Place, change: impl FnOnce(&mut FileRecord, &mut Numbering)) {
-        let Persons { records, present, by_content, with_withdrawn, .. } = &mut *self.table;
+        let Persons { records, present, by_content, with_withdrawn, withdrawn, .. } =
+            &mut *self.table;
         let record = &mut records[place as usize];
         self.before.entry(place).or_insert_with(|| record.clone());
         if record.is_present {
             present.remove(&record.name);
         }
         change(record, self.numbering);
+        for lane in &mut record.lanes {
+            let is_still_so =
+                |name: &NameHash| withdrawn.contains(name) && lane.is_plainly_of(*name);
+            lane.came_withheld = lane.came_withheld.filter(is_still_so);
+        }
         present.extend(record.is_present.then_some((record.name, place)));
         by_content.extend(record.content.map(|content| (content, place)));
         set(with_withdrawn, place, record.has_withdrawn());

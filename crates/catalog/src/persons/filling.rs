@@ -157,6 +157,7 @@ impl<'a> Editor<'a> {
         let name = name_hash(&file.name);
         let known = self.table.known(file);
         let was_listed = matches!(known, Known::Own(_));
+        let is_new = matches!(known, Known::Not) && file.labels.withdrawn.is_empty();
         self.take_out(name);
         let place = match known {
             Known::Own(place) => place,
@@ -171,6 +172,10 @@ impl<'a> Editor<'a> {
             record.content = file.hash;
             record.is_present = true;
             record.take_header(Detail::of(&file.labels.header), &parts, numbering);
+            // The editor keeps this only for those who are withdrawn.
+            for lane in record.lanes.iter_mut().filter(|_| is_new) {
+                lane.came_withheld = lane.holder;
+            }
         });
         if was_unhashed && let Some(content) = file.hash {
             let others = match was_listed {

@@ -123,10 +123,11 @@ impl Persons {
         self.lanes_in(file).map(|lane| lane.id).collect()
     }
 
-    /// Those of them that its marks do not withhold.
+    /// Those of them that its marks do not withhold, less any that were withdrawn before they came.
     pub fn counted_lanes_of_file(&self, file: &DataFile) -> Lanes {
-        let counted =
-            self.lanes_in(file).filter(|lane| !file.labels.withdrawn.contains(&lane.mark));
+        let is_withheld =
+            |lane: &Lane| lane.needs_no_mark() || file.labels.withdrawn.contains(&lane.mark);
+        let counted = self.lanes_in(file).filter(|lane| !is_withheld(lane));
         counted.map(|lane| lane.id).collect()
     }
 

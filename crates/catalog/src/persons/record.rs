@@ -58,6 +58,9 @@ pub(super) struct Lane {
     pub mark: u64,
     /// The lanes that had its reads before they were split. Older jobs and blobs know it by those.
     pub within: Vec<LaneId>,
+    /// The person who was withdrawn already when it came, for as long as it has been withheld as theirs.
+    /// Nothing was ever made of it then, so its withdrawal needs no mark, and changes nobody else in its file.
+    pub came_withheld: Option<NameHash>,
 }
 
 /// Why a lane is taken for its holder's.
@@ -101,6 +104,7 @@ impl Lane {
             is_withdrawn: false,
             mark,
             within: Vec::new(),
+            came_withheld: None,
         }
     }
 
@@ -129,6 +133,16 @@ impl Lane {
     pub fn withdraw_as(&mut self, holder: NameHash) {
         self.give_to(holder);
         self.is_withdrawn = true;
+    }
+
+    /// Whether it is withdrawn, and was never counted.
+    pub fn needs_no_mark(&self) -> bool {
+        self.is_withdrawn && self.came_withheld.is_some()
+    }
+
+    /// Whether a job that reads it leaves it out as this person's.
+    pub fn is_plainly_of(&self, name: NameHash) -> bool {
+        self.holder == Some(name) && matches!(self.basis, Basis::Header | Basis::Settled)
     }
 
     /// Without a sheet, only the withdrawal has settled what the header says.
@@ -185,7 +199,8 @@ impl FileRecord {
     }
 
     pub fn marks(&self) -> Box<[u64]> {
-        let marks = self.withdrawn().map(|lane| lane.mark).chain(self.unplaced.iter().copied());
+        let marked = self.withdrawn().filter(|lane| !lane.needs_no_mark());
+        let marks = marked.map(|lane| lane.mark).chain(self.unplaced.iter().copied());
         BTreeSet::from_iter(marks).into_iter().collect()
     }
 

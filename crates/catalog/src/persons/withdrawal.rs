@@ -165,6 +165,32 @@ impl Persons {
         editor.finish()
     }
 
+    /// The files in which one of these lanes has been withheld ever since it came.
+    fn late_places<'a>(&'a self, lanes: &'a Lanes) -> impl Iterator<Item = Place> + 'a {
+        let is_late = |lane: &Lane| lane.came_withheld.is_some() && lanes.contains(lane.id);
+        let special = self.special.iter().copied();
+        special.filter(move |place| self.record(*place).lanes.iter().any(is_late))
+    }
+
+    /// Whether a job that counts these lanes is the first to count one that has been withheld ever since it came.
+    pub fn has_late_lanes(&self, lanes: &Lanes) -> bool {
+        self.late_places(lanes).next().is_some()
+    }
+
+    /// Follows such a job, whose sheet gives that lane to somebody else. Withdrawing the lane must then mark its file.
+    pub fn note_counted(&mut self, lanes: &Lanes, numbering: &mut Numbering) -> BTreeSet<NameHash> {
+        let places = Vec::from_iter(self.late_places(lanes));
+        let mut editor = Editor::new(self, numbering);
+        for place in places {
+            editor.change(place, |record, _| {
+                for lane in record.lanes.iter_mut().filter(|lane| lanes.contains(lane.id)) {
+                    lane.came_withheld = None;
+                }
+            });
+        }
+        editor.finish()
+    }
+
     /// The lanes of each of these persons who has any.
     pub fn lanes_of(&self, names: &BTreeSet<NameHash>) -> BTreeMap<NameHash, Held> {
         let mut found = BTreeMap::<_, Vec<_>>::new();

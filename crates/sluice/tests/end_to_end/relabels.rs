@@ -210,9 +210,7 @@ fn a_subset_of_a_lazy_adoption_is_known_by_its_reads() {
     assert_eq!(sandbox.ok("data withdraw lazy T1 --outputs")["outputs"][0]["removed"], true);
 }
 
-/// This is expected to fail: see the known issues.
 #[test]
-#[should_panic = "T4 changed"]
 fn a_repeated_withdrawal_changes_nobody_in_a_file_that_came_after_the_first() {
     let sandbox = on_one_scheduler();
     let changes = || {

@@ -95,6 +95,19 @@ impl MetaState {
         Ok((reads, rules))
     }
 
+    /// Follows the acceptance of a job that reads these lanes. Only one with a sheet can count a lane that is withheld by name.
+    pub(crate) fn note_late_lanes(&mut self, spec: &JobSpec, lanes: &Lanes) {
+        let has_sheet =
+            spec.program.labels.naming.as_ref().is_some_and(|naming| naming.sheet.is_some());
+        for name in dataset_names(&spec.inputs).filter(|_| has_sheet) {
+            if self.datasets.get(name).is_some_and(|entry| entry.persons.has_late_lanes(lanes)) {
+                self.change_persons(name, |persons, _, numbering| {
+                    persons.note_counted(lanes, numbering)
+                });
+            }
+        }
+    }
+
     /// Checks a job's sheet, and takes out of what is logged the lines that only repeat the table.
     pub fn with_news_of_sheet(&self, mut spec: JobSpec) -> Result<JobSpec, Refusal> {
         if let [Input::Dataset(name)] = &spec.inputs[..]
