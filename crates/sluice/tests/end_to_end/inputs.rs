@@ -208,7 +208,10 @@ fn a_line_of_a_sheet_does_not_take_tomorrows_file_of_the_same_name_too() {
     }
     let job = "run variants --reference ref.fa --sample-sheet sheet";
     sandbox.write("sheet", "sample,file,read_group\nann,bc01.sam,x\nbob,2/bc01.sam,\n");
-    sandbox.fails(&format!("{job} data:runs"), "also has a line for");
+    // The first data set has recorded its samples by now, which that sheet would divide.
+    sandbox.fails(&format!("{job} data:runs"), "recorded as ann's");
+    sandbox.ok(&format!("data adopt again {}", sandbox.path("runs").display()));
+    sandbox.fails(&format!("{job} data:again"), "also has a line for");
     sandbox.write("sheet", "sample,file\nann,bc01.sam\n");
     sandbox.ok("data put monday runs/1/bc01.sam");
     sandbox.ok("data put tuesday runs/2/bc01.sam");

@@ -217,10 +217,16 @@ fn trusting_the_same_copies_again_keeps_each_files_content() {
         lay(&sandbox, &[2], name, text(&format!("{name}2")));
     }
     sandbox.ok("data adopt reads reads --trust-copies");
+    // Which holder gets which depends on the order in which they have joined, and is the same for this one.
+    sandbox.ok("data adopt once reads --trust-copies");
     sandbox.ok("data add reads --adopt reads --trust-copies");
     sandbox.ok("data add reads --adopt reads --trust-copies --replace");
     sandbox.ok(COUNT);
-    assert_eq!(sandbox.parts("out"), b"a\t40000\nx1\t1\ny2\t1\n");
+    sandbox.ok("run wordcount -o once data:once");
+    let counted = String::from_utf8(sandbox.parts("out")).unwrap();
+    assert_eq!(counted.as_bytes(), sandbox.parts("once"));
+    let either = ["a\t40000\nx1\t1\ny2\t1\n", "a\t40000\nx2\t1\ny1\t1\n"];
+    assert!(either.contains(&counted.as_str()), "{counted}");
 }
 
 #[test]
