@@ -60,3 +60,8 @@ Not tried: a loss of power, an upgrade under load, readmissions and `--pooled` i
 | No interrupted part is excused in a trash any more. | Stricter. |
 | An indel's calls are worked out from all spellings, in place of three excuses for a refusal. | Stricter. |
 | D10 lets a job go on without a late copy that differs. | Another promise, by design. Copies are still never mixed. |
+
+## A review of the last fixes
+
+It read the fix for late files, and found two ways in which a store could still hold a lane that had no mark. A job of `--samples` stores every sample of a new file, also one that its sheet takes from a withdrawn person. And a readmission that a restore has lost may have counted the lane.
+Both now end the exemption from the mark. It also found that a hidden version's sums stayed set aside after a restore and a withdrawal, where they used to be unlinked. All three were found and fixed by reading, and only the readmission has a scene.

@@ -957,7 +957,7 @@ impl MetaState {
             }
         }
         let (reads, files) = self.reads_of(spec).unwrap_or_default();
-        self.note_late_lanes(spec, &reads.lanes);
+        self.note_late_lanes(spec);
         let mut labels = self.label_rules(&spec.program, dataset_names(&spec.inputs));
         Arc::make_mut(&mut labels).files = files;
         if labels != spec.program.labels {

@@ -98,7 +98,7 @@ impl MetaState {
             self.blobs.hidden.values().filter(|hidden| hidden.lanes.intersects(withdrawn));
         for ids in Vec::from_iter(removed.flat_map(|hidden| hidden.ids.iter().cloned())) {
             self.blobs.turn(ids, |span| {
-                matches!(span.standing, Standing::GivenUp | Standing::InDoubt)
+                matches!(span.standing, Standing::GivenUp | Standing::InDoubt | Standing::Forgotten)
                     .then_some(Standing::Erased)
             });
         }

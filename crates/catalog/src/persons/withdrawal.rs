@@ -7,7 +7,7 @@ use super::editor::{Editor, Numbering};
 use super::record::{Basis, FileRecord, Lane, NameHash, Presence};
 use super::{Persons, Place};
 use serde::{Deserialize, Serialize};
-use sluice_protocol::{DataFile, FilePart, Lanes, Preview, Refusal, Withdraw, name_hash};
+use sluice_protocol::{DataFile, FilePart, LaneId, Lanes, Preview, Refusal, Withdraw, name_hash};
 use std::collections::{BTreeMap, BTreeSet};
 
 /// Their hashes go to every worker with each job.
@@ -165,26 +165,35 @@ impl Persons {
         editor.finish()
     }
 
-    /// The files in which one of these lanes has been withheld ever since it came.
-    fn late_places<'a>(&'a self, lanes: &'a Lanes) -> impl Iterator<Item = Place> + 'a {
-        let is_late = |lane: &Lane| lane.came_withheld.is_some() && lanes.contains(lane.id);
-        let special = self.special.iter().copied();
-        special.filter(move |place| self.record(*place).lanes.iter().any(is_late))
+    /// The lanes that have been withheld ever since they came, each after its file.
+    fn late_lanes(&self) -> impl Iterator<Item = (Place, &Lane)> {
+        let places = self.special.union(&self.with_withdrawn).copied();
+        let lanes =
+            places.flat_map(|place| self.record(place).lanes.iter().map(move |lane| (place, lane)));
+        lanes.filter(|(_, lane)| lane.came_withheld.is_some())
     }
 
-    /// Whether a job that counts these lanes is the first to count one that has been withheld ever since it came.
-    pub fn has_late_lanes(&self, lanes: &Lanes) -> bool {
-        self.late_places(lanes).next().is_some()
+    pub fn has_late_lanes(&self) -> bool {
+        self.late_lanes().next().is_some()
     }
 
-    /// Follows such a job, whose sheet gives that lane to somebody else. Withdrawing the lane must then mark its file.
-    pub fn note_counted(&mut self, lanes: &Lanes, numbering: &mut Numbering) -> BTreeSet<NameHash> {
-        let places = Vec::from_iter(self.late_places(lanes));
+    pub fn has_late_lanes_among(&self, lanes: &Lanes) -> bool {
+        self.late_lanes().any(|(_, lane)| lanes.contains(lane.id))
+    }
+
+    /// Notes that some of those lanes may have been counted after all. Each is given to the test with its person.
+    /// Withdrawing one must then mark its file.
+    pub fn note_counted(
+        &mut self,
+        is_counted: impl Fn(LaneId, NameHash) -> bool,
+        numbering: &mut Numbering,
+    ) -> BTreeSet<NameHash> {
+        let places = BTreeSet::from_iter(self.late_lanes().map(|(place, _)| place));
         let mut editor = Editor::new(self, numbering);
         for place in places {
             editor.change(place, |record, _| {
-                for lane in record.lanes.iter_mut().filter(|lane| lanes.contains(lane.id)) {
-                    lane.came_withheld = None;
+                for lane in &mut record.lanes {
+                    lane.came_withheld.take_if(|name| is_counted(lane.id, *name));
                 }
             });
         }

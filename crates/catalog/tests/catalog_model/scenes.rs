@@ -278,6 +278,24 @@ fn a_rollback_into_a_subset_of_a_replaced_shared_file_spares_its_batch() {
     ]);
 }
 
+#[test]
+fn a_late_file_that_a_lost_readmission_has_counted_is_erased_by_a_repeat() {
+    holds(&[
+        adopt(1, Content::Bob),
+        adopt(4, Content::Ann),
+        Withdraw(Cohort, Person::Bob),
+        adopt(0, Content::BobCatAndDan),
+        NIGHT,
+        BackUp,
+        Readmit(Cohort, 0),
+        NIGHT,
+        WithdrawWithOutputs(Cohort, Person::Cat),
+        Settle,
+        RESTORE,
+        WithdrawWithOutputs(Cohort, Person::Bob),
+    ]);
+}
+
 /// This is expected to fail: see the known issues.
 #[test]
 #[should_panic(expected = "RightFiles is broken")]

@@ -117,6 +117,9 @@ impl MetaState {
                 let lanes = entry.withdrawn_lanes_of(&[label].into());
                 self.want_lanes(&lanes);
                 self.spare_lanes(&lanes);
+                self.change_persons(&dataset, |persons, _, numbering| {
+                    persons.note_counted(|_, name| name == label, numbering)
+                });
             }
         }
     }

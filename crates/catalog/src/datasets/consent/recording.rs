@@ -95,14 +95,22 @@ impl MetaState {
         Ok((reads, rules))
     }
 
-    /// Follows the acceptance of a job that reads these lanes. Only one with a sheet can count a lane that is withheld by name.
-    pub(crate) fn note_late_lanes(&mut self, spec: &JobSpec, lanes: &Lanes) {
-        let has_sheet =
-            spec.program.labels.naming.as_ref().is_some_and(|naming| naming.sheet.is_some());
-        for name in dataset_names(&spec.inputs).filter(|_| has_sheet) {
-            if self.datasets.get(name).is_some_and(|entry| entry.persons.has_late_lanes(lanes)) {
+    /// Follows the acceptance of a job. Only one with a sheet can count a lane that is withheld by name. On a store it
+    /// does so also if it chooses other samples.
+    pub(crate) fn note_late_lanes(&mut self, spec: &JobSpec) {
+        let sheet = spec.program.labels.naming.as_ref().and_then(|naming| naming.sheet.clone());
+        let Some(sheet) = sheet else { return };
+        let naming = Naming { sheet: Some(sheet), chosen: None };
+        for name in dataset_names(&spec.inputs) {
+            let entry = self.datasets.get(name).filter(|entry| entry.persons.has_late_lanes());
+            let Some(Entry { persons, dataset, .. }) = entry else { continue };
+            let counted = match persons.reading(&dataset.files, Some(&naming)) {
+                Ok(reading) => reading.lanes,
+                Err(_) => persons.present_lanes().clone(),
+            };
+            if persons.has_late_lanes_among(&counted) {
                 self.change_persons(name, |persons, _, numbering| {
-                    persons.note_counted(lanes, numbering)
+                    persons.note_counted(|lane, _| counted.contains(lane), numbering)
                 });
             }
         }
