@@ -43,7 +43,7 @@ These ten, in this order, explain most of the design. They use today's names and
 **Right answers**
 - [Each record once, and the randomized runs that test it](exactly-once.md)
 - [A job as stages](stages.md), and the heuristics that it did not need
-- [The leader in layers](layers.md), and what went on the way
+- [The leader in layers](layers.md), and what went on the way, and [the catalog in folders](catalog-folders.md)
 - [One worker state machine for the cluster and the simulator](worker-state.md)
 - [Schedulers whose disks forget](rolled-back-disks.md), and [a catalog of any size](large-states.md)
 - [How long a change of leader takes](failover.md), and [finding the leader](finding-the-leader.md)
