@@ -159,6 +159,38 @@ The search among 100,000 files took 7.0 s where it took 10.2 s, in one run on a 
 
 The rules of the sample stay, since they are all that can compare a file that version 7 has stored. `a_merged_file_is_refused_beside_its_lanes` now expects each of two tiny lanes to be refused, where only the larger was.
 
+## Anchors
+
+**Problem.** Three kinds of copy still counted twice, each with an expected failure: one whose reads were all aligned to other places, one that was trimmed and had lost its names and qualities, and FASTQ that was trimmed and renamed.
+Every read was chosen by its place or by all of its bases, and these copies keep neither.
+
+| option | why, or why not |
+|---|---|
+| Choose by a hash of the name. | A renamed copy chooses other reads, and CRAM would decode all names. Not built. |
+| Put the probes where the reference has certain k-mers, and mark reads by their mismatches. | FASTQ has no reference, and a thin lane's mismatches are mostly its variants, which every lane has. Not built. |
+| Keep each read's least k-mer. | Trimming changes it in a tenth of the reads, so a copy is no subset. An error is seldom in it. Not built. |
+| Count how often the file has each of its 1,024 lowest 20-mers. | Chosen (`read_sample/anchors.rs`). A copy's counts are never above the original's, and no name or quality is needed. |
+
+To hash every k-mer would cost more than to count the read. So only those with `GC` in their middle take part, and those with `CAGCTG` rank first. A file of 16 MiB or more is searched only for that, with a few vector instructions, and one read in 30 has it.
+
+**One rule** (`read_sample/tally.rs`). Of the k-mers that one file has once, let the other have n₀ never, n₁ once and n₂ twice. Independent reads give each count a Poisson distribution, and by Cauchy and Schwarz every mixture of those has n₁² ≤ 2 n₀ n₂.
+A copy has n₀ = 0. So chance needs no model of depth, variants, errors or amplicons. In a deep file the k-mers that occur once are its errors, and in a thin one they are its places. The same tally and rule are used for 128 k-mers with the qualities under them, and for 64 with a sequencer's name. Those
+find a copy whose reads have no errors. They replace the sketch's 128 cores, three of its four comparisons, and its keys. A read with a sequencer's name then needs no core at all.
+
+Three things had to be added, since they are not Poisson.
+
+- A read has several anchors. Each k-mer that occurs once keeps a byte of its read's hash, and the rule counts distinct reads.
+- Mates overlap. So a k-mer is taken in the direction in which it was sequenced, which no alignment changes.
+- Simulated twins have the same places, and tiled reads cover each place equally often. Files whose contents mostly agree are left to the older rules, and a tiled file is no original by its bases alone.
+
+A test finds all 24 mixtures of trimming, realigning, renaming, flattening and another sample's name that change the contents, at six depths and with three kinds of qualities. The anchors refuse none of 9,660 pairs of lanes.
+
+## Reads that cross a border
+
+`samtools view all.bam chr1:1-1000` and `chr1:1001-2000` both have the reads that cross position 1000. Both records count, and that is the specified count. The table is defined as that of `samtools mpileup` on the given files, and nothing but a flag or
+the mapping quality drops a read. `touching_regions_count_each_record_as_one_file_of_them_would` asserts it. The only other choice is to refuse. But pieces by region have been accepted since the comparison began, and real ones share a read in a million,
+which is far under [the smallest overlap](#what-no-program-can-tell) that a stored record can show. To drop the second record instead would make a member's pileups depend on the other files, and be wrong once its neighbour is dropped.
+
 ## An index for nights
 
 This is not built. The verdict, `overlap`, is a function of two files' records, and a pair is compared only if it shares keys. So a night need look only at its new files.
@@ -186,9 +218,7 @@ could read them again, but its verdict must be that of a night. The limit depend
 
 ## Left
 
-The reads that cross the border of touching regions count twice. Three kinds of copy do too, although a program could tell them, so they are a [known issue](../docs/reference/known-issues.md#wrong-answers). One has all of its reads
-aligned to other places, and one is FASTQ that is both trimmed and renamed. Both would need reads that are chosen by a part of their bases. The third is trimmed and has neither names nor qualities, and would need marks of its errors.
-CRAM of over 256 MiB has at most 64 probes, so that a panel's reads may miss them all, and it is then compared by its sample alone.
+CRAM of over 256 MiB has at most 64 probes, so that a panel's reads may miss them all, and it is then compared by its sample and its anchors alone.
 
 The sample's rules take equal qualities on equal reads for evidence, and so may refuse sound files whose qualities follow from their bases. That happened to 7 of those 500 inputs, as it did in version 7.
 

@@ -69,12 +69,12 @@ pub use sluice_protocol::{
     SelectionPlan, Selectivity, Sequence, SkewSample, Staging, StoredRecords, TaskWarnings, tails,
 };
 pub use sluice_protocol::{
-    DeclaredGroup, FilePart, FileRule, Inspection, LabelRules, Naming, PersonId, Sheet, Whose,
-    name_hash,
+    AnchorSampler, Anchors, ReadContent, ReadName, ReadPlace, ReadSample, ReadSampler, ReadSketch,
+    ReadSketcher, SequenceFormat,
 };
 pub use sluice_protocol::{
-    ReadContent, ReadName, ReadPlace, ReadSample, ReadSampler, ReadSketch, ReadSketcher,
-    SequenceFormat,
+    DeclaredGroup, FilePart, FileRule, Inspection, LabelRules, Naming, PersonId, Sheet, Whose,
+    name_hash,
 };
 pub use sorter::Sorter;
 pub use stages::{

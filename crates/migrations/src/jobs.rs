@@ -25,7 +25,10 @@ pub fn reshape(name: Name, new: &mut Value) -> Result<()> {
             new.put("remarks", Value::Option(Some(remarks.into())))?;
             new.remove("supersedes").map(drop)
         }
-        "FileReads" => new.set("sketch", &sluice_protocol::ReadSketch::default()),
+        "FileReads" => {
+            new.set("sketch", &sluice_protocol::ReadSketch::default())?;
+            new.set("anchors", &sluice_protocol::Anchors::default())
+        }
         _ => Ok(()),
     }
 }

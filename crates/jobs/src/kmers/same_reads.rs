@@ -6,6 +6,7 @@
 use super::scanner::Scanner;
 use sluice_mapreduce::*;
 use sluice_pileups::bgzf::Unzipped;
+use sluice_pileups::reference::code;
 use std::io::{BufRead, BufReader};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
@@ -40,11 +41,20 @@ impl Record {
 }
 
 /// Samples the FASTQ records of a split.
-pub struct Sampling(ReadSampler);
+pub struct Sampling {
+    sampler: ReadSampler,
+    anchors: AnchorSampler,
+    /// The bases of the record at hand, as BAM packs them.
+    packed: Vec<u8>,
+}
 
 impl Sampling {
     pub fn new(split: &InputSplit<'_>) -> Sampling {
-        Sampling(ReadSampler::new(split.file_bytes, BITS_PER_BASE))
+        Sampling {
+            sampler: ReadSampler::new(split.file_bytes, BITS_PER_BASE),
+            anchors: AnchorSampler::new(split.file_bytes, BITS_PER_BASE, false),
+            packed: Vec::new(),
+        }
     }
 
     pub fn add(&mut self, record: &mut Record) {
@@ -60,9 +70,17 @@ impl Sampling {
             hash,
             bases: bases as usize,
         };
-        self.0.count(&content);
-        if self.0.wants(&content) {
-            self.0.add(
+        let pack = |pair: &[u8]| code(pair[0]) << 4 | pair.get(1).map_or(0, |base| code(*base));
+        self.packed.clear();
+        self.packed.extend(record.bases.chunks(2).map(pack));
+        self.anchors.search(&self.packed, record.bases.len(), false);
+        self.anchors.count(&content);
+        if self.anchors.wants_marks() {
+            self.anchors.mark(&content, record.name(), &record.qualities);
+        }
+        self.sampler.count(&content);
+        if self.sampler.wants(&content) {
+            self.sampler.add(
                 &content,
                 bases as u32,
                 record.name(),
@@ -78,7 +96,13 @@ impl Sampling {
             if split.range.start == 0 { first_record(split)? } else { None }.unzip();
         let counted = Fingerprint { totals, first };
         let lanes = [(String::new(), [(0, Lane { counted, mapped: counted })].into())].into();
-        Ok(FileReads { lanes, sample: self.0.finish(), format, ..FileReads::default() })
+        Ok(FileReads {
+            lanes,
+            sample: self.sampler.finish(),
+            anchors: self.anchors.finish(),
+            format,
+            ..FileReads::default()
+        })
     }
 }
 

@@ -168,6 +168,9 @@ fn the_same_reads_are_refused_in_any_form_and_other_reads_are_not() {
         ("one", "sed -E '2~2s/^.{5}(.*).{9}$/\\1/'", false),
         ("archived", "sed -E '2~2s/^.{5}(.*).{9}$/\\1/'", false),
         ("archived", "sed -E '1~4s/r/SRR1234567./; 2~2s/.{9}$//' other", true),
+        ("one", "sed -E '1~4s/r/RUN1./; 2~2s/^.{7}//; 4~4s/./I/g'", false),
+        ("one", "sed -E '1~4s/r/RUN1./; 2~2s/^.{7}//; 4~4s/./I/g' other", true),
+        ("flat", "sed '1~4s/r/RUN1./' | tail -n 3000", false),
         ("flat", "tail -n 800", false),
         ("flat", "sed '1~4s/r/RUN1./'", false),
         ("genome", "gzip", false),
@@ -190,9 +193,7 @@ fn the_same_reads_are_refused_in_any_form_and_other_reads_are_not() {
     }
 }
 
-/// This is expected to fail: see the known issues.
 #[test]
-#[should_panic = "it was counted twice"]
 fn a_copy_is_refused_that_is_both_trimmed_and_renamed() {
     let fixture = Fixture::new();
     fixture.write("draft", Reads::new().fastq(&[100; 1000], UNWRAPPED));

@@ -8,7 +8,7 @@ use super::batch::Batches;
 use super::scan::Scan;
 use super::trailer::{decode, encode};
 use super::{Members, Schema, malformed};
-use crate::{Accumulators, ContentHash, FileReads, KeyRange, ReadSketch, Result};
+use crate::{Accumulators, ContentHash, FileReads, KeyRange, Result};
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeSet;
 
@@ -35,8 +35,15 @@ impl FileFacts {
     /// The [`Entry`] of a whole file, which a job with this labelling key has mapped.
     pub(super) fn to_entry(&self, labelling_key: ContentHash) -> Vec<u8> {
         let Accumulators { counters, marks, reads, .. } = &self.accumulators;
-        let FileReads { lanes, named_after_file, named_by_group: _, sample, format: _, sketch } =
-            reads;
+        let FileReads {
+            lanes,
+            named_after_file,
+            named_by_group: _,
+            sample,
+            format: _,
+            sketch,
+            anchors,
+        } = reads;
         encode(&Entry {
             name: &self.name,
             labelling_key: labelling_key.id().0,
@@ -44,7 +51,7 @@ impl FileFacts {
             notes: &encode(&self.notes),
             counters: &encode(counters),
             marks: &encode(marks),
-            reads: &encode(&(lanes, named_after_file, sample, sketch)),
+            reads: &encode(&(lanes, named_after_file, sample, sketch, anchors)),
             is_renamed: false,
         })
     }
@@ -122,8 +129,8 @@ impl<'a> Entry<'a> {
             _ => postcard::take_from_bytes(rest).map_err(|_| malformed())?,
         };
         // One of version 7 ends here.
-        let sketch = if rest.is_empty() { ReadSketch::default() } else { decode(rest)? };
-        Ok(FileReads { lanes, named_after_file, sample, sketch, ..FileReads::default() })
+        let (sketch, anchors) = if rest.is_empty() { Default::default() } else { decode(rest)? };
+        Ok(FileReads { lanes, named_after_file, sample, sketch, anchors, ..FileReads::default() })
     }
 }
 

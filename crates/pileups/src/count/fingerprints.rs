@@ -5,9 +5,7 @@
 
 use super::read::{FIRST_OF_PAIR, Qualities, REVERSE, Read, SECOND_OF_PAIR};
 use crate::input::{Group, Samples};
-use sluice_mapreduce::{
-    FileReads, Fingerprint, FirstReads, Lane, ReadName, ReadSample, RecordTotals,
-};
+use sluice_mapreduce::{FileReads, Fingerprint, FirstReads, Lane, ReadName, RecordTotals};
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
 /// Each lane takes about 100 bytes in the report of each map output. A file of more read groups has
@@ -117,11 +115,11 @@ impl<'a> Fingerprints<'a> {
         Ok(())
     }
 
-    pub fn finish(self, saw_ungrouped: bool, sample: ReadSample) -> FileReads {
+    /// Adds the sums to what was `sampled`.
+    pub fn finish(self, saw_ungrouped: bool, sampled: FileReads) -> FileReads {
         let named_after_file = self.samples.named_after_file(saw_ungrouped).cloned();
         let named_by_group = self.samples.named_by_group.clone();
-        let mut reads =
-            FileReads { named_after_file, named_by_group, sample, ..FileReads::default() };
+        let mut reads = FileReads { named_after_file, named_by_group, ..sampled };
         for (number, (lane, sample)) in (0..).zip(self.lanes) {
             let name = match (sample, self.by) {
                 (None, _) => continue,

@@ -34,7 +34,7 @@ use kernel::Kernel;
 use order::ReadOrder;
 use plain::Precedent;
 use sampling::Sampling;
-use sluice_mapreduce::{Emit, Failure, FileReads, InputSplit, Result};
+use sluice_mapreduce::{Emit, Failure, InputSplit, Result};
 use std::cell::Cell;
 use std::fmt::Display;
 use std::ops::Range;
@@ -270,7 +270,7 @@ impl<'a> Counter<'a> {
             self.kernel.pages.append(place.0, from, count, codes)
         };
         let content = self.sampling.content(read, place, group, reference)?;
-        self.sampling.sampler.count(&content);
+        self.sampling.count(&content);
         if !self.sampling.wants(&content, span) {
             return self.fingerprints.add(read, place, group, true, details);
         }
@@ -380,8 +380,7 @@ impl<'a> Counter<'a> {
         if self.saw_ungrouped {
             out.label(&samples.names[Samples::UNGROUPED as usize]);
         }
-        let (sample, sketch) = self.sampling.finish();
-        out.reads(FileReads { sketch, ..self.fingerprints.finish(self.saw_ungrouped, sample) });
+        out.reads(self.fingerprints.finish(self.saw_ungrouped, self.sampling.finish()));
         out.note(Note::write(
             self.options,
             self.file,

@@ -94,7 +94,7 @@ impl Counter<'_> {
             reads = rest;
             self.outcomes[outcome as usize] += 1;
             if counts {
-                self.sampling.sampler.count(&content);
+                self.sampling.count(&content);
                 kernel.usual_length.vote(read.length);
                 let offset = (u64::from(position) - window.start()) as usize;
                 add_stretch(lanes, &read, stretch, min_baseq, (builder, page, offset));

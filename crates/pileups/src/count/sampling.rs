@@ -1,4 +1,4 @@
-//! Draws the [`ReadSample`] and the [`ReadSketch`] of a split from the reads that count.
+//! Draws the sample, the sketch and the anchors of a split from the reads that count.
 
 use super::fingerprints::{Details, hash_of_content};
 use super::read::{Operation, REVERSE, Read, pack};
@@ -6,7 +6,7 @@ use crate::input::{Format, Group, Header, ReadGroup};
 use crate::options::MapOptions;
 use crate::reference::Reference;
 use sluice_mapreduce::{
-    ReadContent, ReadPlace, ReadSample, ReadSampler, ReadSketch, ReadSketcher, Result,
+    AnchorSampler, FileReads, ReadContent, ReadPlace, ReadSample, ReadSampler, ReadSketcher, Result,
 };
 use std::sync::Arc;
 
@@ -16,7 +16,8 @@ pub trait ReferenceCodes: FnMut(u64, usize, &mut Vec<u8>) -> Result<()> {}
 impl<F: FnMut(u64, usize, &mut Vec<u8>) -> Result<()>> ReferenceCodes for F {}
 
 pub struct Sampling {
-    pub sampler: ReadSampler,
+    sampler: ReadSampler,
+    anchors: AnchorSampler,
     sketcher: ReadSketcher,
     /// By the [number](Group::number) of the read group.
     owners: Vec<u64>,
@@ -51,6 +52,11 @@ impl Sampling {
         let costly_positions = matches!(format, Format::Cram).then(|| reference.bases());
         Sampling {
             sampler,
+            anchors: AnchorSampler::new(
+                file_bytes,
+                format.bits_per_base(),
+                costly_positions.is_some(),
+            ),
             sketcher: ReadSketcher::new(file_bytes, format.bits_per_base(), costly_positions),
             owners,
             ranks: reference.ranks(),
@@ -60,7 +66,7 @@ impl Sampling {
         }
     }
 
-    /// The content of a read on this contig of the reference.
+    /// The content of a read on this contig of the reference. The other methods are about the read that this was last given.
     #[inline(always)]
     pub fn content(
         &mut self,
@@ -74,6 +80,7 @@ impl Sampling {
             self.spell_out(read, position, reference)?;
             packed = &self.packed;
         }
+        self.anchors.search(packed, read.length, read.flags & REVERSE != 0);
         Ok(ReadContent {
             owner: self.owners[group.number as usize],
             place: ReadPlace { contig: self.ranks[contig as usize], position },
@@ -120,10 +127,19 @@ impl Sampling {
         Ok(())
     }
 
+    /// Counts a read, whether or not it is wanted.
+    #[inline(always)]
+    pub fn count(&mut self, content: &ReadContent) {
+        self.sampler.count(content);
+        self.anchors.count(content);
+    }
+
     /// Whether a read that spans so many positions is to be [added](Self::add).
     #[inline(always)]
     pub fn wants(&self, content: &ReadContent, span: u32) -> bool {
-        self.sampler.wants(content) || self.sketcher.wants(content.place, span)
+        self.sampler.wants(content)
+            || self.sketcher.wants(content.place, span)
+            || self.anchors.wants_marks()
     }
 
     /// Adds a read that it wants.
@@ -136,10 +152,18 @@ impl Sampling {
         if self.sketcher.wants(content.place, span) {
             self.sketcher.add(content, span, details.name, qualities);
         }
+        if self.anchors.wants_marks() {
+            self.anchors.mark(content, details.name, qualities);
+        }
     }
 
-    pub fn finish(self) -> (ReadSample, ReadSketch) {
-        (self.sampler.finish(), self.sketcher.finish())
+    pub fn finish(self) -> FileReads {
+        FileReads {
+            sample: self.sampler.finish(),
+            sketch: self.sketcher.finish(),
+            anchors: self.anchors.finish(),
+            ..FileReads::default()
+        }
     }
 }
 

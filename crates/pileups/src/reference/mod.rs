@@ -13,7 +13,8 @@ mod cache;
 mod fasta;
 mod packed;
 
-pub(crate) use cache::{PAGE_LEAD, Page, PageCache, code};
+pub use cache::code;
+pub(crate) use cache::{PAGE_LEAD, Page, PageCache};
 pub use packed::{Contig, LastBlock};
 
 use crate::names::NameIndex;

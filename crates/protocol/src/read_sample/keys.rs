@@ -79,7 +79,7 @@ impl Suspects {
             for (owner, read) in &file.sample.by_name {
                 of_read(*owner, self.has_several_files(*owner), read);
             }
-            file.sketch.keys().into_iter().for_each(&mut give);
+            file.anchors.general_keys().for_each(&mut give);
         }
     }
 
@@ -136,7 +136,7 @@ pub fn pairs_to_compare(files: &[&FileReads]) -> Vec<[usize; 2]> {
     }
     // The marks of a sketch are too many to be keys in the whole job's index, so each sample has an index of its own.
     let mut by_owner = HashMap::<u64, Vec<usize>>::new();
-    for (number, file) in files.iter().enumerate().filter(|(_, file)| !file.sketch.is_absent()) {
+    for (number, file) in files.iter().enumerate() {
         let owners = file.sample.by_owner.iter().map(|(owner, _)| *owner);
         for owner in owners.filter(|owner| suspects.has_several_files(*owner)) {
             by_owner.entry(owner).or_default().push(number);
@@ -151,15 +151,15 @@ pub fn pairs_to_compare(files: &[&FileReads]) -> Vec<[usize; 2]> {
     pairs
 }
 
-/// The pairs among these files whose sketches have a few marks in common, or all that one has.
+/// The pairs among these files whose sketches or anchors have a few marks in common, or all that one has.
 fn pairs_by_sketches(files: &[&FileReads], group: &[usize]) -> Vec<[usize; 2]> {
     let most = (MAX_INDEXED_MARKS / group.len()).max(MIN_MARKS_OF_FILE);
     let mut index = Index::for_files(group.len());
     let mut needed = Vec::new();
     for (member, &file) in group.iter().enumerate() {
         let mut reads = files[file].sketch.marks.unpack();
-        needed.push(reads.len().min(Strength::Fair.enough()));
-        reads.extend(files[file].sketch.cores.unpack());
+        let enough = Strength::Fair.enough();
+        needed.push(if reads.is_empty() { enough } else { reads.len().min(enough) });
         if reads.len() > most {
             reads.select_nth_unstable_by_key(most, MarkedRead::priority);
         }
@@ -168,6 +168,7 @@ fn pairs_by_sketches(files: &[&FileReads], group: &[usize]) -> Vec<[usize; 2]> {
             let key = [read.probe >> 12, read.mark.into()].map(u64::to_le_bytes);
             index.add(xxh3_64(key.as_flattened()), member);
         }
+        files[file].anchors.keys(most).for_each(|key| index.add(key, member));
     }
     let pairs = index.neighbours(|[one, other]| needed[one].min(needed[other]));
     pairs.into_iter().map(|pair| pair.map(|member| group[member])).collect()

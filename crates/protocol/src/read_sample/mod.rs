@@ -11,20 +11,24 @@
 //! Trimming changes every content. So a few more reads are chosen by a hash of their *name*, from the first stretch
 //! of the genome that the file has reads in.
 //!
-//! Two files of one sample are also compared by their [sketches](sketch), which have many more reads.
+//! Two files of one sample are also compared by their [sketches](sketch), which have many more reads. And any two are
+//! compared by their [anchors], which a copy keeps even if no read has its content any more.
 //!
 //! Each rule keeps the lowest in some order, and the lowest of a file are among the lowest of its splits.
 //! So a file's sample is the same however the file is split, and in whatever order its reads come.
 
+mod anchors;
 mod keys;
 mod name;
 mod overlap;
 mod sketch;
 mod suspects;
+mod tally;
 #[cfg(test)]
 mod tests;
 mod trimmed;
 
+pub use anchors::{AnchorSampler, Anchors};
 pub use keys::Suspects;
 pub use name::ReadName;
 pub(crate) use overlap::find_overlap;

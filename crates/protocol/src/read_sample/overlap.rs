@@ -36,13 +36,21 @@ pub fn find_overlap(files: &[&FileReads]) -> Option<[usize; 2]> {
 }
 
 /// The verdict on two files, which depends on nothing else.
-fn overlap(files @ [ours, theirs]: [&FileReads; 2]) -> bool {
+pub fn overlap(files @ [ours, theirs]: [&FileReads; 2]) -> bool {
     let is_theirs = |(owner, _): &(u64, _)| {
         theirs.sample.by_owner.binary_search_by_key(owner, |(other, _)| *other).is_ok()
     };
     let have_one_sample = ours.sample.by_owner.iter().any(is_theirs);
-    Pair::new(files.map(Side::new)).overlaps()
-        || share_reads([&ours.sketch, &theirs.sketch], have_one_sample)
+    let pair = Pair::new(files.map(Side::new));
+    let is_moved_or_trimmed = |[copy, original]: [usize; 2]| {
+        let (ours, theirs) = (&files[copy].anchors, &files[original].anchors);
+        let is_copy = ours.have_marks_of(theirs)
+            || ours.have_bases_of(theirs) && !pair.sides[original].is_tiled();
+        is_copy && !pair.is_settled_by_contents(copy)
+    };
+    pair.overlaps()
+        || have_one_sample && share_reads([&ours.sketch, &theirs.sketch])
+        || [[0, 1], [1, 0]].into_iter().any(is_moved_or_trimmed)
 }
 
 /// One of two files that are compared.
@@ -81,6 +89,13 @@ impl<'a> Side<'a> {
         let piled = steps.filter(|step| *step == 0).count()
             + starts.iter().filter(|(_, count)| *count >= AMPLICON_READS).count();
         piled as u64 >= AMPLICON_CONTENTS && piled > 4 * near
+    }
+
+    /// Whether it has one read at each of some even steps, as only a simulator makes.
+    fn is_tiled(&self) -> bool {
+        let mut places = Vec::from_iter(self.reads.iter().map(|(_, read)| read.place));
+        places.sort_unstable();
+        common_step(&places) > 1 && self.reads.iter().all(|(_, read)| read.count == 1)
     }
 
     /// Its read of this content, and of this owner if it has one.
@@ -189,6 +204,17 @@ impl<'a> Pair<'a> {
         ];
         rules.into_iter().filter_map(|rule| rule(self)).any(|same| !self.lie_on_borders(&same))
             || self.has_trimmed_copy()
+    }
+
+    /// Whether the other file has most of this one's contents, so that their anchors can tell nothing new. Simulated twins
+    /// have the same places, and the rules here tell them from copies. Reads that are not aligned are left to
+    /// the anchors if all agree, since only those show whether they are scattered.
+    fn is_settled_by_contents(&self, side: usize) -> bool {
+        let reads = self.sides[side].reads.iter().filter(|(_, read)| self.is_comparable(read));
+        let own = reads.count();
+        let shared = self.matching(|found| self.is_comparable(&found.reads[0].1));
+        let may_be_twins = shared.len() < own || shared.iter().any(|found| found.is_aligned());
+        may_be_twins && 5 * shared.len() >= 4 * own
     }
 
     fn has_trimmed_copy(&self) -> bool {
@@ -420,12 +446,17 @@ fn agreeing_steps(matches: &[&Match], shift: usize) -> u32 {
 
 /// Whether their places look like chance. Simulated reads that tile a genome agree without being copies.
 fn are_scattered(matches: &[&Match]) -> bool {
+    common_step(&Vec::from_iter(matches.iter().map(|found| found.start()))) == 1
+}
+
+/// The greatest common divisor of the steps between places that are in order.
+fn common_step(places: &[ReadPlace]) -> u32 {
     let mut step = 0;
-    for pair in matches.windows(2).filter(|pair| pair[0].start().contig == pair[1].start().contig) {
-        let mut distance = pair[1].start().position - pair[0].start().position;
+    for pair in places.windows(2).filter(|pair| pair[0].contig == pair[1].contig) {
+        let mut distance = pair[1].position - pair[0].position;
         while distance > 0 {
             (step, distance) = (distance, step % distance);
         }
     }
-    step == 1
+    step
 }

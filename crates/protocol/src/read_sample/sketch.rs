@@ -12,20 +12,16 @@
 
 use super::{ABSENT, ReadContent, ReadName, ReadPlace, SMALL_FILE_BYTES, trimmed};
 use serde::{Deserialize, Serialize};
-use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
+use xxhash_rust::xxh3::xxh3_64;
 
 /// Two files that share a hundredth of their reads then have 20 marks in common.
 const MAX_MARKS: usize = 2048;
-/// So many cores are kept apart. They show a renamed copy, and are all that is compared between samples.
-const MAX_CORES: usize = 128;
 /// A file whose reads lie in a few places may miss all high probes. It gives so many reads of lower ones.
 const MIN_READS: u64 = 48;
 /// A large CRAM file has at most so many probes in the whole reference, since each costs a slice's names and qualities.
 const MAX_COSTLY_PROBES: u64 = 64;
 /// A CRAM file of fewer bytes has few splits, so each can afford to look for [`MIN_READS`].
 const FEW_SPLITS_BYTES: u64 = 256 << 20;
-/// So many cores are keys, by which a file is paired with one of another sample.
-const KEYS: usize = 16;
 /// A probe has its contig's number above so many bits.
 const POSITION_BITS: u32 = 34;
 const LEVELS: usize = POSITION_BITS as usize;
@@ -148,7 +144,7 @@ fn take_stack<'a>(packed: &mut &'a [u8]) -> Option<(u64, &'a [[u8; 3]])> {
 }
 
 /// Serde would copy a vector byte by byte, and a night decodes every file's.
-mod as_bytes {
+pub(super) mod as_bytes {
     use serde::de::{Deserializer, Error, SeqAccess, Visitor};
 
     pub fn serialize<S: serde::Serializer>(bytes: &[u8], out: S) -> Result<S::Ok, S::Error> {
@@ -191,20 +187,21 @@ impl Draft {
         Draft { limit: one.limit.min(other.limit), reads: [one.unpack(), other.unpack()].concat() }
     }
 
-    fn add(&mut self, read: MarkedRead, most: usize) {
+    fn add(&mut self, read: MarkedRead) {
         if read.priority() < self.limit {
             self.reads.push(read);
         }
-        if self.reads.len() >= 2 * most {
-            self.prune(self.limit, most);
+        if self.reads.len() >= 2 * MAX_MARKS {
+            self.prune(self.limit);
         }
     }
 
-    /// Keeps only so many reads, and none from this limit on.
-    fn prune(&mut self, limit: Priority, most: usize) {
+    /// Keeps only [`MAX_MARKS`] reads, and none from this limit on.
+    fn prune(&mut self, limit: Priority) {
         self.limit = self.limit.min(limit);
-        if self.reads.len() > most {
-            let (_, beyond, _) = self.reads.select_nth_unstable_by_key(most, MarkedRead::priority);
+        if self.reads.len() > MAX_MARKS {
+            let (_, beyond, _) =
+                self.reads.select_nth_unstable_by_key(MAX_MARKS, MarkedRead::priority);
             self.limit = self.limit.min(beyond.priority());
         }
         self.reads.retain(|read| read.priority() < self.limit);
@@ -226,7 +223,6 @@ pub struct ReadSketch {
     /// The number of reads of each level, from the highest down to the lowest that is taken. A sketch that was never drawn has none.
     reads_by_level: Vec<u64>,
     pub(super) marks: Marks,
-    pub(super) cores: Marks,
 }
 
 impl ReadSketch {
@@ -247,7 +243,6 @@ impl ReadSketch {
                 lowest_level: (LEVELS - sums.len()) as u32,
                 reads_by_level: sums,
                 marks: Draft::of_both(&self.marks, &other.marks),
-                cores: Draft::of_both(&self.cores, &other.cores),
             };
             *self = both.finish();
         }
@@ -257,16 +252,6 @@ impl ReadSketch {
     pub fn abridge(&mut self) {
         self.marks = Marks::default();
     }
-
-    /// A few hashes, some of which a trimmed and renamed copy has too.
-    pub(super) fn keys(&self) -> Vec<u64> {
-        let mut reads = self.cores.unpack();
-        if reads.len() > KEYS {
-            reads.select_nth_unstable_by_key(KEYS, MarkedRead::priority);
-        }
-        let key = |read: &MarkedRead| xxh3_64_with_seed(&read.mark.to_le_bytes(), read.probe);
-        reads.iter().take(KEYS).map(key).collect()
-    }
 }
 
 /// Makes the [`ReadSketch`] of a split. The reads that it [wants](Self::wants) are [added](Self::add).
@@ -275,7 +260,6 @@ pub struct ReadSketcher {
     lowest_level: u32,
     reads_by_level: Vec<u64>,
     marks: Draft,
-    cores: Draft,
 }
 
 impl ReadSketcher {
@@ -298,7 +282,6 @@ impl ReadSketcher {
             lowest_level: 0,
             reads_by_level: vec![0; LEVELS],
             marks: Draft::new(),
-            cores: Draft::new(),
         };
         sketcher.drop_needless_levels();
         sketcher
@@ -319,20 +302,16 @@ impl ReadSketcher {
             let flags = (PLAIN * u32::from(is_plain)) | (REVERSE * u32::from(read.is_reverse));
             MarkedRead { probe, mark: bits & !(PLAIN | REVERSE) | flags }
         };
-        let core = Some(trimmed::core_of(qualities)).filter(|core| *core != ABSENT);
-        let core = core.map(|core| marked(core.into(), false));
-        core.into_iter().for_each(|core| self.cores.add(core, MAX_CORES));
-        match (name, core) {
-            (Some(name), _) if name.is_unique => {
-                self.marks.add(marked(name.hash, false), MAX_MARKS);
-            }
-            (_, Some(core)) => self.marks.add(core, MAX_MARKS),
-            (Some(name), None) => {
-                let record = name.hash ^ read.hash.rotate_left(32) ^ xxh3_64(qualities);
-                self.marks.add(marked(record, true), MAX_MARKS);
-            }
-            (None, None) => {}
-        }
+        let mark = match name {
+            Some(name) if name.is_unique => Some(marked(name.hash, false)),
+            _ => match trimmed::core_of(qualities) {
+                ABSENT => name.map(|name| {
+                    marked(name.hash ^ read.hash.rotate_left(32) ^ xxh3_64(qualities), true)
+                }),
+                core => Some(marked(core.into(), false)),
+            },
+        };
+        mark.into_iter().for_each(|mark| self.marks.add(mark));
         self.drop_needless_levels();
     }
 
@@ -360,13 +339,11 @@ impl ReadSketcher {
             return ReadSketch::default();
         }
         let limit = end_of_level(self.lowest_level);
-        self.marks.prune(limit, MAX_MARKS);
-        self.cores.prune(limit, MAX_CORES);
+        self.marks.prune(limit);
         ReadSketch {
             floor: self.floor,
             reads_by_level: self.reads_by_level,
             marks: Marks::pack(self.marks),
-            cores: Marks::pack(self.cores),
         }
     }
 }

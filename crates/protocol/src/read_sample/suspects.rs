@@ -1,4 +1,4 @@
-//! Compares two files by their [sketches](super::sketch), and thoroughly if they are of one sample.
+//! Compares two files of one sample by their [sketches](super::sketch).
 //!
 //! It has one rule, whatever was done to a copy: two files have the same reads if they share more marks than chance
 //! explains, and those are not just the reads that cross from one file's regions into the other's. What chance explains
@@ -15,24 +15,11 @@ const MIN_PLACES: usize = 3;
 /// So many plain records must agree, unless they are a whole file's.
 const MIN_PLAIN: usize = 16;
 
-/// Whether two files share reads. Unless they have a sample in common, that is asked only of whole copies.
-pub fn share_reads(files: [&ReadSketch; 2], have_one_sample: bool) -> bool {
-    let [our_cores, their_cores] = &files.map(|file| Side::new(&file.cores));
-    if !have_one_sample {
-        return Comparison::new([our_cores, their_cores], 0.0).is_copy();
-    }
-    let [our_marks, their_marks] = &files.map(|file| Side::new(&file.marks));
-    // The cores may all be of one amplicon, and then show no strays.
-    let least_rate = stray_rate([our_marks, their_marks]);
-    let comparisons = [
-        [our_marks, their_marks],
-        [our_marks, their_cores],
-        [our_cores, their_marks],
-        [our_cores, their_cores],
-    ]
-    .map(|sides| Comparison::new(sides, least_rate));
-    comparisons[0].is_whole_lane()
-        || comparisons.iter().any(|comparison| comparison.is_copy() || comparison.is_scattered())
+/// Whether two files that have a sample in common share reads.
+pub fn share_reads(files: [&ReadSketch; 2]) -> bool {
+    let [ours, theirs] = &files.map(|file| Side::new(&file.marks));
+    let comparison = Comparison::new([ours, theirs]);
+    comparison.is_whole_lane() || comparison.is_copy() || comparison.is_scattered()
 }
 
 /// The marks of one file.
@@ -125,13 +112,12 @@ fn expected_by_their_repeats([ours, theirs]: [&Side; 2]) -> f64 {
 }
 
 /// How many of the first file's reads would be shared by chance, at the most that any estimate gives.
-fn expected_by_chance(sides @ [ours, theirs]: [&Side; 2], least_rate: f64) -> f64 {
+fn expected_by_chance(sides @ [ours, theirs]: [&Side; 2]) -> f64 {
     // Qualities may depend on the place, so that reads nearby repeat them more often than others.
     let near_repeats = |side: &Side| {
         side.by_mark.windows(2).filter(|pair| are_alike(&pair[0], &pair[1])).count() as f64
     };
-    let by_rates =
-        near_pairs(sides) as f64 * repeat_rate(sides).max(stray_rate(sides)).max(least_rate);
+    let by_rates = near_pairs(sides) as f64 * repeat_rate(sides).max(stray_rate(sides));
     let by_repeats = 2.0 * near_repeats(ours).min(near_repeats(theirs));
     by_rates.max(by_repeats).max(expected_by_their_repeats(sides)).max(flipped_reads(sides) as f64)
 }
@@ -145,15 +131,14 @@ struct Comparison<'a> {
 }
 
 impl<'a> Comparison<'a> {
-    /// `least_rate` is a probability of equal marks that other reads of these files have shown.
-    fn new(mut sides: [&'a Side; 2], least_rate: f64) -> Comparison<'a> {
+    fn new(mut sides: [&'a Side; 2]) -> Comparison<'a> {
         // The thinner file comes first, since one of its reads may be like many of the other's.
         let limit = sides[0].limit.min(sides[1].limit);
         sides.sort_by_key(|side| (side.before(limit).count(), &side.by_probe));
         let [ours, theirs] = sides;
         let is_shared = |read: &&MarkedRead| !read.is_plain() && theirs.has(read);
         let shared = Vec::from_iter(ours.by_probe.iter().filter(is_shared).copied());
-        Comparison { sides, shared, expected: expected_by_chance(sides, least_rate) }
+        Comparison { sides, shared, expected: expected_by_chance(sides) }
     }
 
     /// Whether so many are more than twice what is expected, and eight standard deviations more.

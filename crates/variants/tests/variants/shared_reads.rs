@@ -181,6 +181,23 @@ fn a_file_may_be_divided_by_contigs_and_by_touching_regions() {
     assert_verdict(&mut bench, &["large:2001-4000", "large:3000-6000"], false, "overlapping");
 }
 
+#[test]
+fn touching_regions_count_each_record_as_one_file_of_them_would() {
+    let bench = bench!();
+    simulate(&bench, "all", &["s"], 19_900, [0, 0]);
+    bench.shell(&format!(
+        "{MISREAD} all.sam | samtools view --write-index -b -o all.bam
+        samtools view -b -o left.bam all.bam large:1-10000
+        samtools view -b -o right.bam all.bam large:10001-20000
+        samtools view -b -o whole.bam all.bam large
+        samtools merge -c -o records.bam left.bam right.bam"
+    ));
+    let rows = |files| bench.run("--min-alt-reads 1", files).unwrap().rows();
+    let pieces = rows(&["left.bam", "right.bam"]);
+    assert_eq!(pieces, rows(&["records.bam"]));
+    assert_ne!(pieces, rows(&["whole.bam"]), "no row lies under a read that crosses the border");
+}
+
 /// Cuts so many bases off the left and the right of every read.
 fn crop(left: usize, right: usize) -> String {
     let (first, length) = (left + 1, 100 - left - right);
@@ -544,22 +561,28 @@ fn lanes_pass_though_most_qualities_follow_from_the_place() {
     }
 }
 
-/// This is expected to fail: see the known issues.
 #[test]
-#[should_panic = "it was counted twice"]
 fn a_copy_is_refused_whose_reads_were_all_aligned_to_other_places() {
-    let mut bench = Bench::new().expect("without the tools, it was counted twice");
+    let mut bench = bench!();
     let original = "sed s/^r/SRR1234567./";
     // The two contigs have the same letters.
     let swap = r#"awk -v OFS='\t' '!/^@/ { $3 = $3 == "large" ? "small" : "large" } 1'"#;
     assert_both_refused(&mut bench, 19_900, [original, &format!("{original} | {swap}")]);
 }
 
-/// This is expected to fail: see the known issues.
 #[test]
-#[should_panic = "it was counted twice"]
+fn a_copy_is_refused_that_is_moved_trimmed_renamed_and_flattened_in_any_format() {
+    let mut bench = bench!();
+    let moved = r"awk -v OFS='\t' '!/^@/ { $4 = 19901 - $4 } 1'";
+    let disguise = format!("{MISREAD} | {moved} | {} | {RENAME} | {FLATTEN}", crop(0, 9));
+    for last_step in [CRAM, "samtools view -b", UNGROUP, "sed s/SM:s/SM:other/"] {
+        assert_both_refused(&mut bench, 19_900, [MISREAD, &format!("{disguise} | {last_step}")]);
+    }
+}
+
+#[test]
 fn a_trimmed_copy_without_names_and_qualities_is_refused_if_its_errors_show_it() {
-    let mut bench = Bench::new().expect("without the tools, it was counted twice");
+    let mut bench = bench!();
     let copy = format!("{MISREAD} | {} | {RENAME} | {FLATTEN}", crop(0, 5));
     assert_both_refused(&mut bench, 19_900, [MISREAD, &copy]);
 }

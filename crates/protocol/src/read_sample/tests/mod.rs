@@ -1,3 +1,4 @@
+mod anchors;
 mod sketches;
 
 use super::*;

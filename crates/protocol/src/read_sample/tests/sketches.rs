@@ -46,7 +46,7 @@ fn sketched_some(reads: &[Read], style: Style, is_kept: impl Fn(&Read) -> bool) 
 }
 
 fn are_refused(one: &ReadSketch, other: &ReadSketch) -> bool {
-    suspects::share_reads([one, other], true)
+    suspects::share_reads([one, other])
 }
 
 #[test]

@@ -1,0 +1,263 @@
+//! Some of a file's k-mers, which are chosen by their bases alone. A copy has the same, wherever its reads were
+//! aligned and however they were trimmed or named.
+//!
+//! An *anchor* is 20 bases of a read, in the direction in which they were sequenced, that have `GC` in their middle.
+//! Those with `CAGCTG` there rank first, so that a large file need only be searched for that. Then come those with
+//! `AGCT`. All three are their own reverse complements, and so are found without regard to the strand.
+//!
+//! The anchors of the lowest ranks are [tallied](super::tally) three times: by themselves, with the qualities under them,
+//! and with the name that a sequencer gave their read. Only the last two need more of a read than its bases, and the reads
+//! that have one anchor lie together, so few slices of CRAM are touched.
+
+use super::tally::{Tally, TallyDraft, Token};
+use super::{ReadContent, ReadName, SMALL_FILE_BYTES};
+use serde::{Deserialize, Serialize};
+use xxhash_rust::xxh3::xxh3_64;
+
+const BASES: usize = 20;
+/// How many tokens each tally keeps. A bare one takes about 2.5 bytes, and a marked one 4.
+const BARE_TOKENS: usize = 1024;
+const QUALITY_TOKENS: usize = 128;
+const NAME_TOKENS: usize = 64;
+/// The splits of a large file take only the ranks under which it is expected to have so many anchors, with their repeats.
+const BARE_ANCHORS: u64 = 32 * BARE_TOKENS as u64;
+const MARKED_ANCHORS: u64 = 32 * QUALITY_TOKENS as u64;
+const COSTLY_ANCHORS: u64 = QUALITY_TOKENS as u64;
+/// Qualities that change less often under an anchor say nothing about its read.
+const MIN_CHANGES: usize = 4;
+/// So many tokens of each tally are keys, by which a file is paired with one of another sample.
+const KEYS: usize = 16;
+
+/// The bases as BAM packs them, four bits each.
+const CAGCTG: u32 = 0x21_42_84;
+/// The hashes of the anchors that have `CAGCTG` are under this.
+const END_OF_FIRST: u64 = 1 << 52;
+
+/// Keeps the order of hashes, and 18 significant bits of them.
+fn rank_of(hash: u64) -> u32 {
+    (hash as f32).to_bits() >> 5
+}
+
+/// The anchors of the reads that count in some splits of one file.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Anchors {
+    bare: Tally,
+    by_qualities: Tally,
+    by_names: Tally,
+}
+
+impl Anchors {
+    /// Adds those of other splits of the file.
+    pub fn absorb(&mut self, other: &Anchors) {
+        self.bare.absorb(&other.bare, BARE_TOKENS);
+        self.by_qualities.absorb(&other.by_qualities, QUALITY_TOKENS);
+        self.by_names.absorb(&other.by_names, NAME_TOKENS);
+    }
+
+    /// Hashes of the tokens that it has once, the lowest so many of each tally. A copy has some of them too.
+    pub(super) fn keys(&self, most: usize) -> impl Iterator<Item = u64> {
+        let marked = [&self.by_qualities, &self.by_names].into_iter();
+        std::iter::once(&self.bare)
+            .chain(marked.filter(|tally| tally.is_marked()))
+            // Trimming may take an anchor from all of an amplicon's reads.
+            .flat_map(move |tally| tally.singles(most.div_ceil(4)).take(most))
+            .map(|token| xxh3_64(&token.0.to_le_bytes()))
+    }
+
+    /// Those by which it is sought among all files.
+    pub(super) fn general_keys(&self) -> impl Iterator<Item = u64> {
+        self.keys(KEYS)
+    }
+
+    /// Whether the other file has this one's reads, as their names or their qualities show.
+    pub(super) fn have_marks_of(&self, original: &Anchors) -> bool {
+        let is_copy = |ours: &Tally, theirs| {
+            let agreement = ours.agreement_with(theirs);
+            // A simulator may give all reads one course of qualities. The marks then say no more than the places do.
+            let may_lack = if agreement.has_own_marks { 5 } else { 50 };
+            let slack = if agreement.has_own_marks { 4.0 } else { 10.0 };
+            ours.is_marked()
+                && agreement.is_beyond_chance(slack)
+                && agreement.lacks_at_most_one_in(may_lack)
+        };
+        is_copy(&self.by_qualities, &original.by_qualities)
+            || is_copy(&self.by_names, &original.by_names)
+    }
+
+    /// The same as their bases alone show, above all by their errors.
+    pub(super) fn have_bases_of(&self, original: &Anchors) -> bool {
+        let agreement = self.bare.agreement_with(&original.bare);
+        agreement.is_beyond_chance(10.0) && agreement.lacks_at_most_one_in(50)
+    }
+}
+
+/// An anchor of the read at hand.
+#[derive(Clone, Copy)]
+struct Found {
+    rank: u32,
+    /// The index of its first base in the read as it is stored.
+    start: usize,
+}
+
+/// Makes the [`Anchors`] of a split. Each read is [searched](Self::search). If it counts, it is then
+/// [counted](Self::count), and [marked](Self::mark) if that is [wanted](Self::wants_marks).
+pub struct AnchorSampler {
+    found: Vec<Found>,
+    bare: TallyDraft,
+    by_qualities: TallyDraft,
+    by_names: TallyDraft,
+}
+
+impl AnchorSampler {
+    /// For a file of this size, in a format that seldom takes more than so many bits for a base, and that may be
+    /// slow to give names and qualities.
+    pub fn new(file_bytes: u64, bits_per_base: u64, are_marks_costly: bool) -> AnchorSampler {
+        let bases = file_bytes.saturating_mul(8) / bits_per_base;
+        let limit = |anchors: u64| match file_bytes {
+            ..SMALL_FILE_BYTES => Token::BEYOND_ALL,
+            _ => {
+                let hash = (u64::MAX / bases).saturating_mul(anchors).min(END_OF_FIRST);
+                Token::new(rank_of(hash), Token::UNMARKED)
+            }
+        };
+        let marked_limit = limit(if are_marks_costly { COSTLY_ANCHORS } else { MARKED_ANCHORS });
+        AnchorSampler {
+            found: Vec::new(),
+            bare: TallyDraft::new(limit(BARE_ANCHORS), BARE_TOKENS),
+            by_qualities: TallyDraft::new(marked_limit, QUALITY_TOKENS),
+            by_names: TallyDraft::new(marked_limit, NAME_TOKENS),
+        }
+    }
+
+    /// Finds the anchors of a read that has so many bases, which are `packed` as in BAM.
+    #[inline(always)]
+    pub fn search(&mut self, packed: &[u8], bases: usize, is_reverse: bool) {
+        self.found.clear();
+        let packed = &packed[..bases.div_ceil(2)];
+        if self.last_rank() > rank_of(END_OF_FIRST) || has_cagctg(packed) {
+            self.search_closely(packed, bases, is_reverse);
+        }
+    }
+
+    #[inline(always)]
+    fn last_rank(&self) -> u32 {
+        self.bare.last_rank().max(self.last_marked_rank())
+    }
+
+    #[inline(always)]
+    fn last_marked_rank(&self) -> u32 {
+        self.by_qualities.last_rank().max(self.by_names.last_rank())
+    }
+
+    #[inline(never)]
+    fn search_closely(&mut self, packed: &[u8], bases: usize, is_reverse: bool) {
+        let last_rank = self.last_rank();
+        // The bases up to the end of the byte at hand.
+        let mut recent = 0u128;
+        let mut take = |kmer: u128, end: usize| {
+            if (kmer >> (2 * BASES - 4)) as u8 == 0x42 && (BASES..=bases).contains(&end) {
+                let rank = rank_of(hash_of(kmer, is_reverse));
+                if rank <= last_rank {
+                    self.found.push(Found { rank, start: end - BASES });
+                }
+            }
+        };
+        for (index, pair) in packed.iter().enumerate() {
+            recent = recent << 8 | u128::from(*pair);
+            take(recent >> 4, 2 * index + 1);
+            take(recent, 2 * index + 2);
+        }
+    }
+
+    /// Tallies the anchors of the read that was last searched.
+    #[inline(always)]
+    pub fn count(&mut self, read: &ReadContent) {
+        for found in &self.found {
+            self.bare.add(Token::new(found.rank, Token::UNMARKED), read.hash as u8);
+        }
+    }
+
+    /// Whether that read's name and qualities are needed.
+    #[inline(always)]
+    pub fn wants_marks(&self) -> bool {
+        self.found.iter().any(|found| found.rank <= self.last_marked_rank())
+    }
+
+    /// Tallies its anchors with those. The qualities are in the order of the stored bases, or are missing.
+    pub fn mark(&mut self, read: &ReadContent, name: Option<ReadName>, qualities: &[u8]) {
+        // An amplicon's reads differ only in these.
+        let own = (read.hash ^ name.map_or(0, |name| name.hash) ^ xxh3_64(qualities)) as u8;
+        let name = name.filter(|name| name.is_unique);
+        let name = name.map_or(Token::UNMARKED, |name| Token::mark_of(name.hash));
+        for &Found { rank, start } in &self.found {
+            self.by_names.add(Token::new(rank, name), own);
+            if rank <= self.by_qualities.last_rank() {
+                let under = qualities.get(start..).and_then(<[u8]>::first_chunk);
+                let mark = under.map_or(Token::UNMARKED, |run| mark_of(*run, read.is_reverse));
+                self.by_qualities.add(Token::new(rank, mark), own);
+            }
+        }
+    }
+
+    /// The anchors of all that it has been given.
+    pub fn finish(self) -> Anchors {
+        Anchors {
+            bare: self.bare.finish(),
+            by_qualities: self.by_qualities.finish(),
+            by_names: self.by_names.finish(),
+        }
+    }
+}
+
+/// Whether packed bases have `CAGCTG`. It may say so of short reads that do not.
+#[inline(always)]
+fn has_cagctg(packed: &[u8]) -> bool {
+    const STEP: usize = 32;
+    // Without branches, this becomes a few vector instructions.
+    let is_in = |bytes: &[u8; STEP + 3]| {
+        let mut hits = 0;
+        for index in 0..STEP {
+            let [first, second, third, fourth] = [0, 1, 2, 3].map(|step| bytes[index + step]);
+            let even = (first ^ 0x21) | (second ^ 0x42) | (third ^ 0x84);
+            let odd = (first & 15 ^ 2) | (second ^ 0x14) | (third ^ 0x28) | (fourth & 0xf0 ^ 0x40);
+            hits |= u8::from(even.min(odd) == 0);
+        }
+        hits != 0
+    };
+    // An anchor has seven more bases on each side.
+    let Some(inner) = packed.get(3..packed.len().saturating_sub(2)) else { return false };
+    let Some(last) = inner.last_chunk() else { return true };
+    let mut rest = inner;
+    while let Some(bytes) = rest.first_chunk().filter(|_| rest.len() > STEP + 3) {
+        if is_in(bytes) {
+            return true;
+        }
+        rest = &rest[STEP..];
+    }
+    is_in(last)
+}
+
+/// The hash of the anchor in the lowest bits of `kmer`. About one in 2⁶⁴ ÷ n of all k-mers has one under n.
+#[inline(always)]
+fn hash_of(kmer: u128, is_reverse: bool) -> u64 {
+    const SPARE_BITS: usize = 128 - 4 * BASES;
+    // To reverse the bits of BAM's codes is to reverse and complement the bases.
+    let highest = if is_reverse { kmer.reverse_bits() } else { kmer << SPARE_BITS };
+    let kmer = highest >> SPARE_BITS;
+    let hash = xxh3_64(&kmer.to_le_bytes());
+    match (kmer >> (2 * BASES - 12)) as u32 & 0xff_ff_ff {
+        CAGCTG => hash >> 12,
+        middle if (middle ^ CAGCTG) & 0x0f_ff_f0 == 0 => (END_OF_FIRST << 1) + (hash >> 8),
+        _ => (END_OF_FIRST << 5) + (hash >> 4),
+    }
+}
+
+fn mark_of(mut qualities: [u8; BASES], is_reverse: bool) -> u16 {
+    if is_reverse {
+        qualities.reverse();
+    }
+    match qualities.array_windows().filter(|[one, next]| one != next).count() {
+        ..MIN_CHANGES => Token::UNMARKED,
+        _ => Token::mark_of(xxh3_64(&qualities)),
+    }
+}

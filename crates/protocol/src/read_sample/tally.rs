@@ -1,0 +1,247 @@
+//! How often a file has each of its lowest *tokens*: once, twice or more often. A token is an
+//! [anchor](super::anchors), perhaps with a mark of its read.
+//!
+//! One inequality tells a copy from another lane. Take the tokens that one file has once, and let another have n₀ of them
+//! never, n₁ once and n₂ twice. If its reads were drawn independently, each count follows some Poisson distribution, and
+//! for any mixture of those n₁² ≤ 2 n₀ n₂. That holds whatever the depth, the variants and the errors are, and even if the qualities
+//! follow from the bases. The original of a copy has them all, and most of them once.
+
+use super::sketch::as_bytes;
+use rustc_hash::FxHashMap;
+use serde::{Deserialize, Serialize};
+
+/// An anchor keeps at most so many marks, or a deep amplicon's first would take all the room, and may be trimmed off.
+const MARKS_OF_ANCHOR: usize = 32;
+/// Counts stop here.
+const OFTEN: u8 = 3;
+
+/// An anchor's rank, and then a mark.
+#[derive(
+    Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize,
+)]
+pub struct Token(pub u64);
+
+impl Token {
+    pub const UNMARKED: u16 = 0;
+    pub const BEYOND_ALL: Token = Token(1 << 47);
+
+    pub fn new(rank: u32, mark: u16) -> Token {
+        Token(u64::from(rank) << 16 | u64::from(mark))
+    }
+
+    pub fn mark_of(hash: u64) -> u16 {
+        (hash as u16).max(Token::UNMARKED + 1)
+    }
+
+    #[inline(always)]
+    fn rank(self) -> u32 {
+        (self.0 >> 16) as u32
+    }
+
+    fn mark(self) -> u16 {
+        self.0 as u16
+    }
+}
+
+#[derive(Clone, Copy)]
+struct Count {
+    times: u8,
+    /// A hash of the read, if there is only one. A read has several anchors, and is only one piece of evidence.
+    read: u8,
+}
+
+/// All tokens under a limit, but for the marks that an anchor has too many.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Tally {
+    /// It is zero if nothing was drawn, as when an earlier release has mapped the file.
+    limit: Token,
+    /// Whether any token has a mark.
+    is_marked: bool,
+    /// For each token, four times the step from the last rank plus its count. Its mark and its read follow, if it has them.
+    #[serde(with = "as_bytes")]
+    packed: Vec<u8>,
+}
+
+impl Tally {
+    fn pack(limit: Token, tokens: &[(Token, Count)]) -> Tally {
+        let is_marked = tokens.iter().any(|(token, _)| token.mark() != Token::UNMARKED);
+        let mut packed = Vec::new();
+        let mut last_rank = 0;
+        for (token, count) in tokens {
+            let head = u64::from(token.rank() - last_rank) << 2 | u64::from(count.times);
+            packed = postcard::to_extend(&head, packed).expect("a vector can grow");
+            if is_marked {
+                packed.extend(token.mark().to_le_bytes());
+            }
+            packed.extend((count.times == 1).then_some(count.read));
+            last_rank = token.rank();
+        }
+        Tally { limit, is_marked, packed }
+    }
+
+    /// Its tokens, in their order. Bytes that no mapper writes are passed over.
+    fn unpack(&self) -> impl Iterator<Item = (Token, Count)> {
+        let mut rest = &self.packed[..];
+        let mut rank = 0u32;
+        std::iter::from_fn(move || {
+            let head: u32;
+            (head, rest) = postcard::take_from_bytes(rest).ok()?;
+            rank = rank.checked_add(head >> 2)?;
+            let mut mark = Token::UNMARKED;
+            if self.is_marked {
+                mark = u16::from_le_bytes(rest.split_off(..2)?.try_into().ok()?);
+            }
+            let times = head as u8 % 4;
+            let read = if times == 1 { *rest.split_off_first()? } else { 0 };
+            Some((Token::new(rank, mark), Count { times, read }))
+        })
+    }
+
+    /// Adds the tally of other splits of the file.
+    pub fn absorb(&mut self, other: &Tally, most: usize) {
+        if self.limit == Token::default() {
+            self.clone_from(other);
+        } else if other.limit != Token::default() {
+            let mut both = TallyDraft::new(self.limit.min(other.limit), most);
+            for (token, count) in self.unpack().chain(other.unpack()) {
+                both.add_count(token, count);
+            }
+            *self = both.finish();
+        }
+    }
+
+    fn evidence(&self) -> impl Iterator<Item = (Token, Count)> {
+        self.unpack().filter(|(token, _)| !self.is_marked || token.mark() != Token::UNMARKED)
+    }
+
+    /// The tokens that it has once, and at most so many of each anchor.
+    pub fn singles(&self, of_anchor: usize) -> impl Iterator<Item = Token> {
+        let mut rank = 0;
+        let mut taken = 0;
+        let singles = self.evidence().filter(|(_, count)| count.times == 1);
+        singles.map(|(token, _)| token).filter(move |token| {
+            taken = if token.rank() == rank { taken + 1 } else { 1 };
+            rank = token.rank();
+            taken <= of_anchor
+        })
+    }
+
+    /// How far its tokens are among another file's.
+    pub fn agreement_with(&self, original: &Tally) -> Agreement {
+        let mut agreement = Agreement::default();
+        let theirs = Vec::from_iter(original.unpack());
+        let mut reads = [false; 256];
+        let mut marks = Vec::new();
+        for (token, count) in self.evidence().filter(|(token, _)| *token < original.limit) {
+            let start = theirs.partition_point(|(own, _)| own.rank() < token.rank());
+            let end = theirs.partition_point(|(own, _)| own.rank() <= token.rank());
+            let stack = &theirs[start..end];
+            if stack.get(MARKS_OF_ANCHOR - 1).is_some_and(|(last, _)| *last < token) {
+                continue;
+            }
+            let found = stack.iter().find(|(own, _)| *own == token);
+            match (count.times, found.map_or(0, |(_, count)| count.times)) {
+                (1, 1) => {
+                    agreement.once += 1;
+                    reads[usize::from(count.read)] = true;
+                    marks.push(token.mark());
+                }
+                (1, 2) => agreement.twice += 1,
+                (ours, theirs) => agreement.lacking += usize::from(theirs < ours),
+            }
+        }
+        agreement.reads = reads.into_iter().filter(|is_seen| *is_seen).count();
+        marks.sort_unstable();
+        marks.dedup();
+        agreement.has_own_marks = 8 * marks.len() >= 7 * agreement.reads;
+        agreement
+    }
+
+    /// Whether its tokens have marks.
+    pub fn is_marked(&self) -> bool {
+        self.is_marked
+    }
+}
+
+/// What one file has of another's tokens.
+#[derive(Default)]
+pub struct Agreement {
+    /// Those that it has less often.
+    lacking: usize,
+    /// Of those that the other has once, how many it has once, and how many twice.
+    once: usize,
+    twice: usize,
+    /// In at least so many reads are those that both have once.
+    reads: usize,
+    /// Whether nearly each of those reads has a mark of its own.
+    pub has_own_marks: bool,
+}
+
+impl Agreement {
+    /// Whether the inequality is broken twice over, even if n₀ and n₂ have come out far too small.
+    /// It takes more than twice the `slack` of reads.
+    pub fn is_beyond_chance(&self, slack: f64) -> bool {
+        let at_most = |tokens: usize| {
+            let reads = (tokens * self.reads) as f64 / self.once.max(1) as f64;
+            reads + 3.0 * reads.sqrt() + slack
+        };
+        self.reads.pow(2) as f64 > 4.0 * at_most(self.lacking) * at_most(self.twice)
+    }
+
+    pub fn lacks_at_most_one_in(&self, tokens: usize) -> bool {
+        self.lacking * tokens <= self.lacking + self.once
+    }
+}
+
+/// A [`Tally`] in the making.
+pub struct TallyDraft {
+    limit: Token,
+    most: usize,
+    counts: FxHashMap<Token, Count>,
+}
+
+impl TallyDraft {
+    /// It will keep so many tokens, and none from this limit on.
+    pub fn new(limit: Token, most: usize) -> TallyDraft {
+        TallyDraft { limit, most, counts: FxHashMap::default() }
+    }
+
+    /// No anchor of a later rank is needed.
+    #[inline(always)]
+    pub fn last_rank(&self) -> u32 {
+        self.limit.rank()
+    }
+
+    /// Counts a token of the read that has this hash.
+    #[inline(always)]
+    pub fn add(&mut self, token: Token, read: u8) {
+        self.add_count(token, Count { times: 1, read });
+    }
+
+    fn add_count(&mut self, token: Token, count: Count) {
+        if token >= self.limit {
+            return;
+        }
+        let add = |own: &mut Count| own.times = OFTEN.min(own.times + count.times);
+        self.counts.entry(token).and_modify(add).or_insert(count);
+        if self.counts.len() >= 2 * self.most {
+            let kept = self.take_lowest();
+            self.counts.extend(kept);
+        }
+    }
+
+    fn take_lowest(&mut self) -> Vec<(Token, Count)> {
+        let mut all = Vec::from_iter(self.counts.drain());
+        all.sort_unstable_by_key(|(token, _)| *token);
+        let stacks = all.chunk_by(|one, next| one.0.rank() == next.0.rank());
+        let mut kept = stacks.flat_map(|stack| stack.iter().take(MARKS_OF_ANCHOR).copied());
+        let lowest = Vec::from_iter(kept.by_ref().take(self.most));
+        self.limit = kept.next().map_or(self.limit, |(beyond, _)| beyond);
+        lowest
+    }
+
+    pub fn finish(mut self) -> Tally {
+        let tokens = self.take_lowest();
+        Tally::pack(self.limit, &tokens)
+    }
+}
