@@ -71,7 +71,7 @@ Of 32,000 seeds that had never been played, two lost a newer state's `--samples`
 An erasure in the restored catalog unlinked that batch, as it does any step that a restart has interrupted. Such blobs now stay set aside once a history is known to be lost, as the rule for forgotten blobs says. Both histories are scenes.
 The first try at that fix kept a restored store from taking such a batch in, which two older scenes showed at once.
 
-Those 32,000 now pass. Of 16,000 further ones, seed 915817 fails, and its cause was not traced. After two restores, a readmission and four withdrawals, a restored backup keeps a file both of whose samples are withdrawn. It is a scene that is expected to fail.
+Those 32,000 now pass. Of 16,000 further ones, seed 915817 failed. After two restores, a readmission and four withdrawals, a restored backup kept a file both of whose samples were withdrawn. Their memos were of different histories, and only one said that the file had been dropped. The memo that was read last decided. Now it is enough that one says so.
 
 ## What it excuses, and what it does not reach
 

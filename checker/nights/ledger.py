@@ -72,6 +72,8 @@ class Ledger:
 
     def columns(self, night: Act) -> Sheet:
         columns = {group: night.sheet[group] if night.sheet else header_of(group) for group in self.counted()}
+        # The first sheet to name a file may give it to somebody who has been withdrawn since it came.
+        columns = {group: name for group, name in columns.items() if name not in self.withdrawn}
         return {group: name for group, name in columns.items() if name in night.samples or not night.samples}
 
     def samples(self, columns: Sheet) -> Samples:
@@ -126,7 +128,7 @@ class Ledger:
             self.outputs[job].state = State.GONE
         self.withdrawn |= set(act.samples)
         self.withheld |= self.groups_of(act.samples)
-        self.files = set(map(file_of, self.counted()))
+        self.files -= set(map(file_of, self.groups_of(act.samples))) - set(map(file_of, self.counted()))
 
     def go_back(self) -> None:
         """Withdrawals outlast it, and what was removed stays lost. Expired outputs return."""

@@ -65,6 +65,7 @@ class Registry:
             self.withdraw_someone,
         ]
         scenes += [self.withdraw_a_replaced_name, self.give_to_the_withdrawn, self.add_again, self.drop]
+        scenes += [self.withdraw_before_the_sheet]
         while True:
             yield from self.random.sample(scenes, len(scenes))
 
@@ -97,6 +98,14 @@ class Registry:
         self.add(files, self.random.choice(self.sources))
         if self.ledger.named and self.random.random() < 0.4:
             self.withdraw(self.random.choice(self.persons()), [])
+        self.night(self.sheet())
+
+    def withdraw_before_the_sheet(self) -> None:
+        """A top-up with a typing error comes, its sample leaves, and only then does a sheet say whose it is."""
+        self.settle()
+        (error,), name = self.new_names(1), self.random.choice(self.persons())
+        self.add([{error: name}], self.random.choice(self.sources))
+        self.withdraw(name, [])
         self.night(self.sheet())
 
     def rename_columns(self) -> None:

@@ -59,8 +59,20 @@ AL_LEAVES, EXPIRY, RESTORE = withdrawal("al", named(1), named(2)), act("expire",
 WITH_DI = night(3, SHEET | {"4/di": "di"}, {"variants": table(al="a", bo="b", cy="c", di="d")})
 WITH_UNKNOWN = [NEWCOMER, WITH_DI, act("add", added={"5": {"ed": "e"}})]
 WITHOUT_3 = {"1/bo": "cy", "2/al": "bo"}
+# The newcomer's header has a typing error, and the sheet gives its file to somebody who has left meanwhile.
+DI_LEAVES = [NEWCOMER, WITH_DI, act("add", added={"5": {"id": "e"}}), withdrawal("di", named(3), unknown_files=["5"])]
+LATE_SHEET = SHEET | {"5/id": "di"}
+WITHHELD = [*DI_LEAVES, night(4, LATE_SHEET, BY_SHEET)]
+
+
+def with_file_5(listing: Survey) -> Survey:
+    return replace(listing, files=listing.files | {"5": 2})
+
+
 # Each may follow the honest record.
 SEQUELS = [
+    [*WITHHELD, with_file_5(survey([1, 2, 3, 4], al="1", bo="2", cy="3", di=""))],
+    [*WITHHELD, withdrawal("di", named(3), flags=["--confirm"]), survey([1, 2, 3, 4], al="1", bo="2", cy="3", di="")],
     [
         night(3, SHEET | {"1/bo": "code", "2/al": "code"}, {"variants": table(code="ab", cy="c")}),
         survey([1, 2, 3], al="1", bo="2", cy="3"),
@@ -103,6 +115,7 @@ FORGERIES = {
         [RELABEL, night(3, RELABELLED, BY_SHEET)],
         [RELABEL, act("fetch", jobs=[2], found={"variants": table(cy="a", bo="b", al="c")})],
         [AL_LEAVES, RESTORE, night(3, SHEET, BY_SHEET)],
+        [*DI_LEAVES, night(4, LATE_SHEET, {"variants": table(al="a", bo="b", cy="c", di="e")})],
     ],
     judge.changes_have_every_sample_whose_reads_are_others_now: [
         [RELABEL, night(3, RELABELLED, changes("al\tchanged\n", al="c"), since=2)],
@@ -122,6 +135,8 @@ FORGERIES = {
         [RELABEL, AL_LEAVES, survey([1, 2], bo="2", cy="3")],
         [RELABEL, AL_LEAVES, RESTORE, survey([1, 2], bo="2")],
         [AL_LEAVES, act("add-again"), survey([1, 2], bo="2", cy="3", al="9")],
+        [*WITHHELD, withdrawal("bo", *map(named, [1, 2, 3, 4])), survey([1, 2, 3, 4], al="1", cy="3")],
+        [*WITHHELD, withdrawal("di", named(3)), with_file_5(survey([1, 2, 3, 4], al="1", bo="2", cy="3"))],
         [replace(LISTING, outputs=[2])],
         [replace(AL_LEAVES, flags=["--outputs"]), survey([1], bo="2", cy="3")],
         [EXPIRY, RESTORE, replace(LISTING, outputs=[2])],

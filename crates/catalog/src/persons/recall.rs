@@ -49,6 +49,8 @@ impl Persons {
     ) {
         let mut editor = Editor::new(self, numbering);
         let mut dropped = Vec::new();
+        // The memos of a file's persons may be of different histories. It is enough that one has seen it go.
+        let mut seen_to_go = BTreeSet::new();
         for (&name, files) in lost {
             editor.set_withdrawn(name, true);
             for file in files {
@@ -58,9 +60,10 @@ impl Persons {
                 let present = places.iter().filter(|place| editor.table.record(**place).is_present);
                 let is_spared = alike.filter(|other| other.is_dropped).count() < present.count();
                 for &place in &places {
+                    seen_to_go.extend((file.is_dropped && !is_spared).then_some(place));
                     editor.change(place, |record, numbering| {
                         record.withdraw_as_told(name, file, numbering);
-                        record.is_spared = is_spared;
+                        record.is_spared = is_spared && !seen_to_go.contains(&place);
                     });
                     dropped.extend(file.is_dropped.then_some((place, name, file)));
                 }

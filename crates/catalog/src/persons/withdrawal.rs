@@ -244,6 +244,16 @@ impl Persons {
         found.into_iter().map(|(name, lanes)| (name, held(name, lanes))).collect()
     }
 
+    /// All lanes of the files that have some of these lanes, and whose reads are all withdrawn.
+    pub fn lanes_of_barred_files_with(&self, lanes: &Lanes) -> Lanes {
+        let records = self.with_withdrawn.iter().map(|place| self.record(*place));
+        records
+            .filter(|record| record.is_barred())
+            .filter(|record| record.withdrawn().any(|lane| lanes.contains(lane.id)))
+            .flat_map(|record| record.lanes.iter().flat_map(Lane::ids))
+            .collect()
+    }
+
     /// Whether it has ever had a file with one of these contents, or may have.
     pub fn may_have_had(&self, contents: &BTreeSet<sluice_protocol::ContentHash>) -> bool {
         self.by_content.len() < self.records.len()

@@ -296,9 +296,7 @@ fn a_late_file_that_a_lost_readmission_has_counted_is_erased_by_a_repeat() {
     ]);
 }
 
-/// This is expected to fail: see the known issues.
 #[test]
-#[should_panic(expected = "RightFiles is broken")]
 fn a_file_whose_samples_were_withdrawn_in_different_histories_leaves_a_restored_backup() {
     holds(&[
         adopt(2, Content::AnnAndBob),

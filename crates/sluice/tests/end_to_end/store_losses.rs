@@ -232,6 +232,29 @@ fn a_withdrawal_erases_what_an_expiry_has_left_of_her_in_the_trash() {
 }
 
 #[test]
+fn a_withdrawal_erases_the_header_of_a_file_that_was_only_ever_withheld() {
+    let sandbox = Sandbox::with_cluster("--threads 1 --schedulers 1");
+    found(&sandbox, &["Ada", "Bea"]);
+    let run = format!("run {VARIANTS} --overwrite --deliver changes --since none -o changes");
+    let run = format!("{run} --sample-sheet sheet data:cohort");
+    let sheet = "file,read_group,sample\nAda.sam,g,Ada\nBea.sam,g,Bea\n";
+    sandbox.write("sheet", sheet);
+    sandbox.ok(&run);
+    sandbox.ok("data withdraw cohort Bea --outputs");
+    add(&sandbox, "Misspelt");
+    sandbox.write("sheet", format!("{sheet}Misspelt.sam,g,Bea\n"));
+    let late = sandbox.ok(&run)["job"].take();
+    assert!(!files_with(&sandbox, "?", "Misspelt.sam").is_empty());
+
+    let withdrawal = sandbox.ok("data withdraw cohort Bea --outputs");
+    assert_eq!(withdrawal["dropped_files"], serde_json::json!(["Misspelt.sam"]));
+    sandbox.write("sheet", sheet);
+    sandbox.ok(&run);
+    sandbox.ok(&format!("data rm job-{late}"));
+    until("the file's header is erased", || files_with(&sandbox, "?", "Misspelt").is_empty());
+}
+
+#[test]
 fn a_backups_version_is_read_from_the_batch_that_has_replaced_its_own() {
     let sandbox = Sandbox::with_cluster("--threads 1");
     found(&sandbox, &["Ada", "Bea", HER]);

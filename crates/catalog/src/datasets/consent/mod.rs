@@ -372,6 +372,12 @@ impl MetaState {
         let names = BTreeSet::from_iter(change.withdrawn_labels());
         let new = entry.withdrawn_lanes_of(entry.persons.withdrawn_names()).difference(before);
         let lanes = entry.withdrawn_lanes_of(&names).union(&new);
+        // A member that was made while those were withheld has none of them, but has their file's name and header.
+        let of_files = entry.persons.lanes_of_barred_files_with(&lanes);
+        let empty = of_files.difference(entry.persons.withdrawn_lanes());
+        for store in self.stores.values_mut().filter(|store| store.dataset == name) {
+            store.withdraw_lanes(&empty);
+        }
         if !names.is_empty() || !lanes.is_empty() {
             self.erase_withdrawn(&lanes);
         }
