@@ -309,9 +309,11 @@ impl Cohort {
         let withdrawal = self.withdrawals.entry(person).or_default();
         withdrawal.asked_at = Some(step);
         withdrawal.asked_for = theirs.clone();
-        for content in theirs.into_iter().map(|lane| lane.content) {
+        self.withhold(theirs.iter().copied());
+        // Of a file that only a lost history has had, nothing is known but the lanes that were recalled.
+        for content in &BTreeSet::from_iter(theirs.iter().map(|lane| lane.content)) & &self.seen {
             self.withhold(content.lanes(self.life));
-            if self.is_all_withdrawn(content) && self.seen.contains(&content) {
+            if self.is_all_withdrawn(content) {
                 self.bar(content);
             }
         }

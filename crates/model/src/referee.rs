@@ -575,7 +575,7 @@ impl<H: Home> Referee<H> {
         }
         self.truth.went_back_at = self.step;
         self.home.go_back(way, backup);
-        let recalled = self.truth.recall(|dataset, person| self.home.is_withdrawn(dataset, person));
+        let recalled = self.truth.recall(&self.home);
         self.mark(recalled > 0, "a withdrawal is recalled");
         let is_owed = |job: &&Job| self.truth.is_owed(**job);
         let kept = self.truth.now.jobs_that_are(Fate::Kept);

@@ -5,6 +5,7 @@
 
 use crate::cohort::Cohort;
 
+use crate::home::Home;
 use crate::home::Request;
 use crate::reads::{Content, Dataset, FileName, Job, Lane, Life, Person, Reads};
 use std::collections::{BTreeMap, BTreeSet};
@@ -125,7 +126,7 @@ impl Truth {
 
     /// Makes the withdrawals again that this timeline has lost, and says how many. A lost readmission is not made
     /// again, but it cancels a lost withdrawal.
-    pub fn recall(&mut self, is_withdrawn_at_home: impl Fn(Dataset, Person) -> bool) -> usize {
+    pub fn recall(&mut self, home: &impl Home) -> usize {
         for cohort in self.now.cohorts.values_mut() {
             let life = cohort.life;
             let others = self.backups.iter().filter_map(|backup| backup.cohorts.get(&life));
@@ -142,7 +143,23 @@ impl Truth {
             let of_dataset = lost.iter().filter(|lost| lost.dataset == dataset);
             let has_begun = of_dataset.clone().any(|lost| lost.person == person && lost.is_first);
             // A withdrawal from an earlier data set of the name need not reach this one because it was repeated.
-            if has_begun || then.life == cohort.life || is_withdrawn_at_home(dataset, person) {
+            if has_begun || then.life == cohort.life || home.is_withdrawn(dataset, person) {
+                // What was withdrawn from this very data set may stay so, whatever came later in another of its name.
+                let of_person = of_dataset.clone().rev().filter(|lost| lost.person == person);
+                let mut since_readmission = of_person.map_while(|lost| lost.then.as_ref());
+                if then.life != cohort.life
+                    && let Some(own) = since_readmission.find(|own| own.life == cohort.life)
+                    && let Some(found) = home.files(dataset)
+                {
+                    let gone = cohort.files.iter().filter(|(name, _)| !found.contains_key(name));
+                    let gone = BTreeSet::from_iter(gone.map(|(_, file)| file.content));
+                    let (_, theirs) =
+                        own.withdrawal_and_drops(person).expect("it is of a withdrawal");
+                    let dropped = &(&gone & &BTreeSet::from_iter(theirs)) - &then.barred;
+                    if !dropped.is_empty() {
+                        cohort.recall(person, own, &dropped);
+                    }
+                }
                 let mut dropped = then.barred.clone();
                 if of_dataset
                     .filter_map(|lost| lost.then.as_ref())

@@ -311,6 +311,23 @@ fn a_file_whose_samples_were_withdrawn_in_different_histories_leaves_a_restored_
     ]);
 }
 
+#[test]
+fn a_withdrawal_outlasts_its_repeat_in_an_earlier_data_set_of_the_name() {
+    holds(&[
+        adopt(3, Content::AnnAgain),
+        BackUp,
+        Withdraw(Cohort, Person::Ann),
+        AdoptLazily(Cohort, Content::BobCatAndDan, Content::AnnAgain),
+        adopt(0, Content::Cat),
+        BackUp,
+        Withdraw(Cohort, Person::Cat),
+        RunWithSheet(Cohort, Kind::OtherNight, 6, Person::Cat),
+        Withdraw(Cohort, Person::Cat),
+        GoBack(Way::Restore, 1),
+        Withdraw(Cohort, Person::Cat),
+    ]);
+}
+
 // Wrong answers.
 
 #[test]
