@@ -45,7 +45,7 @@ impl Cohort {
 
 impl NightlyJob {
     /// The cluster and job of this name: `customer`, `customer-first-night`, `customer-10g`,
-    /// `customer-fast`, `customer-16`, `customer-64`, `biobank-night`, `biobank-night-uncached`, `biobank-rebuild`,
+    /// `customer-fast`, `customer-16`, `customer-16-gigabit`, `customer-64`, `biobank-night`, `biobank-night-uncached`, `biobank-rebuild`,
     /// `biobank-three-rounds`,
     /// `thousand`, `thousand-16` or `four-thousand`
     /// at full size, `machines-64` or `machines-192`, or `lab-` and the name of a benchmark.
@@ -85,6 +85,7 @@ impl NightlyJob {
             // Mapping takes seven tenths of these machines' cores.
             "customer-fast" => NightlyJob { mean_speed: 1e9, threads: 8, ..customer },
             "customer-16" => customer.on_large_machines(16, 2e9, 1250e6),
+            "customer-16-gigabit" => customer.on_large_machines(16, 2e9, 125e6),
             "customer-64" => customer.on_large_machines(64, 4e9, 3125e6),
             "biobank-night" => Self::named("customer-64")?.at_a_biobank(crate::Biobank::Night),
             "biobank-night-uncached" => {

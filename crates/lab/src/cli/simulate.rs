@@ -13,7 +13,7 @@ pub struct Simulate {
     /// customer, customer-first-night, customer-second-night, customer-10g, customer-fast,
     /// customer-undisturbed, customer-worker-lost, customer-worker-and-leader-lost, customer-rack-lost,
     /// customer-rack-and-leader-lost, customer-rack-cut, customer-rolling-restart, customer-lost-between-nights,
-    /// customer-16, customer-64, biobank-night, biobank-night-uncached,
+    /// customer-16, customer-16-gigabit, customer-64, biobank-night, biobank-night-uncached,
     /// biobank-rebuild (one rack's share of it), biobank-three-rounds (its start, at full size),
     /// thousand, thousand-16 or four-thousand; machines-64 or
     /// machines-192; or, to compare with `bench`, lab-congested,
