@@ -616,13 +616,9 @@ pub const REMEMBER_NAMESAKE: Duration = Duration::from_secs(15);
 
 // The cohort store.
 
-/// A batch has at most so many members. Erasing one rewrites her batch, and a change of leader costs the
-/// batch that was being made. Reading a position opens one blob of each, so they should not be far smaller.
-pub const MAX_BATCH_MEMBERS: usize = 1024;
+pub use sluice_plan::merging::MAX_BATCH_MEMBERS;
 /// A round of files ends with the one that takes it past this size, so that its plan stays small.
 pub const MAX_ROUND_BYTES: u64 = 64 << 40;
-/// So many batches of about one size are merged. A member is then rewritten five times at most.
-pub const MERGE_FAN_IN: usize = 4;
 /// A store that has more small batches than this has them merged even while jobs run.
 pub const MAX_SMALL_BATCHES: usize = 16;
 /// The cluster must have been idle for so long before work begins that nobody waits for. That outlasts the

@@ -9,7 +9,7 @@ use crate::{
     OutputFormat, PlainParts, RecordBoundaries, Selectivity, Staged, Workspace,
 };
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::io::Write;
 use std::ops::Range;
 use std::path::{Path, PathBuf};
@@ -50,6 +50,20 @@ pub trait JobFactory: clap::Args + Serialize + DeserializeOwned + 'static {
     fn prepare(&mut self) -> Result<()> {
         Ok(())
     }
+
+    /// Takes the place of [`JobFactory::prepare`] for a cohort whose files come later, and are then
+    /// [described](JobFactory::describe). Returns the remarks that the options give, and keeps none.
+    fn prepare_to_grow(&mut self) -> Result<BTreeMap<String, String>> {
+        self.prepare().map(|()| BTreeMap::new())
+    }
+
+    /// Reads a table of [remarks](Description::remarks) for such a cohort.
+    fn read_remarks(&self, path: &Path) -> Result<BTreeMap<String, String>> {
+        Err(Failure::Input(format!("this job has no use for {}", path.display())))
+    }
+
+    /// Runs before [`JobFactory::open`] in such a cohort.
+    fn describe(&mut self, _files: Description) {}
 
     /// Runs after [`JobFactory::prepare`], with those inputs that are ordinary files at the client.
     /// A mapper sees one file alone, so this is the place to consult what lies beside it, such as
@@ -135,6 +149,15 @@ pub trait JobFactory: clap::Args + Serialize + DeserializeOwned + 'static {
     fn look_up(_options: &clap::ArgMatches) -> Result<Option<Box<dyn crate::LookUp>>> {
         Ok(None)
     }
+}
+
+/// What a cohort that keeps its own sheet says of some of its files.
+#[derive(Debug, Default)]
+pub struct Description {
+    /// Their lines, if any has one.
+    pub sheet: Option<crate::Sheet>,
+    /// What is said of each of their labels, such as a sample's sex.
+    pub remarks: BTreeMap<String, String>,
 }
 
 /// The name for a thread or process that only keeps looking at a task. Its time is not taken for progress.

@@ -54,7 +54,9 @@ pub use input::{COMPACT_PART_END, Lines, Opened, Reader, hidden_content};
 pub use kept::Reusable;
 pub use labels::OutputLabels;
 pub use layout::{Layout, Placement, Shards};
-pub use local::{AFTER_A_PAUSE, LocalOptions, LocalOutput, run_locally, run_locally_as};
+pub use local::{
+    AFTER_A_PAUSE, LocalOptions, LocalOutput, MappedFiles, run_locally, run_locally_as,
+};
 pub use look_up::{Answer, Holders, LocalHolders, LookUp};
 pub use output::{
     Manifest, OutputFormat, PartBytes, PartFile, PlainParts, assemble, assemble_in_shards,

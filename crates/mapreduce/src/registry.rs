@@ -4,8 +4,8 @@
 use crate::input::Opened;
 use crate::tasks::catching_panics;
 use crate::typed::{Factory, MapReduce};
+use crate::{Description, InputSplit, Inspection, LabelRules, ReadAt, Workspace};
 use crate::{Failure, FileKind, Host, Job, JobFactory, LookUp, OutputFormat, Program, Result};
-use crate::{InputSplit, Inspection, LabelRules, ReadAt, Workspace};
 use clap::{ArgMatches, Command};
 use sluice_protocol::{NamedBy, REFUSED_REVISION, SharedOptions, Sheet, Shown, Sought};
 use std::collections::BTreeMap;
@@ -33,7 +33,9 @@ struct Entry {
     shared_options: fn(&Program) -> Result<SharedOptions>,
     labels_format: Option<&'static str>,
     reported_look_up: &'static [&'static str],
-    open: fn(&Program, &Host) -> Result<Box<dyn Job>>,
+    prepare_to_grow: fn(&ArgMatches) -> Result<(Program, RemarkTable)>,
+    read_remarks: fn(&Program, &std::path::Path) -> Result<RemarkTable>,
+    open: fn(&Program, Option<Description>, &Host) -> Result<Box<dyn Job>>,
     output_format: fn(&str) -> Box<dyn OutputFormat>,
     change_formats: &'static [&'static str],
     look_up_options: fn(Command) -> Command,
@@ -41,6 +43,7 @@ struct Entry {
 }
 
 type BoxedLookUp = Box<dyn LookUp>;
+type RemarkTable = BTreeMap<String, String>;
 
 fn shared_options<R: JobFactory>(mut factory: R) -> Result<SharedOptions> {
     if !factory.withhold_input() {
@@ -93,9 +96,21 @@ impl Registry {
             },
             labels_format: R::LABELS_FORMAT,
             reported_look_up: R::REPORTED_LOOK_UP,
-            open: |program, host| {
+            prepare_to_grow: |matches| {
+                let mut factory = R::from_arg_matches(matches).map_err(bad_options::<R>)?;
+                let remarks = factory.prepare_to_grow()?;
+                let options = serde_json::to_string(&factory).map_err(bad_options::<R>)?;
+                Ok((Program { revision: R::REVISION, ..Program::new(R::NAME, options) }, remarks))
+            },
+            read_remarks: |program, path| {
+                serde_json::from_str::<R>(&program.options)
+                    .map_err(bad_options::<R>)?
+                    .read_remarks(path)
+            },
+            open: |program, description, host| {
                 let mut factory =
                     serde_json::from_str::<R>(&program.options).map_err(bad_options::<R>)?;
+                description.into_iter().for_each(|files| factory.describe(files));
                 factory.heed(program.labels.clone());
                 factory.open(host)
             },
@@ -169,7 +184,34 @@ impl Registry {
     /// Makes the job that a program describes.
     pub fn open(&self, program: &Program, host: &Host) -> Result<Box<dyn Job>> {
         let entry = self.find(&program.kind)?;
-        catching_panics(|| (entry.open)(program, host))
+        catching_panics(|| (entry.open)(program, None, host))
+    }
+
+    /// See [`JobFactory::prepare_to_grow`].
+    pub fn prepare_to_grow(
+        &self,
+        kind: &str,
+        matches: &ArgMatches,
+    ) -> Result<(Program, RemarkTable)> {
+        let entry = self.find(kind)?;
+        catching_panics(|| (entry.prepare_to_grow)(matches))
+    }
+
+    /// See [`JobFactory::read_remarks`].
+    pub fn read_remarks(&self, program: &Program, path: &std::path::Path) -> Result<RemarkTable> {
+        let entry = self.find(&program.kind)?;
+        catching_panics(|| (entry.read_remarks)(program, path))
+    }
+
+    /// Makes the job of a cohort that is prepared to grow, for some of its files.
+    pub fn open_described(
+        &self,
+        program: &Program,
+        files: Description,
+        host: &Host,
+    ) -> Result<Box<dyn Job>> {
+        let entry = self.find(&program.kind)?;
+        catching_panics(|| (entry.open)(program, Some(files), host))
     }
 
     /// A sample sheet, as the first job that takes one [reads](JobFactory::read_sheet) it.

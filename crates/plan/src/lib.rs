@@ -10,6 +10,7 @@ mod bound;
 mod density;
 mod division;
 mod forecast;
+pub mod merging;
 mod one_installment;
 mod partition_bounds;
 mod reducers;

@@ -95,10 +95,17 @@ impl Parts {
     pub fn with_keys(&self, keys: Option<&[KeyRange]>) -> Vec<u32> {
         let count = self.dataset.files.len() as u32;
         let bounds = self.bounds.as_ref().filter(|bounds| bounds.partitions() == count);
-        let Some((keys, bounds)) = keys.zip(bounds) else { return (0..count).collect() };
-        let touched = keys.iter().flat_map(|KeyRange { start, end }| {
-            let last = bounds.0.partition_point(|cut| end.as_ref().is_none_or(|end| cut < end));
-            start.as_ref().map_or(0, |start| bounds.partition_of(start))..=last as u32
+        bounds.map_or_else(|| (0..count).collect(), |bounds| bounds.with_keys(keys))
+    }
+}
+
+impl PartitionBounds {
+    /// The numbers of the partitions that may have some of these keys, in ascending order. `None` is all keys.
+    pub fn with_keys(&self, keys: Option<&[KeyRange]>) -> Vec<u32> {
+        let all = [KeyRange::ALL];
+        let touched = keys.unwrap_or(&all).iter().flat_map(|KeyRange { start, end }| {
+            let last = self.0.partition_point(|cut| end.as_ref().is_none_or(|end| cut < end));
+            start.as_ref().map_or(0, |start| self.partition_of(start))..=last as u32
         });
         BTreeSet::from_iter(touched).into_iter().collect()
     }

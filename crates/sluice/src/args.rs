@@ -83,9 +83,12 @@ pub enum Command {
   sluice fetch data:cohort --carriers --alleles chr7:55191822:T:G
   sluice fetch data:cohort --no-samples --groups samples.tsv:population")]
     Fetch {
-        /// The job's id, or data:NAME for the newest output that counts all of that data set
-        #[arg(value_name = "JOB|data:NAME", value_parser = crate::fetch::topic)]
-        job: String,
+        /// The job's id, data:NAME for the newest output that counts all of that data set, or a cohort's folder or s3:// URL
+        #[arg(value_name = "JOB|data:NAME|URL", value_parser = crate::fetch::source)]
+        source: crate::fetch::Source,
+        /// Which version of that cohort [default: the last]
+        #[arg(long, value_name = "N", value_parser = crate::cohort::args::version)]
+        version: Option<u64>,
         #[command(flatten)]
         output: OutputArgs,
         /// What -o gets. Only a job that was submitted with --deliver changes has changes
@@ -118,6 +121,16 @@ pub enum Command {
     /// Keep files on the workers' disks, as named data sets
     #[command(subcommand)]
     Data(data::Command),
+    /// Keep a cohort in a folder or on S3, so that a night reads only its new files. It needs no cluster
+    #[command(
+        subcommand,
+        after_help = "Example:
+  sluice cohort init study --reference ref.fa --genotypes
+  sluice cohort add study *.cram
+  sluice cohort update study -o tonight
+  sluice fetch study --carriers --regions genes.bed"
+    )]
+    Cohort(crate::cohort::Command),
     /// Let others read a data set, or a job and its output. Operators also share folders
     #[command(after_help = "Examples:
   sluice share job-7 bob group:oncology
@@ -197,6 +210,7 @@ pub fn grammar(registry: &Registry) -> clap::Command {
             jobs_with(|job| RunArgs::augment_args(FirstNightArgs::augment_args(job))),
         )
         .mut_subcommand("submit", jobs_with(FirstNightArgs::augment_args))
+        .mut_subcommand("cohort", |cohort| crate::cohort::args::with_job_options(cohort, registry))
         .mut_subcommand("fetch", |fetch| registry.look_up_options(fetch))
         .mut_subcommand("plan", jobs_with(std::convert::identity))
 }

@@ -10,6 +10,33 @@ use clap::ArgMatches;
 use sluice_client::{Deliver, Inquiry};
 use sluice_mapreduce::Registry;
 use sluice_protocol::{Resource, Topic};
+use std::path::{Path, PathBuf};
+
+/// What is asked.
+#[derive(Clone)]
+pub enum Source {
+    /// A cluster, about its [`topic`].
+    Cluster(String),
+    /// The cohort that has this URL.
+    Cohort(PathBuf),
+}
+
+pub struct Wanted {
+    pub source: Source,
+    pub version: Option<u64>,
+    pub output: OutputArgs,
+    pub deliver: Deliver,
+}
+
+/// A folder whose name is a number must be written as a path.
+pub fn source(text: &str) -> Result<Source, String> {
+    match topic(text) {
+        Err(_) if text.contains('/') || Path::new(text).is_dir() => Ok(Source::Cohort(text.into())),
+        topic => topic
+            .map(Source::Cluster)
+            .map_err(|advice| format!("{advice}. No folder has this name")),
+    }
+}
 
 /// The name that the catalog has for a job's output, or for a data set.
 pub fn topic(text: &str) -> Result<String, String> {
@@ -23,10 +50,22 @@ pub fn topic(text: &str) -> Result<String, String> {
 
 pub async fn run(
     global: &Global,
-    (name, output, what): (String, OutputArgs, Deliver),
+    Wanted { source, version, output, deliver: what }: Wanted,
     options: &ArgMatches,
     registry: &Registry,
 ) -> Result<Outcome> {
+    let name = match source {
+        Source::Cluster(name) => name,
+        Source::Cohort(url) => {
+            ensure!(output.is_given() || !global.json, "with --json, name a folder with -o DIR");
+            ensure!(
+                what == Deliver::All,
+                "a cohort's changes come from `sluice cohort update -o DIR`"
+            );
+            return crate::cohort::fetch((&url, version), output, options, registry).await;
+        }
+    };
+    ensure!(version.is_none(), "--version is for a cohort's folder; on a cluster, name the job");
     let (destination, (kind, look_up)) =
         (output.destination().await?, registry.look_up(options)?.unzip());
     ensure!(destination.is_some() || !global.json, "with --json, name a folder with -o DIR");

@@ -199,6 +199,10 @@ pub struct OutputArgs {
 }
 
 impl OutputArgs {
+    pub fn is_given(&self) -> bool {
+        self.output.is_some()
+    }
+
     pub async fn destination(&self) -> Result<Option<Destination>> {
         self.destination_if(|_| Ok(())).await
     }

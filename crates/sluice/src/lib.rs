@@ -10,6 +10,7 @@ mod access;
 mod admin;
 mod args;
 mod backup_file;
+mod cohort;
 mod config_file;
 mod credentials;
 mod dashboard;
@@ -133,9 +134,10 @@ async fn run(
             interrupts.or(jobs::wait(&global, job, output, deliver, registry)).await
         }
         Command::Cancel { job } => interrupts.or(jobs::cancel(&global, job)).await,
-        Command::Fetch { job, output, deliver } => {
+        Command::Fetch { source, version, output, deliver } => {
             let options = matches.subcommand_matches("fetch").context("this is not `fetch`")?;
-            interrupts.or(fetch::run(&global, (job, output, deliver), options, registry)).await
+            let wanted = fetch::Wanted { source, version, output, deliver };
+            interrupts.or(fetch::run(&global, wanted, options, registry)).await
         }
         Command::Report { job, html } => {
             interrupts.or(dashboard::report(&global, job, html, registry)).await
@@ -146,6 +148,7 @@ async fn run(
         Command::Jobs => interrupts.or(jobs::list(&global)).await,
         Command::Nodes => interrupts.or(admin::nodes(&global)).await,
         Command::Data(command) => interrupts.or(data::run(&global, command, registry)).await,
+        Command::Cohort(command) => interrupts.or(cohort::run(command, matches, registry)).await,
         Command::Share(sharing) => interrupts.or(access::share(&global, sharing, registry)).await,
         Command::Unshare(sharing) => interrupts.or(access::unshare(&global, sharing)).await,
         Command::Shares => interrupts.or(access::list(&global)).await,

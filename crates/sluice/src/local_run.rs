@@ -106,7 +106,7 @@ pub async fn run(submission: Submission, registry: &Registry) -> Result<Outcome>
 }
 
 /// Clears the progress bar, even if the threads that update it are still running.
-struct Clear(Progress);
+pub struct Clear(pub Progress);
 
 impl Drop for Clear {
     fn drop(&mut self) {

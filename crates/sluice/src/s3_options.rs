@@ -12,12 +12,12 @@ use std::path::PathBuf;
 /// Replaces each such URL among the `arguments`, of which `matches` were made, with its copy.
 /// Returns those URLs.
 pub fn localize(arguments: &mut [OsString], matches: &ArgMatches) -> Result<Vec<PathBuf>> {
-    let Some(("run" | "submit" | "plan", verb)) = matches.subcommand() else {
+    let Some(("run" | "submit" | "plan" | "cohort", verb)) = matches.subcommand() else {
         return Ok(Vec::new());
     };
     let Some((_, job)) = verb.subcommand() else { return Ok(Vec::new()) };
     let paths = |id: &str| job.try_get_many::<PathBuf>(id).ok().flatten().into_iter().flatten();
-    let options = job.ids().filter(|id| *id != "inputs" && *id != "output");
+    let options = job.ids().filter(|id| !["inputs", "output", "url"].contains(&id.as_str()));
     let urls = Vec::from_iter(options.flat_map(|id| paths(id.as_str())).filter(|it| is_s3(it)));
     for url in &urls {
         let text = url.to_string_lossy();

@@ -210,7 +210,7 @@ pub async fn warn_of_left_out(client: &mut Client, name: &str, mut added: BTreeS
     }
 }
 
-fn warn_of(files: &[String], what: &str) {
+pub fn warn_of(files: &[String], what: &str) {
     const MAX_NAMED: usize = 10;
     let (named, more) = files.split_at(files.len().min(MAX_NAMED));
     let more = if more.is_empty() { String::new() } else { format!(" and {} more", more.len()) };

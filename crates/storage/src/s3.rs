@@ -461,6 +461,44 @@ impl Object {
         Ok(listing.upload.into_iter().map(describe).collect())
     }
 
+    /// Deletes all that the store has out of sight for those names below this prefix that pass a test: their unfinished
+    /// uploads, their old versions and their delete markers. It does without what the store does not offer.
+    pub fn delete_hidden(&self, is_doomed: &dyn Fn(&str) -> bool) -> Result<()> {
+        let bucket = Object { key: Key::default(), ..self.clone() };
+        for (kind, marker) in [("uploads", "upload-id-marker"), ("versions", "version-id-marker")] {
+            let mut after: Option<(String, String)> = None;
+            loop {
+                let mut query = vec![("prefix", self.key.as_ref()), (kind, "")];
+                query.extend(
+                    after.iter().flat_map(|(key, id)| [("key-marker", &**key), (marker, &**id)]),
+                );
+                let page = match bucket.ask(&query, None) {
+                    Err(failure) if failure.to_string().contains("does not offer") => break,
+                    page => HiddenPage::parse(&page?).ok_or_else(|| self.no_listing())?,
+                };
+                for (key, id) in page.entries {
+                    let url = bucket.url() + &key;
+                    match (is_doomed(&url), kind) {
+                        (false, _) => {}
+                        (true, "uploads") => Object::parse(&url)?.abort_upload(&Secret(id))?,
+                        (true, _) => {
+                            _ = Object::parse(&url)?.send(
+                                Method::DELETE,
+                                &[("versionId", &id)],
+                                None,
+                            )?
+                        }
+                    }
+                }
+                match page.next.filter(|next| Some(next) != after.as_ref()) {
+                    None => break,
+                    next => after = next,
+                }
+            }
+        }
+        Ok(())
+    }
+
     /// Whether any chunk of this upload has been written.
     pub fn has_chunks(&self, upload: &Secret) -> Result<bool> {
         Ok(!self.ask_for_listing(&[("uploadId", &upload.0)])?.part.is_empty())
@@ -508,15 +546,24 @@ impl Object {
     /// Makes a request that the library lacks. One with a body is a PUT, and any other a GET. It waits
     /// out no outage, since a store that does not offer it may answer with any error.
     fn ask(&self, query: &[(&str, &str)], body: Option<String>) -> Result<Vec<u8>> {
+        self.send(if body.is_some() { Method::PUT } else { Method::GET }, query, body)
+    }
+
+    fn send(
+        &self,
+        method: Method,
+        query: &[(&str, &str)],
+        body: Option<String>,
+    ) -> Result<Vec<u8>> {
         let mut options = SignedUrlOptions::new().with_query(query.iter().copied());
         let invalid = |why: &dyn ToString| Error::NotSupported { source: why.to_string().into() };
         let answer = self.try_once(async move |Object { store, key, .. }| {
             let mut request = HttpRequest::new(body.clone().unwrap_or_default().into());
+            *request.method_mut() = method;
             if let Some(body) = body {
                 let hash = BASE64_STANDARD.encode(Md5::digest(body));
                 let hash = hash.parse().map_err(|error| invalid(&error))?;
                 options = options.with_signed_header(HeaderName::from_static("content-md5"), hash);
-                *request.method_mut() = Method::PUT;
                 *request.headers_mut() = options.signed_headers.clone();
             }
             let (signer, method) = (signer_of(&*store)?, request.method().clone());
@@ -530,8 +577,11 @@ impl Object {
     }
 
     fn ask_for_listing(&self, query: &[(&str, &str)]) -> Result<Listing> {
-        let unread = |_| Failure::Fatal(format!("{}: S3's answer is no listing", self.url()));
-        quick_xml::de::from_reader(&*self.ask(query, None)?).map_err(unread)
+        quick_xml::de::from_reader(&*self.ask(query, None)?).map_err(|_| self.no_listing())
+    }
+
+    fn no_listing(&self) -> Failure {
+        Failure::Fatal(format!("{}: S3's answer is no listing", self.url()))
     }
 
     /// Makes a request, and repeats it if this process waits out an [outage].
@@ -644,6 +694,56 @@ struct Listing {
     part_number: u32,
     e_tag: String,
     value: String,
+}
+
+/// One page of a listing of unfinished uploads, or of versions.
+struct HiddenPage {
+    /// Each one's key and id.
+    entries: Vec<(String, String)>,
+    /// The same for where the next page begins.
+    next: Option<(String, String)>,
+}
+
+impl HiddenPage {
+    fn parse(xml: &[u8]) -> Option<HiddenPage> {
+        #[derive(Deserialize)]
+        #[serde(rename_all = "PascalCase")]
+        struct Entry {
+            key: String,
+            #[serde(alias = "UploadId", default)]
+            version_id: String,
+        }
+        // Versions and delete markers come mixed.
+        #[derive(Deserialize)]
+        enum Element {
+            #[serde(alias = "Version", alias = "DeleteMarker")]
+            Upload(Entry),
+            IsTruncated(bool),
+            NextKeyMarker(String),
+            #[serde(alias = "NextUploadIdMarker")]
+            NextVersionIdMarker(String),
+            #[serde(other)]
+            Other,
+        }
+        #[derive(Deserialize)]
+        struct Page {
+            #[serde(rename = "$value", default)]
+            elements: Vec<Element>,
+        }
+        let mut entries = Vec::new();
+        let mut next = (String::new(), String::new());
+        let mut has_more = false;
+        for element in quick_xml::de::from_reader::<_, Page>(xml).ok()?.elements {
+            match element {
+                Element::Upload(Entry { key, version_id }) => entries.push((key, version_id)),
+                Element::IsTruncated(is_truncated) => has_more = is_truncated,
+                Element::NextKeyMarker(key) => next.0 = key,
+                Element::NextVersionIdMarker(id) => next.1 = id,
+                Element::Other => {}
+            }
+        }
+        Some(HiddenPage { entries, next: has_more.then_some(next) })
+    }
 }
 
 fn explain(url: &str, error: &Error) -> Failure {

@@ -332,6 +332,11 @@ impl Ploidy {
         Ploidy { rules: self.rules.clone(), sexes }
     }
 
+    /// Each listed sample's sex, or its ploidy as a digit.
+    pub fn sexes_mut(&mut self) -> &mut BTreeMap<String, String> {
+        &mut self.sexes
+    }
+
     /// The samples whose sex or ploidy is given.
     pub fn samples(&self) -> impl Iterator<Item = &String> {
         self.sexes.keys()

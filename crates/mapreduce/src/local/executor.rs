@@ -11,6 +11,8 @@ const MIN_TASK_BYTES: usize = 8 << 20;
 
 pub struct Executor<'a> {
     pub job: &'a dyn Job,
+    /// The bounds by which maps partition their runs, if those are known beforehand.
+    pub bounds: Option<&'a crate::PartitionBounds>,
     pool: ThreadPool,
     /// One for each thread. A folder is locked while a file in it is made or deleted, so they do
     /// not share one.
@@ -33,7 +35,17 @@ impl<'a> Executor<'a> {
             let (folder, memory_bytes) = (own.path().into(), memory_bytes / threads);
             Ok((Workspace { folder, memory_bytes, pool: memory.clone() }, own))
         };
-        Ok(Executor { job, pool, workspaces: (0..threads).map(share).collect::<Result<_>>()? })
+        Ok(Executor {
+            job,
+            bounds: None,
+            pool,
+            workspaces: (0..threads).map(share).collect::<Result<_>>()?,
+        })
+    }
+
+    /// Ends the threads, and keeps what they have written.
+    pub fn into_folders(self) -> Vec<TempDir> {
+        self.workspaces.into_iter().map(|(_, folder)| folder).collect()
     }
 
     pub fn threads(&self) -> usize {

@@ -127,7 +127,11 @@ impl Executor<'_> {
         let is_certain = range.start == 0 || first.is_some();
         let (name, file_bytes, workspace) = (&file.name, file.bytes, self.workspace());
         let split = InputSplit { name, file: &file.open()?, file_bytes, range, first, workspace };
-        retrying(|| map_locally(self.job, &split)).map_err(|failure| match failure {
+        let map = || match self.bounds {
+            Some(bounds) => crate::map(self.job, &split, Some(bounds)),
+            None => map_locally(self.job, &split),
+        };
+        retrying(map).map_err(|failure| match failure {
             Failure::UncertainBoundary(why) if is_certain => Failure::Input(why),
             failure => failure,
         })

@@ -6,7 +6,10 @@
 mod duplicates;
 mod executor;
 mod files;
+mod for_store;
 mod mapping;
+
+pub use for_store::MappedFiles;
 
 use crate::tasks::catching_panics;
 use crate::{
@@ -171,27 +174,44 @@ impl Executor<'_> {
         accumulators: &Accumulators,
         part: &Path,
     ) -> Result<()> {
-        let mut written = RecordTotals::default();
-        let mut segments = Vec::new();
-        for (number, (segment, extent)) in
-            flushed.iter().filter_map(|run| run.find(index)).enumerate()
-        {
-            written += segment.totals;
-            segments.push((MapOutputId(number as u64), extent));
-        }
-        let workspace @ Workspace { folder, .. } = self.workspace();
+        let (written, segments) = segments_of(flushed, index);
+        let workspace = self.workspace();
         let mut out = File::create(part).map_err(disk(part))?;
         let (keys, labels) = (&bounds.keys_of(index), &accumulators.labels);
         let partition =
             PartitionContext { index, keys, ..PartitionContext::sole(labels, workspace) };
-        match reduce(self.job, &partition, &segments, &mut out) {
-            Ok(read) if read == written => Ok(()),
-            Ok(_) | Err(Failure::LostSegment(_)) => Err(Failure::Disk(format!(
-                "the map output in {} did not read back as it was written; check the disk",
-                folder.display()
-            ))),
-            Err(failure) => Err(failure),
-        }
+        check_read_back(reduce(self.job, &partition, &segments, &mut out), written, workspace)
+    }
+}
+
+/// The segments that some map outputs have for one partition, after the totals of their records.
+fn segments_of(
+    flushed: &[Run],
+    partition: u32,
+) -> (RecordTotals, Vec<(MapOutputId, crate::Extent)>) {
+    let mut written = RecordTotals::default();
+    let mut segments = Vec::new();
+    for (number, (segment, extent)) in
+        flushed.iter().filter_map(|run| run.find(partition)).enumerate()
+    {
+        written += segment.totals;
+        segments.push((MapOutputId(number as u64), extent));
+    }
+    (written, segments)
+}
+
+fn check_read_back(
+    read: Result<RecordTotals>,
+    written: RecordTotals,
+    workspace: &Workspace,
+) -> Result<()> {
+    match read {
+        Ok(read) if read == written => Ok(()),
+        Ok(_) | Err(Failure::LostSegment(_)) => Err(Failure::Disk(format!(
+            "the map output in {} did not read back as it was written; check the disk",
+            workspace.folder.display()
+        ))),
+        Err(failure) => Err(failure),
     }
 }
 

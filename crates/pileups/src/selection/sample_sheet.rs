@@ -21,6 +21,12 @@ const ADVICE: &str =
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct SampleSheet(BTreeMap<String, BTreeMap<Vec<u8>, String>>);
 
+impl From<sluice_mapreduce::Sheet> for SampleSheet {
+    fn from(lines: sluice_mapreduce::Sheet) -> SampleSheet {
+        SampleSheet(lines.0)
+    }
+}
+
 impl SampleSheet {
     /// Reads a table that has titles. Other columns than ours are ignored.
     pub fn read(path: &Path) -> Result<SampleSheet> {

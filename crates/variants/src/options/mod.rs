@@ -1,5 +1,6 @@
 //! The job's options, as the analyst gives them and as workers receive them.
 
+mod growing;
 mod store_keys;
 mod thresholds;
 
@@ -522,6 +523,18 @@ impl JobFactory for Variants {
             }
         }
         Ok(())
+    }
+
+    fn prepare_to_grow(&mut self) -> Result<growing::Sexes> {
+        self.prepare_without_samples()
+    }
+
+    fn read_remarks(&self, path: &std::path::Path) -> Result<growing::Sexes> {
+        self.read_sexes(path)
+    }
+
+    fn describe(&mut self, files: sluice_mapreduce::Description) {
+        self.take_description(files)
     }
 
     fn inspect_inputs(&mut self, files: &[PathBuf]) -> Result<()> {

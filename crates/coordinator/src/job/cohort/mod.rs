@@ -21,7 +21,6 @@
 //! A store has one append at a time, so that no file is shuffled twice.
 
 pub(super) mod choice;
-mod merging;
 mod night;
 mod rewritten;
 mod staying;

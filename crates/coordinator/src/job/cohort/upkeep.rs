@@ -16,7 +16,7 @@
 //! A new leader takes up the [fills](sluice_catalog::MetaState::fills) that the catalog has.
 
 use super::steps::{self, Order};
-use super::{Running, append_to, choice, merging, steps_where};
+use super::{Running, append_to, choice, steps_where};
 use crate::cluster::Cluster;
 use crate::job::context::Phase;
 use crate::job::goal::{Sponsor, Step, Work};
@@ -29,6 +29,7 @@ use crate::tuning::{
 use sluice_catalog::Change;
 use sluice_catalog::access::Caller;
 use sluice_catalog::cohort::{Batch, BatchId, Coverage, MemberKey, Store, StoreChange, StoreId};
+use sluice_plan::merging;
 use sluice_protocol::{
     BasePart, ErasureWait, JobId, JobReport, JobSpec, MemberId, Members, Partition, Program,
     Refusal, Reuse, Time,

@@ -4,15 +4,19 @@
 //! member is rewritten once for each tier, however many nights follow, and few batches are ever small. No
 //! batch has more than [`MAX_BATCH_MEMBERS`], which bounds what the erasure of one member rewrites.
 
-use crate::tuning::{MAX_BATCH_MEMBERS, MERGE_FAN_IN};
+/// A batch has at most so many members. Erasing one rewrites her batch, and a change of leader costs the
+/// batch that was being made. Reading a position opens one blob of each, so they should not be far smaller.
+pub const MAX_BATCH_MEMBERS: usize = 1024;
+/// So many batches of about one size are merged. A member is then rewritten five times at most.
+pub const MERGE_FAN_IN: usize = 4;
 
 /// Whether a batch of so many members is ever merged with others.
-pub(super) fn is_small(members: usize) -> bool {
+pub fn is_small(members: usize) -> bool {
     members <= MAX_BATCH_MEMBERS / 2
 }
 
 /// The places of the batches to merge, given how many members each has.
-pub(super) fn next_merge(sizes: &[usize]) -> Option<Vec<usize>> {
+pub fn next_merge(sizes: &[usize]) -> Option<Vec<usize>> {
     let mut small = Vec::from_iter((0..sizes.len()).filter(|batch| is_small(sizes[*batch])));
     small.sort_by_key(|batch| sizes[*batch]);
     let tier = |batch: &usize| sizes[*batch].max(1).ilog(MERGE_FAN_IN);

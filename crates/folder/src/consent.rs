@@ -1,0 +1,210 @@
+//! Withdrawals, readmissions, relabels, and files that are taken out.
+//!
+//! The table of [`Persons`](sluice_catalog::persons::Persons) works each of them out. What follows for the storage is one
+//! rule: a member is *erased* if it has a withdrawn lane or a withdrawn name.
+
+use crate::Cohort;
+use crate::add::lines_for;
+use crate::register::{Member, Register};
+use sluice_mapreduce::{Failure, Result, Sheet};
+use sluice_protocol::{DataFile, FilePart, Header, Members, Preview, Refusal, Withdraw, name_hash};
+use std::collections::BTreeSet;
+
+/// Stands in a header where that had a withdrawn name on another person's reads.
+const FORMER_NAME: &str = "(withdrawn)";
+
+impl Register {
+    /// Makes a withdrawal.
+    fn withdraw(&mut self, mut request: Withdraw) -> std::result::Result<Preview, Refusal> {
+        let files = self.all_files();
+        let (mut ruling, mut preview) = self.persons.plan_withdrawal(&files, &request)?;
+        if !preview.unread.is_empty() {
+            let answers =
+                preview.unread.iter().map(|name| (name.clone(), self.has_ungrouped(name)));
+            request.ungrouped = answers.collect();
+            (ruling, preview) = self.persons.plan_withdrawal(&files, &request)?;
+        }
+        assert!(preview.unread.is_empty(), "each file's member has told what it has");
+        preview.strangers.retain(|label| !self.remarks.contains_key(label));
+        self.persons.withdraw(&ruling, &mut self.numbering);
+        self.barred.extend(preview.dropped_files.iter().map(|name| self.files[name].stamp));
+        self.take_out(&preview.dropped_files);
+        for label in &request.labels {
+            self.remarks.remove(label);
+            self.remarked.remove(&name_hash(label));
+        }
+        self.follow_persons(&files);
+        Ok(preview)
+    }
+
+    /// Whether a file has reads without a group. They have a column that none of its groups has.
+    fn has_ungrouped(&self, name: &str) -> bool {
+        let entry = &self.files[name];
+        let listed = self.persons.list(&entry.as_file(name));
+        listed.presumed.difference(&listed.samples).any(|sample| entry.columns.contains(sample))
+    }
+
+    /// Marks those of these files that stay, takes the withdrawn names out of them, and finds what is to be erased.
+    fn follow_persons(&mut self, files: &[DataFile]) {
+        let Register { persons, files: entries, former, .. } = self;
+        let is_withdrawn = |name: &str| persons.withdrawn_names().contains(&name_hash(name));
+        for file in files {
+            let Some(entry) = entries.get_mut(&file.name) else { continue };
+            let is_out = |(_, holder): &(FilePart, Option<u64>)| {
+                holder.is_some_and(|holder| persons.withdrawn_names().contains(&holder))
+            };
+            let out = Vec::from_iter(persons.holders_in(file).filter(is_out).map(|(part, _)| part));
+            entry.labels.withdrawn = persons.admit(file).unwrap_or_default();
+            entry
+                .lines
+                .retain(|id, sample| !is_withdrawn(sample) && !out.contains(&FilePart::group(id)));
+            if let Header::Groups(groups) = &mut entry.labels.header {
+                let mut kept = std::mem::take(groups).into_vec();
+                kept.retain(|group| !out.contains(&FilePart::group(&group.id)));
+                for group in kept.iter_mut().filter(|group| is_withdrawn(&group.sample)) {
+                    group.sample = FORMER_NAME.into();
+                }
+                *groups = kept.into();
+            }
+        }
+        let is_erased = |member: &Member| {
+            let mut names = member.labels.iter().chain(&member.declared);
+            member.lanes.intersects(persons.withdrawn_lanes())
+                || names.any(|name| persons.withdrawn_names().contains(name))
+        };
+        let present = entries.values().filter_map(|entry| entry.member.as_ref());
+        let all = present.map(|(id, member)| (id, member)).chain(former.iter());
+        let erased =
+            Members::from_iter(all.filter(|(_, member)| is_erased(member)).map(|(id, _)| *id));
+        if !erased.difference(&self.erased).is_empty() {
+            self.erased = self.erased.union(&erased);
+            self.begin_erasure();
+        }
+    }
+
+    fn begin_erasure(&mut self) {
+        self.consents += 1;
+        self.begins_erasure = true;
+    }
+
+    /// Repeats the withdrawals of those who have reads in these files, which have just come or have been relabelled.
+    /// So a withdrawal takes what comes later in the same way as what was there.
+    pub(crate) fn uphold_withdrawals(&mut self, files: &[DataFile], sheet: &Sheet) {
+        let declared = files.iter().flat_map(|file| file.labels.header.parts(&file.name));
+        let declared = declared.filter(|part| !part.is_presumed).filter_map(|part| part.sample);
+        let given = sheet.0.values().flat_map(|lines| lines.values()).map(String::as_str);
+        let labels = declared.chain(given).filter(|name| self.is_withdrawn(name));
+        let labels = BTreeSet::from_iter(labels.map(String::from));
+        if !labels.is_empty() {
+            let request = Withdraw { labels, is_confirmed: true, ..Withdraw::default() };
+            self.withdraw(request).expect("only a new withdrawal can be refused");
+        } else if self.persons.has_withdrawn_reads() {
+            self.follow_persons(files);
+        }
+    }
+}
+
+impl Cohort {
+    /// The table's advice, in the commands of a cohort.
+    pub(crate) fn refused(&self, Refusal { reason, .. }: Refusal) -> Failure {
+        let url = &self.url;
+        let reason = reason.replace(
+            "first count the whole data set with its sheet",
+            "first add the files with their sheet",
+        );
+        let reason = reason.replace("sluice data ls NAME --samples", "sluice data ls NAME");
+        let reason =
+            reason.replace("sluice data ls NAME", &format!("sluice cohort ls {url} --files"));
+        let reason =
+            reason.replace("sluice data relabel NAME", &format!("sluice cohort relabel {url}"));
+        Failure::Input(reason.replace("sluice data ", "sluice cohort "))
+    }
+
+    /// Withdraws samples, all or none. From its commit on no version with any of them can be read, and no `add` counts
+    /// them. The next update and sweep erase them.
+    pub fn withdraw(&self, labels: &BTreeSet<String>, is_confirmed: bool) -> Result<Preview> {
+        let withdrawn = self.edit(|register, _| {
+            let request = Withdraw { labels: labels.clone(), is_confirmed, ..Withdraw::default() };
+            let preview = register.withdraw(request).map_err(|refusal| self.refused(refusal))?;
+            if let Some(label) = preview.strangers.first() {
+                return Err(Failure::Input(format!(
+                    "{url} has no sample {label}, and nobody was withdrawn; `sluice cohort ls {url} \
+                     --files` lists them",
+                    url = self.url
+                )));
+            }
+            // A sweep may have forgotten the names before any changes have told of them.
+            let named = labels.iter().map(|label| (name_hash(label), label.clone()));
+            register.former_names.extend(named);
+            register.begin_erasure();
+            Ok(Some(preview))
+        });
+        Ok(withdrawn?.expect("it always makes a change"))
+    }
+
+    /// Undoes withdrawals. Their files must be added again.
+    pub fn readmit(&self, labels: &BTreeSet<String>) -> Result<()> {
+        let readmitted = self.edit(|register, _| {
+            if let Some(label) = labels.iter().find(|label| !register.is_withdrawn(label)) {
+                return Err(Failure::Input(format!("{label} is not withdrawn from {}", self.url)));
+            }
+            let files = register.all_files();
+            register.persons.readmit(labels, &mut register.numbering);
+            let names = BTreeSet::from_iter(labels.iter().map(|label| name_hash(label)));
+            for file in &files {
+                let mut holders =
+                    register.persons.holders_in(file).filter_map(|(_, holder)| holder);
+                let entry = register.files.get_mut(&file.name).expect("these are its files");
+                entry.is_wanted |= holders.any(|holder| names.contains(&holder));
+            }
+            register
+                .former_names
+                .extend(labels.iter().map(|label| (name_hash(label), label.clone())));
+            register.barred.clear();
+            register.consents += 1;
+            Ok(Some(()))
+        });
+        readmitted.map(drop)
+    }
+
+    /// Gives the reads that a sheet names to its samples, whatever was recorded. Without one, all files go by their
+    /// headers. The next update copies their pileups under the new names.
+    pub fn relabel(&self, sheet: Option<&Sheet>) -> Result<Preview> {
+        let relabelled = self.edit(|register, _| {
+            let mut files = register.all_files();
+            let preview = register.persons.plan_relabel(&files, sheet);
+            let preview = preview.map_err(|refusal| self.refused(refusal))?;
+            if let Some(name) = preview.unread.first() {
+                return Err(Failure::Input(format!(
+                    "the read groups of {name} are too many to record; give it one line, without a read group"
+                )));
+            }
+            register.persons.relabel(&files, sheet, &mut register.numbering);
+            files.retain(|file| {
+                let lines = sheet.map(|sheet| lines_for(sheet, &file.name, &file.labels.header));
+                let is_named = lines.as_ref().is_none_or(|lines| !lines.is_empty());
+                let entry = register.files.get_mut(&file.name).filter(|_| is_named);
+                entry.map(|entry| entry.lines = lines.unwrap_or_default()).is_some()
+            });
+            register.uphold_withdrawals(&files, sheet.unwrap_or(&Sheet::default()));
+            register.consents += 1;
+            Ok(Some(preview))
+        });
+        Ok(relabelled?.expect("it always makes a change"))
+    }
+
+    /// Takes files out of the next version. Earlier versions keep them.
+    pub fn drop_files(&self, names: &BTreeSet<String>) -> Result<()> {
+        let dropped = self.edit(|register, _| {
+            match names.iter().find(|name| !register.files.contains_key(*name)) {
+                None => Ok(Some(register.take_out(names))),
+                Some(name) => Err(Failure::Input(format!(
+                    "{url} has no file {name}, and none was dropped; `sluice cohort ls {url} --files` \
+                     lists them",
+                    url = self.url
+                ))),
+            }
+        });
+        dropped.map(drop)
+    }
+}

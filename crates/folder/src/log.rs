@@ -1,0 +1,214 @@
+//! The numbered manifests, and the tickets under which objects are written.
+//!
+//! A commit creates the manifest after the latest, and fails if another writer has created it. Nothing else orders
+//! writers, so one that is paused holds nobody up.
+//!
+//! A writer first opens a *ticket* by a commit, and puts its number into the names of its objects. The commit that names
+//! those closes the ticket, and is refused if the ticket is closed already. So **an object is garbage if its ticket is
+//! closed and the latest manifest does not name it**, and it stays garbage for ever.
+
+use crate::manifest::{Holder, Manifest, TicketId, Unreadable, unix_s};
+use crate::pack::Pack;
+use crate::place::{DATA, LOG, Place};
+use sluice_mapreduce::{ContentHash, Failure, Result};
+use std::collections::HashSet;
+use std::sync::Mutex;
+use std::time::Duration;
+
+/// Names count down from here, so that the latest manifest is the first in a listing.
+const LAST_NUMBER: u64 = 9_999_999_999;
+const DRAFT: &str = "draft";
+/// Writers that keep meeting wait up to so long, for a random time.
+const MAX_PAUSE: Duration = Duration::from_secs(2);
+
+pub fn key_of(number: u64) -> String {
+    format!("{LOG}/{:010}.{number}.json", LAST_NUMBER - number)
+}
+
+/// The number of the manifest that has this name in the log.
+pub fn number_in(name: &str) -> Option<u64> {
+    let number = name.split('.').nth(1)?.parse().ok().filter(|number| *number <= LAST_NUMBER)?;
+    (key_of(number)[LOG.len() + 1..] == *name).then_some(number)
+}
+
+/// The latest manifest, if there is any.
+pub fn latest(place: &Place) -> Result<Option<Manifest>> {
+    const FIRST_NAMES: usize = 16;
+    let names = place.list(LOG, FIRST_NAMES)?;
+    names.iter().filter_map(|name| number_in(name)).max().map(|last| read(place, last)).transpose()
+}
+
+pub fn read(place: &Place, number: u64) -> Result<Manifest> {
+    let key = key_of(number);
+    match Manifest::decode(&place.read(&key)?.unwrap_or_default()) {
+        Ok(manifest) if manifest.number == number => Ok(manifest),
+        Ok(_) | Err(Unreadable::Damaged) => Err(place.damaged(&key)),
+        Err(Unreadable::Format(format)) => Err(Failure::Fatal(format!(
+            "{} has format {format}, which this release cannot read; upgrade Sluice",
+            place.show(&key)
+        ))),
+    }
+}
+
+/// Creates a manifest, unless its number is taken.
+pub fn create(place: &Place, manifest: &mut Manifest) -> Result<bool> {
+    if let Err(rule) = manifest.check_invariants() {
+        return Err(Failure::Fatal(format!("a commit would break the rule that {rule}")));
+    }
+    manifest.nonce = u64::from(rand::random::<u32>()) << 20 | u64::from(std::process::id());
+    let draft = format!("{DATA}/{}-{:016x}.{DRAFT}", manifest.number, manifest.nonce);
+    place.create(&key_of(manifest.number), &draft, &manifest.encode())
+}
+
+/// Applies a change to the latest manifest until it wins. If it returns `false`, it no longer applies, and there is no
+/// commit. It sees the number that its manifest will have.
+pub fn commit(
+    place: &Place,
+    mut change: impl FnMut(&mut Manifest) -> Result<bool>,
+) -> Result<Option<Manifest>> {
+    let mut pause = Duration::from_millis(1);
+    let mut taken = 0;
+    loop {
+        let lost = || Failure::Fatal(format!("{} has no manifest any more", place.show(LOG)));
+        let mut next = latest(place)?.ok_or_else(lost)?;
+        // A listing may be older than a refusal.
+        if next.number < taken {
+            next = read(place, taken)?;
+        }
+        next.number += 1;
+        if !change(&mut next)? {
+            return Ok(None);
+        }
+        if create(place, &mut next)? {
+            return Ok(Some(next));
+        }
+        taken = place.read(&key_of(next.number))?.map_or(taken, |_| next.number);
+        std::thread::sleep(pause.mul_f64(rand::random()));
+        pause = MAX_PAUSE.min(pause * 2);
+    }
+}
+
+/// Tells of each name in [`DATA`] whether it is garbage, by this manifest and so by all later ones. What Sluice has not
+/// written never is.
+pub fn garbage_by(manifest: &Manifest) -> impl Fn(&str) -> bool + use<'_> {
+    let packs = manifest.all_layers().flat_map(|layers| &layers.0);
+    let named = HashSet::<_>::from_iter(packs.map(Pack::name));
+    move |name| {
+        let Some(number) = ticket_in(name).filter(|number| *number <= manifest.number) else {
+            return false;
+        };
+        name.ends_with(DRAFT) || !manifest.tickets.contains_key(&number) && !named.contains(name)
+    }
+}
+
+/// The ticket of the object that has this name. A draft has the number of its manifest instead.
+pub fn ticket_in(name: &str) -> Option<TicketId> {
+    let (ticket, rest) = name.split_once('-')?;
+    let (nonce, extension) = rest.split_once('.')?;
+    let is_ours = nonce.len() == 16
+        && u64::from_str_radix(nonce, 16).is_ok()
+        && [DRAFT, Pack::EXTENSION].contains(&extension);
+    ticket.parse().ok().filter(|_| is_ours)
+}
+
+impl Holder {
+    pub fn this_process() -> Holder {
+        let boot = std::fs::read("/proc/sys/kernel/random/boot_id").ok();
+        let namespace = std::fs::read_link("/proc/self/ns/pid").ok();
+        let machine = match boot.zip(namespace) {
+            Some(known) => ContentHash::of(format!("{known:?}").as_bytes()).id().0,
+            None => rand::random(),
+        };
+        Holder { unix_s: unix_s(), machine, process: std::process::id() }
+    }
+}
+
+/// An open ticket. If it is dropped without a commit, its objects are deleted.
+pub struct Ticket<'a> {
+    pub place: &'a Place,
+    pub id: TicketId,
+    written: Mutex<Vec<String>>,
+    state: State,
+}
+
+#[derive(PartialEq)]
+enum State {
+    Open,
+    /// A commit has failed, and may take effect yet.
+    InDoubt,
+    Closed,
+}
+
+impl<'a> Ticket<'a> {
+    /// Opens one, by a commit that makes a further change. There is none if that no longer applies.
+    pub fn open(
+        place: &'a Place,
+        mut change: impl FnMut(&mut Manifest) -> Result<bool>,
+    ) -> Result<Option<Ticket<'a>>> {
+        let holder = Holder::this_process();
+        let opened = commit(place, |next| {
+            next.tickets.insert(next.number, holder);
+            change(next)
+        })?;
+        let ticket = |opened: Manifest| Ticket {
+            place,
+            id: opened.number,
+            written: Mutex::default(),
+            state: State::Open,
+        };
+        Ok(opened.map(ticket))
+    }
+
+    /// That of the objects which the first manifest names. No manifest has it.
+    pub fn first(place: &'a Place) -> Ticket<'a> {
+        Ticket { place, id: 0, written: Mutex::default(), state: State::Closed }
+    }
+
+    /// Must precede the writing of each object.
+    pub fn note(&self, key: &str) {
+        self.written.lock().expect("a push does not panic").push(key.into());
+    }
+
+    /// Says whether the change was made. It is not if the ticket has been closed, or the change no longer applies.
+    pub fn commit(
+        mut self,
+        mut change: impl FnMut(&Ticket<'a>, &mut Manifest) -> Result<bool>,
+    ) -> Result<bool> {
+        let mut is_sent = false;
+        let committed = commit(self.place, |next| {
+            // This is called again only once another writer's manifest has taken the place of the last try.
+            is_sent = false;
+            is_sent = next.tickets.remove(&self.id).is_some() && change(&self, next)?;
+            Ok(is_sent)
+        });
+        match &committed {
+            Ok(Some(manifest)) => {
+                self.state = State::Closed;
+                self.delete_garbage(manifest);
+            }
+            Err(_) if is_sent => self.state = State::InDoubt,
+            Ok(None) | Err(_) => {}
+        }
+        committed.map(|manifest| manifest.is_some())
+    }
+
+    /// Deletes what the tries before a commit have written. A sweep does so if this fails.
+    fn delete_garbage(&self, manifest: &Manifest) {
+        let is_garbage = garbage_by(manifest);
+        let mut keys = self.written.lock().expect("a push does not panic").clone();
+        keys.retain(|key| is_garbage(&key[DATA.len() + 1..]));
+        if !keys.is_empty() {
+            _ = self.place.delete(&keys);
+        }
+    }
+}
+
+impl Drop for Ticket<'_> {
+    fn drop(&mut self) {
+        if self.state == State::Open {
+            // These go first, since the disk may be too full for a manifest.
+            _ = self.written.get_mut().map(|keys| self.place.delete(keys));
+            _ = commit(self.place, |next| Ok(next.tickets.remove(&self.id).is_some()));
+        }
+    }
+}

@@ -1,0 +1,164 @@
+//! What a cohort consists of after one commit. This is a stored format.
+//!
+//! A manifest is a line of JSON, and a line with the hash of that. It has only numbers and hashes, so it can stay for
+//! ever. That is what makes a commit safe: a number that was once taken can never be taken again.
+
+use crate::pack::Layers;
+use serde::{Deserialize, Serialize};
+use sluice_protocol::{ContentHash, MemberId, Members};
+use std::collections::{BTreeMap, BTreeSet};
+
+/// Raise this if an earlier release would misread a manifest, or anything that one names.
+pub const FORMAT: u32 = 1;
+
+/// The number of the manifest that has opened it.
+pub type TicketId = u64;
+/// Versions count from 1.
+pub type VersionId = u64;
+
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Manifest {
+    pub format: u32,
+    /// Tells this cohort from all others but its copies.
+    pub cohort: String,
+    pub number: u64,
+    /// A random number, by which a writer knows its own manifest.
+    pub nonce: u64,
+    pub settings: Layers,
+    pub register: Layers,
+    pub next_member: MemberId,
+    /// The members of the cohort's present files.
+    pub current: Members,
+    /// The members that have had a withdrawn person's reads or name. No version with any of them can be read.
+    pub erased: Members,
+    /// Counts the changes to whose reads may be counted. Work that was planned before one is begun again.
+    pub consents: u64,
+    /// Whether a withdrawal has left something for the next update to take out.
+    pub is_erasing: bool,
+    pub batches: Vec<Batch>,
+    /// The last is the *head*.
+    pub versions: BTreeMap<VersionId, Version>,
+    /// The last version whose changes were surely delivered.
+    pub delivered: Option<VersionId>,
+    /// The others whose changes may have been delivered since.
+    pub offered: BTreeSet<VersionId>,
+    pub tickets: BTreeMap<TicketId, Holder>,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Batch {
+    pub members: Members,
+    pub layers: Layers,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Version {
+    pub members: Members,
+    pub samples: u64,
+    /// The revision of the register that it was made from.
+    pub as_of: u64,
+    pub unix_s: u64,
+    /// See [`sluice_protocol::CohortSpec::summary_key`].
+    pub summary_key: u64,
+    /// It has none if it is kept only so that changes can count from it.
+    pub sums: Option<Layers>,
+}
+
+/// Who has opened a ticket. This only tells a sweep which tickets are worth leaving open.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Holder {
+    pub unix_s: u64,
+    /// Stands for one boot of one machine, and a namespace of processes on it.
+    pub machine: u64,
+    pub process: u32,
+}
+
+/// Why some bytes are no manifest.
+pub enum Unreadable {
+    Damaged,
+    Format(u32),
+}
+
+impl Manifest {
+    pub fn encode(&self) -> Vec<u8> {
+        let json = serde_json::to_string(self).expect("its keys are numbers");
+        format!("{json}\n{}\n", ContentHash::of(json.as_bytes())).into()
+    }
+
+    pub fn decode(bytes: &[u8]) -> Result<Manifest, Unreadable> {
+        #[derive(Deserialize)]
+        struct Start {
+            format: u32,
+        }
+        let lines = str::from_utf8(bytes).ok().and_then(|text| text.split_once('\n'));
+        let (json, hash) = lines.ok_or(Unreadable::Damaged)?;
+        if hash != format!("{}\n", ContentHash::of(json.as_bytes())) {
+            return Err(Unreadable::Damaged);
+        }
+        match serde_json::from_str(json).or(Err(Unreadable::Damaged))? {
+            Start { format: FORMAT } => serde_json::from_str(json).or(Err(Unreadable::Damaged)),
+            Start { format } => Err(Unreadable::Format(format)),
+        }
+    }
+
+    pub fn head(&self) -> Option<(VersionId, &Version)> {
+        self.versions.last_key_value().map(|(id, version)| (*id, version))
+    }
+
+    pub fn is_barred(&self, version: &Version) -> bool {
+        version.members.intersects(&self.erased)
+    }
+
+    /// The members that the batches have.
+    pub fn stored(&self) -> Members {
+        self.batches.iter().fold(Members::default(), |all, batch| all.union(&batch.members))
+    }
+
+    /// Those that they must keep.
+    pub fn needed(&self) -> Members {
+        let summed = self.versions.values().filter(|version| version.sums.is_some());
+        summed.fold(self.current.clone(), |all, version| all.union(&version.members))
+    }
+
+    pub fn layers_of<'a>(&'a self, members: &Members) -> Vec<&'a Layers> {
+        let batches = self.batches.iter().filter(|batch| batch.members.intersects(members));
+        batches.map(|batch| &batch.layers).collect()
+    }
+
+    /// All that it names.
+    pub fn all_layers(&self) -> impl Iterator<Item = &Layers> {
+        let batches = self.batches.iter().map(|batch| &batch.layers);
+        let sums = self.versions.values().filter_map(|version| version.sums.as_ref());
+        [&self.settings, &self.register].into_iter().chain(batches).chain(sums)
+    }
+
+    /// Gives up the versions that fail a test, except the head. Changes can still count from those that were delivered.
+    pub fn keep_versions(&mut self, is_kept: impl Fn(VersionId, &Version) -> bool) {
+        let head = self.head().map(|(id, _)| id);
+        self.versions.retain(|id, version| {
+            if Some(*id) != head && !is_kept(*id, version) {
+                version.sums = None;
+            }
+            version.sums.is_some() || self.delivered == Some(*id) || self.offered.contains(id)
+        });
+    }
+
+    /// No commit may break these.
+    pub fn check_invariants(&self) -> Result<(), &'static str> {
+        let stored = self.stored();
+        let in_batches: usize = self.batches.iter().map(|batch| batch.members.len()).sum();
+        let mut baselines = self.delivered.iter().chain(&self.offered);
+        let rules = [
+            (in_batches == stored.len(), "each member is in one batch"),
+            (self.needed().difference(&stored).is_empty(), "every needed member is stored"),
+            (self.is_erasing || !stored.intersects(&self.erased), "an erasure leaves no member"),
+            (baselines.all(|id| self.versions.contains_key(id)), "delivered versions are known"),
+            (self.head().is_none_or(|(_, head)| head.sums.is_some()), "the head has its sums"),
+        ];
+        rules.into_iter().find(|(holds, _)| !holds).map_or(Ok(()), |(_, rule)| Err(rule))
+    }
+}
+
+pub fn unix_s() -> u64 {
+    std::time::UNIX_EPOCH.elapsed().map_or(0, |since| since.as_secs())
+}

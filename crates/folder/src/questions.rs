@@ -1,0 +1,325 @@
+//! Reads a version: all of it, its changes, or the answer to a [look-up](LookUp).
+//!
+//! This process stands in for the holders of all parts, and calls just what a worker would. It writes nothing to the cohort.
+
+use crate::manifest::{Version, VersionId};
+use crate::pack::Layers;
+use crate::settings::Settings;
+use crate::threads::side_by_side;
+use crate::{Cohort, Snapshot, Updated};
+use sluice_mapreduce::{
+    Answer, Failure, Holders, Host, JobId, LookUp, OutputFormat, PartBytes, Reach, Result,
+    Selection, SelectionPlan, StoredRecords, disk,
+};
+use sluice_protocol::{BatchesRead, Dataset, LEDGER, Members, Partition, Parts};
+use std::cell::RefCell;
+use std::collections::BTreeSet;
+use std::fs::File;
+use std::io::{self, BufWriter, Write};
+use std::path::{Path, PathBuf};
+
+/// What has been read out of a version.
+pub struct Answered {
+    /// That version.
+    pub version: VersionId,
+    /// Whether the cohort has other files by now.
+    pub is_outdated: bool,
+    /// Its parts lie in the scratch folder.
+    pub answer: Answer,
+    /// What the user should know.
+    pub warnings: BTreeSet<String>,
+}
+
+/// The parts of one version.
+struct Shelf<'a> {
+    cohort: &'a Cohort,
+    snapshot: &'a Snapshot<'a>,
+    settings: &'a Settings,
+    format: &'a dyn OutputFormat,
+    members: &'a Members,
+    sums: &'a Layers,
+    /// The members that [`BatchesRead::Fresh`] stands for.
+    fresh: &'a Members,
+}
+
+impl Shelf<'_> {
+    fn failure(&self, error: io::Error) -> Failure {
+        error.downcast().unwrap_or_else(disk(&self.cohort.work.scratch))
+    }
+
+    /// A summary, the batches that are to be `read`, and perhaps an earlier version's summary.
+    fn layers<'l>(&'l self, read: &BatchesRead, earlier: Option<&'l Layers>) -> Vec<&'l Layers> {
+        let members = match read {
+            BatchesRead::All => self.members.clone(),
+            BatchesRead::Fresh => self.fresh.clone(),
+            BatchesRead::Of(some) => some.intersection(self.members),
+            BatchesRead::None => Members::default(),
+        };
+        let batches = self.snapshot.manifest.layers_of(&members);
+        [self.sums].into_iter().chain(batches).chain(earlier).collect()
+    }
+
+    fn plan(&self, selection: &Selection) -> Result<SelectionPlan> {
+        let first = self.snapshot.reader.join(LEDGER, self.layers(&BatchesRead::All, None))?;
+        self.format.plan_selection(first.part(), selection).map_err(|error| self.failure(error))
+    }
+
+    /// A file for each part that has anything to say, in order.
+    fn select(
+        &self,
+        plan: &SelectionPlan,
+        reach: Reach,
+        earlier: Option<&Layers>,
+    ) -> Result<Vec<PathBuf>> {
+        let Snapshot { reader, .. } = self.snapshot;
+        let layers = self.layers(&plan.batches, earlier);
+        let ranges = self.settings.bounds.with_keys(plan.keys.as_deref());
+        let packs = ranges
+            .iter()
+            .flat_map(|range| layers.iter().filter_map(|layers| layers.pack_of(*range)));
+        let mut packs = Vec::from_iter(packs);
+        packs.sort_by_key(|pack| pack.nonce);
+        packs.dedup();
+        reader.read_indexes(packs)?;
+        let folder = self.new_folder()?;
+        let answer = |range: Partition| {
+            let part = reader.join(range, layers.iter().copied())?;
+            self.write_answer(part.part(), plan, reach, folder.join(range.to_string()))
+        };
+        // Threads that read many layers each make their own requests side by side.
+        let threads = self.cohort.work.threads;
+        let threads = threads.max(reader.threads_or(threads) / layers.len());
+        Ok(side_by_side(threads, ranges, answer)?.into_iter().flatten().collect())
+    }
+
+    fn new_folder(&self) -> Result<PathBuf> {
+        let scratch = &self.cohort.work.scratch;
+        Ok(tempfile::tempdir_in(scratch).map_err(disk(scratch))?.keep())
+    }
+
+    fn write_answer(
+        &self,
+        part: PartBytes<'_>,
+        plan: &SelectionPlan,
+        reach: Reach,
+        path: PathBuf,
+    ) -> Result<Option<PathBuf>> {
+        let write = || {
+            let mut out = BufWriter::new(File::create(&path)?);
+            self.format.select(part, &plan.context, reach, &mut out)?;
+            out.flush()?;
+            Ok(out.get_ref().metadata()?.len())
+        };
+        let bytes = write().map_err(|error| self.failure(error))?;
+        Ok((bytes > 0).then_some(path))
+    }
+}
+
+/// A version, as a look-up sees it.
+struct Asked<'a> {
+    id: VersionId,
+    shelf: Shelf<'a>,
+    records: StoredRecords,
+    last_plan: Option<Vec<u8>>,
+    has_given_options: bool,
+    warnings: RefCell<BTreeSet<String>>,
+}
+
+impl Holders for Asked<'_> {
+    fn job(&self) -> JobId {
+        JobId(self.id)
+    }
+
+    fn scratch(&self) -> &Path {
+        &self.shelf.cohort.work.scratch
+    }
+
+    fn records(&self) -> &StoredRecords {
+        &self.records
+    }
+
+    fn options(&mut self) -> Result<String> {
+        self.has_given_options = true;
+        Ok(self.shelf.settings.options.clone())
+    }
+
+    fn ask(&mut self, reach: Reach, selection: Selection) -> Result<Vec<PathBuf>> {
+        let Shelf { cohort, snapshot, .. } = self.shelf;
+        let earlier = match reach {
+            Reach::Since(JobId(id)) => Some(cohort.readable(snapshot, id)?.1),
+            Reach::Rows | Reach::Records => None,
+        };
+        let plan = self.shelf.plan(&selection)?;
+        plan.warnings.iter().for_each(|warning| self.warn(warning));
+        let parts = self.shelf.select(&plan, reach, earlier)?;
+        self.last_plan = Some(plan.context);
+        Ok(parts)
+    }
+
+    fn last_plan(&self) -> Option<&[u8]> {
+        self.last_plan.as_deref()
+    }
+
+    fn warn(&self, warning: &str) {
+        self.warnings.borrow_mut().insert(warning.into());
+    }
+
+    fn also_hold(&mut self, JobId(other): JobId) -> Result<bool> {
+        self.shelf.cohort.readable(self.shelf.snapshot, other).map(|_| true)
+    }
+
+    fn ask_about(&mut self, JobId(other): JobId, selection: Selection) -> Result<Vec<PathBuf>> {
+        let (version, sums) = self.shelf.cohort.readable(self.shelf.snapshot, other)?;
+        let shelf = Shelf { members: &version.members, sums, ..self.shelf };
+        shelf.select(&shelf.plan(&selection)?, Reach::Rows, None)
+    }
+}
+
+impl Cohort {
+    fn readable<'s>(
+        &self,
+        snapshot: &'s Snapshot<'_>,
+        id: VersionId,
+    ) -> Result<(&'s Version, &'s Layers)> {
+        let version = snapshot.manifest.versions.get(&id).ok_or_else(|| self.no_version(id))?;
+        if snapshot.manifest.is_barred(version) {
+            return Err(Failure::Input(format!(
+                "version {id} of {url} has a withdrawn sample; `sluice cohort update {url}` makes one without",
+                url = self.url
+            )));
+        }
+        Ok((version, version.sums.as_ref().ok_or_else(|| self.no_version(id))?))
+    }
+
+    /// Answers a question about a version, or else the head. Without a question the answer is all of that version.
+    pub fn fetch(
+        &self,
+        version: Option<VersionId>,
+        look_up: Option<&dyn LookUp>,
+        is_printed: bool,
+    ) -> Result<Answered> {
+        self.retrying(|snapshot| {
+            let url = &self.url;
+            let id = version.or(snapshot.manifest.head().map(|(id, _)| id)).ok_or_else(|| {
+                Failure::Input(format!(
+                    "{url} has no version yet; `sluice cohort update {url}` makes one"
+                ))
+            })?;
+            let (version, sums) = self.readable(snapshot, id)?;
+            let settings = &snapshot.settings()?;
+            let whole = || {
+                let host = Host { folder: self.work.scratch.clone(), ..Host::of_user() };
+                self.registry.open(&settings.program(), &host).map(|job| job.output_format())
+            };
+            let format = look_up.map_or_else(whole, |look_up| Ok(look_up.answered_by()))?;
+            let members = &version.members;
+            let shelf = Shelf {
+                cohort: self,
+                snapshot,
+                settings,
+                format: &*format,
+                members,
+                sums,
+                fresh: members,
+            };
+            let dataset =
+                Dataset { name: String::new(), files: Vec::new(), copies: Default::default() };
+            let mut asked = Asked {
+                id,
+                shelf,
+                records: StoredRecords::In(Parts { dataset, bounds: None }),
+                last_plan: None,
+                has_given_options: false,
+                warnings: RefCell::default(),
+            };
+            let answer =
+                match look_up.map(|look_up| (look_up, look_up.answer(&mut asked, is_printed))) {
+                    None => Answer {
+                        parts: asked.ask(Reach::Rows, Selection::default())?,
+                        format: whole()?,
+                    },
+                    // Few questions need the reference, which is large.
+                    Some((look_up, Err(_)))
+                        if asked.has_given_options && self.restore_files(snapshot, settings)?.1 =>
+                    {
+                        look_up.answer(&mut asked, is_printed)?
+                    }
+                    Some((_, answer)) => answer?,
+                };
+            let is_outdated = version.members != snapshot.manifest.current;
+            Ok(Some(Answered {
+                version: id,
+                is_outdated,
+                answer,
+                warnings: asked.warnings.into_inner(),
+            }))
+        })
+    }
+
+    /// The files that together tell an update's changes. It fails if a withdrawal has barred its version meanwhile.
+    pub fn changes_of(&self, updated: &Updated) -> Result<Vec<Answer>> {
+        let ledger = PartBytes { file: &updated.ledger, bytes: updated.ledger.len() as u64 };
+        let summary = sluice_mapreduce::cohort::Version::open(ledger)?;
+        let fresh = summary
+            .as_ref()
+            .and_then(|summary| summary.fresh())
+            .expect("it was to tell its changes");
+        self.retrying(|snapshot| {
+            let (version, sums) = self.readable(snapshot, updated.version)?;
+            let settings = &snapshot.settings()?;
+            let mut answers = Vec::new();
+            for format in self.registry.change_formats(&settings.kind)? {
+                let members = &version.members;
+                let shelf = Shelf {
+                    cohort: self,
+                    snapshot,
+                    settings,
+                    format: &*format,
+                    members,
+                    sums,
+                    fresh: &fresh.members,
+                };
+                let keys = match format.has_only_first_part() {
+                    true => Vec::new(),
+                    false => vec![sluice_protocol::KeyRange {
+                        start: settings.bounds.0.first().cloned(),
+                        end: None,
+                    }],
+                };
+                let plan = SelectionPlan {
+                    keys: Some(keys),
+                    batches: format.batches_read(),
+                    ..SelectionPlan::default()
+                };
+                let batches =
+                    snapshot.reader.join(LEDGER, shelf.layers(&plan.batches, None).split_off(1))?;
+                let first = Chained([ledger, batches.part()]);
+                let first = PartBytes { file: &first, bytes: ledger.bytes + batches.part().bytes };
+                let first = shelf.write_answer(
+                    first,
+                    &plan,
+                    Reach::Rows,
+                    shelf.new_folder()?.join("first"),
+                )?;
+                let parts =
+                    first.into_iter().chain(shelf.select(&plan, Reach::Rows, None)?).collect();
+                answers.push(Answer { format, parts });
+            }
+            self.readable(&self.snapshot()?, updated.version)?;
+            Ok(Some(answers))
+        })
+    }
+}
+
+/// Two files as one.
+struct Chained<'a>([PartBytes<'a>; 2]);
+
+impl sluice_mapreduce::ReadAt for Chained<'_> {
+    fn read_at(&self, offset: u64, buffer: &mut [u8]) -> Result<usize> {
+        let [first, second] = self.0;
+        match offset.checked_sub(first.bytes) {
+            Some(offset) => second.file.read_at(offset, buffer),
+            None => first.file.read_at(offset, buffer),
+        }
+    }
+}

@@ -1,0 +1,234 @@
+//! Reads layers out of their [packs](crate::pack), and checks every block.
+//!
+//! On S3 it reads pages, which it keeps for a while. It reads further ahead the longer a reader goes straight on.
+
+use crate::pack::{BLOCK_BYTES, CHECKSUM_BYTES, Layers, Listed, Pack};
+use crate::place::Place;
+use crate::threads::{REQUESTS_AT_ONCE, side_by_side};
+use sluice_mapreduce::{Failure, PartBytes, ReadAt, Result};
+use sluice_protocol::Partition;
+use std::collections::{HashMap, VecDeque};
+use std::ops::Range;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::sync::{Arc, Mutex, MutexGuard};
+
+const PAGE_BYTES: u64 = 16 * BLOCK_BYTES;
+const MAX_PAGES_AHEAD: u64 = 32;
+const MAX_CACHED_PAGES: usize = 4096;
+/// So much takes about as long as a request, so a pack or a layer of this size is read whole.
+const SMALL_BYTES: u64 = 1 << 20;
+
+/// A pack's nonce, and a page's number in it.
+type PageId = (u64, u64);
+
+pub struct Reader<'a> {
+    place: &'a Place,
+    indexes: Mutex<HashMap<u64, Arc<[Extent]>>>,
+    pages: Mutex<Pages>,
+    has_failed: AtomicBool,
+}
+
+#[derive(Default)]
+struct Pages {
+    by_id: HashMap<PageId, Arc<[u8]>>,
+    oldest_first: VecDeque<PageId>,
+}
+
+/// Where a layer lies in the content of its pack.
+#[derive(Clone, Copy)]
+pub struct Extent {
+    pub start: u64,
+    pub listed: Listed,
+}
+
+/// The layers that one task reads, as one file.
+pub struct Joined<'a> {
+    reader: &'a Reader<'a>,
+    /// Each with the place in the file at which it ends.
+    layers: Vec<(Pack, Extent, u64)>,
+}
+
+fn locked<T>(lock: &Mutex<T>) -> MutexGuard<'_, T> {
+    lock.lock().expect("no holder of this lock panics")
+}
+
+impl<'a> Reader<'a> {
+    pub fn new(place: &'a Place) -> Reader<'a> {
+        let has_failed = AtomicBool::new(false);
+        Reader { place, indexes: Mutex::default(), pages: Mutex::default(), has_failed }
+    }
+
+    /// Whether an object could not be read. A sweep may have deleted it.
+    pub fn has_failed(&self) -> bool {
+        self.has_failed.load(Relaxed)
+    }
+
+    /// The number of threads for work that mostly waits for this storage, if it is remote.
+    pub fn threads_or(&self, local: usize) -> usize {
+        if self.place.is_remote() { local.max(REQUESTS_AT_ONCE) } else { local }
+    }
+
+    /// The layers that each of these has for one range.
+    pub fn join<'l>(
+        &'a self,
+        range: Partition,
+        all: impl IntoIterator<Item = &'l Layers>,
+    ) -> Result<Joined<'a>> {
+        let lacking = || Failure::Fatal(format!("a manifest has no pack for range {range}"));
+        let find = |layers: &Layers| {
+            let pack = *layers.pack_of(range).ok_or_else(lacking)?;
+            let place = (range - pack.first_range) as usize;
+            let extent = *self.index(&pack)?.get(place).ok_or_else(lacking)?;
+            // A task begins with the end of each layer, one after another.
+            if self.place.is_remote() && extent.listed.bytes > 0 {
+                let Listed { bytes, .. } = extent.listed;
+                let tail_bytes = if bytes <= SMALL_BYTES { bytes } else { PAGE_BYTES };
+                let end = extent.start + bytes;
+                self.load(&pack, end - tail_bytes..end, end)?;
+            }
+            Ok((pack, extent, 0))
+        };
+        let mut layers = side_by_side(self.threads_or(1), all, find)?;
+        let mut sum = 0;
+        for (_, extent, end) in &mut layers {
+            sum += extent.listed.bytes;
+            *end = sum;
+        }
+        Ok(Joined { reader: self, layers })
+    }
+
+    /// Reads the indexes of some packs side by side, before several threads ask for each.
+    pub fn read_indexes<'l>(&self, packs: impl IntoIterator<Item = &'l Pack>) -> Result<()> {
+        side_by_side(self.threads_or(1), packs, |pack| self.index(pack)).map(drop)
+    }
+
+    /// All of one layer.
+    pub fn read_layer(&'a self, layers: &Layers, range: Partition) -> Result<Vec<u8>> {
+        let joined = self.join(range, [layers])?;
+        let (pack, Extent { start, listed }, _) = &joined.layers[0];
+        self.read(pack, *start..start + listed.bytes, 0)
+    }
+
+    pub fn index(&self, pack: &Pack) -> Result<Arc<[Extent]>> {
+        if let Some(known) = locked(&self.indexes).get(&pack.nonce) {
+            return Ok(known.clone());
+        }
+        if self.place.is_remote() && pack.bytes <= SMALL_BYTES {
+            self.load(pack, 0..pack.bytes, 0)?;
+        }
+        let coded = self.read(pack, pack.bytes - pack.index_bytes..pack.bytes, 0)?;
+        let listed: Vec<Listed> =
+            postcard::from_bytes(&coded).map_err(|_| self.place.damaged(&pack.key()))?;
+        let mut end = 0;
+        let extent = |listed: Listed| {
+            end += listed.bytes;
+            Extent { start: end - listed.bytes, listed }
+        };
+        let index = Arc::from_iter(listed.into_iter().map(extent));
+        locked(&self.indexes).insert(pack.nonce, index.clone());
+        Ok(index)
+    }
+
+    /// Reads some of a pack's content. What lies between that and `limit` may be wanted next.
+    fn read(&self, pack: &Pack, range: Range<u64>, limit: u64) -> Result<Vec<u8>> {
+        if !self.place.is_remote() || range.is_empty() {
+            return self.fetch(pack, range);
+        }
+        let mut content = Vec::with_capacity((range.end - range.start) as usize);
+        let pages = self.load(pack, range.clone(), limit)?;
+        for (number, page) in (range.start / PAGE_BYTES..).zip(pages) {
+            let start = number * PAGE_BYTES;
+            let end = (range.end - start).min(page.len() as u64);
+            content.extend(&page[range.start.saturating_sub(start) as usize..end as usize]);
+        }
+        Ok(content)
+    }
+
+    /// The pages that have some bytes. It takes one request at most.
+    fn load(&self, pack: &Pack, range: Range<u64>, limit: u64) -> Result<Vec<Arc<[u8]>>> {
+        let wanted = range.start / PAGE_BYTES..range.end.div_ceil(PAGE_BYTES);
+        let cache = locked(&self.pages);
+        let cached = |number: u64| cache.by_id.get(&(pack.nonce, number)).cloned();
+        let mut pages = Vec::from_iter(wanted.clone().map_while(cached));
+        let first = wanted.start + pages.len() as u64;
+        if first == wanted.end {
+            return Ok(pages);
+        }
+        let behind = (0..first).rev().take(MAX_PAGES_AHEAD as usize).map_while(cached).count();
+        let ahead = (first + 2 * behind as u64).min(limit.div_ceil(PAGE_BYTES));
+        drop(cache);
+        let end = pack.bytes.min(wanted.end.max(ahead) * PAGE_BYTES);
+        let content = self.fetch(pack, first * PAGE_BYTES..end)?;
+        let new = Vec::from_iter(content.chunks(PAGE_BYTES as usize).map(Arc::<[u8]>::from));
+        let mut cache = locked(&self.pages);
+        for (number, page) in (first..).zip(new) {
+            pages.extend(wanted.contains(&number).then(|| page.clone()));
+            cache.insert((pack.nonce, number), page);
+        }
+        Ok(pages)
+    }
+
+    /// Reads some of a pack's content from the storage itself.
+    pub fn fetch(&self, pack: &Pack, range: Range<u64>) -> Result<Vec<u8>> {
+        const STRIDE: u64 = BLOCK_BYTES + CHECKSUM_BYTES;
+        if range.is_empty() {
+            return Ok(Vec::new());
+        }
+        let first = range.start / BLOCK_BYTES;
+        let end = pack.stored_bytes().min(range.end.div_ceil(BLOCK_BYTES) * STRIDE);
+        let key = pack.key();
+        let read = self.place.read_range(&key, first * STRIDE..end);
+        let stored = read.inspect_err(|_| self.has_failed.store(true, Relaxed))?;
+        let mut content = Vec::with_capacity((range.end - range.start) as usize);
+        for (number, framed) in (first..).zip(stored.chunks(STRIDE as usize)) {
+            let is_sound = |(block, sum): &(&[u8], &_)| pack.checksum(number, block) == **sum;
+            let sound = framed.split_last_chunk().filter(is_sound);
+            let (block, _) = sound.ok_or_else(|| self.place.damaged(&key))?;
+            let start = number * BLOCK_BYTES;
+            let end = (range.end - start).min(block.len() as u64) as usize;
+            content
+                .extend(block.get(range.start.saturating_sub(start) as usize..end).unwrap_or(&[]));
+        }
+        match content.len() as u64 == range.end - range.start {
+            true => Ok(content),
+            false => Err(self.place.damaged(&key)),
+        }
+    }
+}
+
+impl Pages {
+    fn insert(&mut self, id: PageId, page: Arc<[u8]>) {
+        if self.by_id.insert(id, page).is_none() {
+            self.oldest_first.push_back(id);
+        }
+        if self.oldest_first.len() > MAX_CACHED_PAGES
+            && let Some(oldest) = self.oldest_first.pop_front()
+        {
+            self.by_id.remove(&oldest);
+        }
+    }
+}
+
+impl Joined<'_> {
+    pub fn part(&self) -> PartBytes<'_> {
+        PartBytes { file: self, bytes: self.layers.last().map_or(0, |(.., end)| *end) }
+    }
+
+    /// What its index says of the first layer.
+    pub fn first(&self) -> Option<Listed> {
+        self.layers.first().map(|(_, extent, _)| extent.listed)
+    }
+}
+
+impl ReadAt for Joined<'_> {
+    fn read_at(&self, offset: u64, buffer: &mut [u8]) -> Result<usize> {
+        let place = self.layers.partition_point(|(.., end)| *end <= offset);
+        let Some((pack, extent, end)) = self.layers.get(place) else { return Ok(0) };
+        let limit = extent.start + extent.listed.bytes;
+        let start = limit - (end - offset);
+        let content =
+            self.reader.read(pack, start..limit.min(start + buffer.len() as u64), limit)?;
+        buffer[..content.len()].copy_from_slice(&content);
+        Ok(content.len())
+    }
+}

@@ -1,0 +1,284 @@
+//! The cohort's files, whose reads they have, and what the user has said of them. This is a stored format.
+//!
+//! Apart from the layers, only the register has names. Each change writes it anew, so a sweep leaves none of those that
+//! it has given up. Who is who, and who is withdrawn, is decided by the same table of [`Persons`] as on a cluster.
+
+use crate::log::Ticket;
+use crate::manifest::Manifest;
+use crate::pack::Layers;
+use crate::reader::Reader;
+use crate::{Cohort, Snapshot, Workplace};
+use serde::{Deserialize, Serialize};
+use sluice_catalog::persons::{NameHash, Numbering, Persons};
+use sluice_mapreduce::{ContentHash, Description, Failure, LabelRules, Result, Sheet, unwritable};
+use sluice_protocol::{DataFile, FileLabels, Lanes, Location, MemberId, Members, name_hash};
+use std::collections::{BTreeMap, BTreeSet};
+
+/// What a sample sheet says of one file: samples by read group. The empty group stands for all others.
+pub type Lines = BTreeMap<Vec<u8>, String>;
+
+#[derive(Default, Serialize, Deserialize)]
+pub struct Register {
+    /// Counts its changes.
+    pub revision: u64,
+    /// See [`Manifest::consents`] and [`Manifest::erased`].
+    pub consents: u64,
+    pub erased: Members,
+    pub persons: Persons,
+    pub numbering: Numbering,
+    pub files: BTreeMap<String, Entry>,
+    /// The members that no file has any more. Old versions have them.
+    pub former: BTreeMap<MemberId, Member>,
+    /// The names of their labels, for the changes. A sweep forgets the withdrawn ones.
+    pub former_names: BTreeMap<NameHash, String>,
+    /// The [stamps](Entry::stamp) of files that are withdrawn, so that they stay out without being read.
+    pub barred: BTreeSet<u64>,
+    /// What is said of single labels, such as a sample's sex.
+    pub remarks: BTreeMap<String, String>,
+    /// The revision in which each label's remark last changed.
+    pub remarked: BTreeMap<NameHash, u64>,
+    /// Whether this change must close all tickets, since their holders may be writing what it forbids.
+    #[serde(skip)]
+    pub closes_tickets: bool,
+    /// Whether this change is a withdrawal.
+    #[serde(skip)]
+    pub begins_erasure: bool,
+}
+
+/// One of the cohort's present files.
+#[derive(Serialize, Deserialize)]
+pub struct Entry {
+    pub bytes: u64,
+    pub hash: ContentHash,
+    /// Stands for its name, its length and its times when it was last hashed.
+    pub stamp: u64,
+    pub labels: FileLabels,
+    pub lines: Lines,
+    /// It lacks one only while it is being added.
+    pub member: Option<(MemberId, Member)>,
+    /// The names of that member's labels.
+    pub columns: Vec<String>,
+    /// Whether the next `add` that is given it should count it again.
+    pub is_wanted: bool,
+}
+
+/// Whose reads a member has.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct Member {
+    /// Two members with the same digest have the same records.
+    pub digest: u64,
+    pub lanes: Lanes,
+    pub labels: Vec<NameHash>,
+    /// The further names in its file's header, which its record in the ledger repeats.
+    pub declared: Vec<NameHash>,
+}
+
+impl Entry {
+    pub fn as_file(&self, name: &str) -> DataFile {
+        let nowhere = Location::Adopted(Vec::new());
+        let file = DataFile::new(name.into(), self.bytes, Some(self.hash), nowhere);
+        DataFile { labels: self.labels.clone(), ..file }
+    }
+
+    pub fn member_id(&self) -> MemberId {
+        self.member.as_ref().expect("only a file that is being added lacks a member").0
+    }
+}
+
+impl Snapshot<'_> {
+    pub fn register(&self) -> Result<Register> {
+        Register::read(&self.reader, &self.manifest.register)
+    }
+}
+
+impl Register {
+    fn read<'a>(reader: &'a Reader<'a>, layers: &Layers) -> Result<Register> {
+        let coded = zstd::decode_all(&reader.read_layer(layers, 0)?[..]).unwrap_or_default();
+        postcard::from_bytes(&coded).map_err(|error| {
+            Failure::Fatal(format!("this release cannot read the cohort's list of files: {error}"))
+        })
+    }
+
+    pub fn write(&self, ticket: &Ticket<'_>, work: &Workplace) -> Result<Layers> {
+        assert!(self.files.values().all(|entry| entry.member.is_some()), "each file has a member");
+        let coded = postcard::to_stdvec(self).expect("a vector can grow");
+        ticket.write(1, (1, work), |_, out| {
+            zstd::stream::copy_encode(&coded[..], out, 1).map_err(unwritable)
+        })
+    }
+
+    pub fn current(&self) -> Members {
+        self.files.values().map(Entry::member_id).collect()
+    }
+
+    pub fn all_files(&self) -> Vec<DataFile> {
+        self.files.iter().map(|(name, entry)| entry.as_file(name)).collect()
+    }
+
+    pub fn is_withdrawn(&self, name: &str) -> bool {
+        let withdrawn = self.persons.withdrawn_names();
+        !withdrawn.is_empty() && withdrawn.contains(&name_hash(name))
+    }
+
+    pub fn rules(&self) -> LabelRules {
+        let withdrawn = self.persons.withdrawn_names().clone();
+        LabelRules { withdrawn, files: self.persons.rules(), ..LabelRules::default() }
+    }
+
+    /// What a job over all files is told. Its summaries repeat the remarks, so it gets only those of its own labels.
+    pub fn description(&self) -> Description {
+        let named = self.files.iter().filter(|(_, entry)| !entry.lines.is_empty());
+        let sheet = Sheet(named.map(|(name, entry)| (name.clone(), entry.lines.clone())).collect());
+        let columns = self.files.values().flat_map(|entry| &entry.columns);
+        let remarks = columns.filter_map(|column| self.remarks.get_key_value(column));
+        let remarks = remarks.map(|(label, remark)| (label.clone(), remark.clone())).collect();
+        Description { sheet: (!sheet.0.is_empty()).then_some(sheet), remarks }
+    }
+
+    /// Those of some remarks that it lacks. It keeps none on anybody who is withdrawn.
+    pub fn news_among<'r>(
+        &self,
+        remarks: &'r BTreeMap<String, String>,
+    ) -> Vec<(&'r String, &'r String)> {
+        let is_news = |(label, remark): &(&String, &String)| {
+            self.remarks.get(*label) != Some(remark) && !self.is_withdrawn(label)
+        };
+        remarks.iter().filter(is_news).collect()
+    }
+
+    pub fn record_remarks(&mut self, remarks: &BTreeMap<String, String>) {
+        for (label, remark) in self.news_among(remarks) {
+            self.remarks.insert(label.clone(), remark.clone());
+            self.remarked.insert(name_hash(label), self.revision);
+        }
+    }
+
+    /// Gives a file a member, which has these labels and all of the file's lanes that are not withdrawn.
+    pub fn give_member(&mut self, name: &str, id: MemberId, columns: Vec<String>) {
+        self.retire_member(name);
+        let file = self.files[name].as_file(name);
+        let labels = Vec::from_iter(columns.iter().map(|column| name_hash(column)));
+        let parts = file.labels.header.parts(name);
+        let declared = parts.iter().filter(|part| part.id.is_some()).filter_map(|part| part.sample);
+        let mut declared = Vec::from_iter(declared.map(name_hash));
+        declared.retain(|name| {
+            !labels.contains(name) && !self.persons.withdrawn_names().contains(name)
+        });
+        declared.dedup();
+        let holders = Vec::from_iter(self.persons.holders_in(&file));
+        let made_of =
+            postcard::to_stdvec(&(name, file.hash, &file.labels.withdrawn, &labels, holders));
+        let member = Member {
+            digest: ContentHash::of(&made_of.expect("a vector can grow")).id().0,
+            lanes: self.persons.lanes_of_file(&file).difference(self.persons.withdrawn_lanes()),
+            labels,
+            declared,
+        };
+        let entry = self.files.get_mut(name).expect("it was there just now");
+        entry.member = Some((id, member));
+        entry.columns = columns;
+    }
+
+    /// Takes a file's member from it, if it has one.
+    pub fn retire_member(&mut self, name: &str) {
+        let Some(entry) = self.files.get_mut(name) else { return };
+        self.former.extend(entry.member.take());
+        let columns = std::mem::take(&mut entry.columns);
+        self.former_names.extend(columns.into_iter().map(|column| (name_hash(&column), column)));
+    }
+
+    pub fn take_out(&mut self, names: &BTreeSet<String>) {
+        for name in names {
+            self.retire_member(name);
+            self.files.remove(name);
+        }
+        self.persons.edit(names.iter().map(String::as_str), &[], &mut self.numbering);
+    }
+}
+
+/// A register that has been written, and what its manifest must say.
+struct Edited {
+    from: Layers,
+    to: Layers,
+    current: Members,
+    erased: Members,
+    consents: u64,
+    closes_tickets: bool,
+    begins_erasure: bool,
+}
+
+impl Cohort {
+    /// Commits an `edit` of the latest register, together with a `change` of the manifest. Says whether the ticket
+    /// was still open, and both still applied.
+    pub(crate) fn commit_edit(
+        &self,
+        ticket: Ticket<'_>,
+        mut edit: impl FnMut(&mut Register) -> Result<bool>,
+        mut change: impl FnMut(&mut Manifest) -> bool,
+    ) -> Result<bool> {
+        // Most commits that come between only open tickets, and leave this as good as it was.
+        let mut last: Option<Edited> = None;
+        ticket.commit(|ticket, next| {
+            if last.as_ref().is_none_or(|edited| edited.from != next.register) {
+                let reader = Reader::new(&self.place);
+                let mut register = match Register::read(&reader, &next.register) {
+                    Err(_) if self.snapshot()?.manifest.register != next.register => {
+                        return Ok(false);
+                    }
+                    register => register?,
+                };
+                register.revision += 1;
+                if !edit(&mut register)? {
+                    return Ok(false);
+                }
+                last = Some(Edited {
+                    from: next.register.clone(),
+                    to: register.write(ticket, &self.work)?,
+                    current: register.current(),
+                    erased: register.erased,
+                    consents: register.consents,
+                    closes_tickets: register.closes_tickets,
+                    begins_erasure: register.begins_erasure,
+                });
+            }
+            let edited = last.as_ref().expect("it was made just now");
+            if edited.closes_tickets || edited.consents != next.consents {
+                next.tickets.clear();
+            }
+            next.register = edited.to.clone();
+            next.current = edited.current.clone();
+            next.erased = edited.erased.clone();
+            next.consents = edited.consents;
+            next.is_erasing |= edited.begins_erasure;
+            Ok(change(next))
+        })
+    }
+
+    /// Commits an edit that needs no other object, and returns what it does. It is first tried out, so that a refusal
+    /// leaves no trace. Nothing is committed if it returns `None`.
+    pub(crate) fn edit<T>(
+        &self,
+        edit: impl Fn(&mut Register, &Manifest) -> Result<Option<T>>,
+    ) -> Result<Option<T>> {
+        self.retrying(|snapshot| {
+            let mut done = edit(&mut snapshot.register()?, &snapshot.manifest)?;
+            if done.is_none() {
+                return self.place.sync(crate::place::LOG).map(|()| Some(None));
+            }
+            let Some(ticket) = self.ticket(snapshot, |_| true)? else { return Ok(None) };
+            let again = |register: &mut Register| {
+                done = edit(register, &snapshot.manifest)?;
+                Ok(done.is_some())
+            };
+            Ok(self.commit_edit(ticket, again, |_| true)?.then_some(done))
+        })
+    }
+
+    pub(crate) fn record_remarks(&self, remarks: &BTreeMap<String, String>) -> Result<()> {
+        let record = |register: &mut Register, _: &Manifest| {
+            let has_news = !register.news_among(remarks).is_empty();
+            Ok(has_news.then(|| register.record_remarks(remarks)))
+        };
+        if remarks.is_empty() { Ok(()) } else { self.edit(record).map(drop) }
+    }
+}

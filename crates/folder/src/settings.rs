@@ -1,0 +1,213 @@
+//! What is fixed when a cohort is made: the job's options, the ranges, and the files that the job needs, such as the
+//! packed reference. So the cohort needs nothing outside itself.
+
+use crate::log::{self, Ticket};
+use crate::manifest::{FORMAT, Manifest};
+use crate::pack::Pack;
+use crate::place::{DATA, LOG};
+use crate::register::Register;
+use crate::{Cohort, Snapshot};
+use serde::{Deserialize, Serialize};
+use sluice_mapreduce::cohort::CohortSpec;
+use sluice_mapreduce::{
+    Cache, ContentHash, Description, Failure, Host, Job, LabelRules, OnDemand, PartitionBounds,
+    Program, Result, disk, unwritable,
+};
+use sluice_protocol::Partition;
+use std::collections::BTreeMap;
+use std::io::{self, Write};
+
+/// The first layer of [`Manifest::settings`], as JSON. Its `files` are the others.
+#[derive(Serialize, Deserialize)]
+pub struct Settings {
+    pub kind: String,
+    pub options: String,
+    /// See [`CohortSpec::key`].
+    key: ContentHash,
+    pub bounds: PartitionBounds,
+    files: Vec<ContentHash>,
+}
+
+impl Settings {
+    pub fn ranges(&self) -> Partition {
+        self.bounds.partitions()
+    }
+
+    pub fn program(&self) -> Program {
+        Program::new(&self.kind, self.options.clone())
+    }
+}
+
+pub fn spec_of(job: &dyn Job) -> Result<CohortSpec> {
+    let job = job.summarizes().ok_or_else(|| Failure::Input("this job keeps no cohort".into()))?;
+    job.spec().map_err(Failure::Input)
+}
+
+impl Snapshot<'_> {
+    pub fn settings(&self) -> Result<Settings> {
+        let json = self.reader.read_layer(&self.manifest.settings, 0)?;
+        serde_json::from_slice(&json).map_err(|error| {
+            Failure::Fatal(format!("this release cannot read the cohort's settings: {error}"))
+        })
+    }
+}
+
+impl Cohort {
+    /// Makes a cohort for a job that is [prepared to grow](sluice_mapreduce::Registry::prepare_to_grow). Says whether
+    /// it is new. One that has the same options is left as it is.
+    pub fn init(&self, program: &Program, remarks: BTreeMap<String, String>) -> Result<bool> {
+        let host = self.host()?;
+        let job = self.registry.open(program, &host)?;
+        let spec = spec_of(&*job)?;
+        let settings = Settings {
+            kind: program.kind.clone(),
+            options: program.options.clone(),
+            key: spec.key,
+            bounds: spec.ranges(),
+            files: [job.on_demand(), job.uploads()].concat(),
+        };
+        let is_new = log::latest(&self.place)?.is_none() && self.create(&settings, &host)?;
+        if !is_new {
+            let snapshot = self.snapshot()?;
+            let theirs = snapshot.settings()?;
+            if theirs.options != settings.options {
+                return Err(Failure::Input(format!(
+                    "{} is a cohort with other options; name a new folder",
+                    self.url
+                )));
+            }
+        }
+        self.record_remarks(&remarks)?;
+        Ok(is_new)
+    }
+
+    fn create(&self, settings: &Settings, host: &Host) -> Result<bool> {
+        self.check_is_vacant()?;
+        self.place.prepare()?;
+        self.check_commits_are_safe()?;
+        let ticket = Ticket::first(&self.place);
+        let write = |layer: Partition, out: &mut dyn Write| match layer.checked_sub(1) {
+            None => serde_json::to_writer(out, settings).map_err(|error| unwritable(error.into())),
+            Some(place) => {
+                let mut file = host.uploaded(settings.files[place as usize], "the reference")?;
+                io::copy(&mut file, out).map(drop).map_err(unwritable)
+            }
+        };
+        let mut manifest = Manifest {
+            format: FORMAT,
+            cohort: format!("{:032x}", rand::random::<u128>()),
+            settings: ticket.write(
+                1 + settings.files.len() as Partition,
+                (1, &self.work),
+                write,
+            )?,
+            register: Register::default().write(&ticket, &self.work)?,
+            ..Manifest::default()
+        };
+        log::create(&self.place, &mut manifest)
+    }
+
+    /// Only an `init` that was killed, or that runs beside this one, may have been there.
+    fn check_is_vacant(&self) -> Result<()> {
+        const ENOUGH: usize = 1000;
+        let is_of_init = |name: &str| log::ticket_in(name) == Some(0);
+        let is_expected = |name: &String| match name.split_once('/') {
+            None => [LOG, DATA, "lost+found"].contains(&name.as_str()),
+            Some((folder, name)) => folder == DATA && is_of_init(name),
+        };
+        let is_vacant = self.place.list("", ENOUGH)?.iter().all(is_expected)
+            && self.place.list(DATA, ENOUGH)?.iter().all(|name| is_of_init(name))
+            && self.place.list(LOG, ENOUGH)?.is_empty();
+        match is_vacant || log::latest(&self.place)?.is_some() {
+            true => Ok(()),
+            false => Err(Failure::Input(format!(
+                "{} is not empty, and is no cohort; name a new folder",
+                self.url
+            ))),
+        }
+    }
+
+    /// Tries whether the storage refuses to create an object twice, and lists names in order.
+    fn check_commits_are_safe(&self) -> Result<()> {
+        let key = || {
+            let nonce = rand::random();
+            Pack { ticket: 0, nonce, first_range: 0, bytes: 0, index_bytes: 0 }.key()
+        };
+        let keys = [key(), key(), key(), key()];
+        let trial = || {
+            let mut is_safe = true;
+            for name in &keys {
+                is_safe &= self.place.create(name, &key(), b"first")?;
+            }
+            is_safe &= !self.place.create(&keys[0], &key(), b"second")?;
+            Ok(is_safe && (!self.place.is_remote() || self.place.list(DATA, 1000)?.is_sorted()))
+        };
+        let outcome: Result<bool> = trial();
+        self.place.delete(&keys)?;
+        let lack = match (outcome, self.place.is_remote()) {
+            (Ok(true), _) => return Ok(()),
+            (Err(failure), true) => return Err(failure),
+            (Ok(false), true) => "its S3 server must heed If-None-Match, and list in order".into(),
+            (Ok(false), false) => "its file system must refuse to link over a file".into(),
+            (Err(failure), false) => {
+                format!("it must be writable, and have hard links ({failure})")
+            }
+        };
+        Err(Failure::Input(format!("{} cannot keep a cohort, since {lack}", self.url)))
+    }
+
+    fn host(&self) -> Result<Host> {
+        let host = Host::of_user();
+        let own = self.work.scratch.join("cache");
+        let cache = host.cache.clone().map_or_else(|| Cache::open(&own), Ok).map_err(disk(&own))?;
+        Ok(Host { folder: self.work.scratch.clone(), cache: Some(cache), ..host })
+    }
+
+    /// Puts the job's files into this machine's cache. Also says whether that lacked any.
+    pub(crate) fn restore_files(
+        &self,
+        snapshot: &Snapshot<'_>,
+        settings: &Settings,
+    ) -> Result<(Host, bool)> {
+        let mut host = self.host()?;
+        let cache = host.cache.clone().expect("it has one");
+        let mut has_lacked = false;
+        for (layer, &hash) in (1..).zip(&settings.files) {
+            if cache.get(hash).is_none() {
+                has_lacked = true;
+                let stored = snapshot.reader.join(layer, [&snapshot.manifest.settings])?;
+                cache.insert(&mut |out| {
+                    let copied = io::copy(&mut stored.part().reader(0), out);
+                    copied.map(drop).map_err(|error| error.downcast().unwrap_or_else(unwritable))
+                })?;
+            }
+            let dataset = format!("of a cohort: {hash}");
+            if cache.recall(&dataset).is_none() {
+                cache.remember(&dataset, hash)?;
+            }
+            host.on_demand.push(OnDemand { hash, dataset });
+        }
+        Ok((host, has_lacked))
+    }
+
+    /// Opens the cohort's job, for some of its files.
+    pub(crate) fn open_job(
+        &self,
+        snapshot: &Snapshot<'_>,
+        settings: &Settings,
+        rules: LabelRules,
+        description: Description,
+    ) -> Result<Box<dyn Job>> {
+        let (host, _) = self.restore_files(snapshot, settings)?;
+        let labels = LabelRules { is_on_store: true, ..rules }.into();
+        let program = Program { labels, ..settings.program() };
+        let job = self.registry.open_described(&program, description, &host)?;
+        match spec_of(&*job)?.key == settings.key {
+            true => Ok(job),
+            false => Err(Failure::Fatal(format!(
+                "this release counts otherwise than the one that made {}; use that one, or make a new cohort",
+                self.url
+            ))),
+        }
+    }
+}

@@ -1,0 +1,116 @@
+//! Deletes what the cohort no longer needs. Apart from a writer's own leftovers, nothing else deletes anything.
+
+use crate::Cohort;
+use crate::changes::has_untold_withdrawals;
+use crate::log::{self, garbage_by};
+use crate::manifest::{Holder, Manifest, VersionId};
+use crate::place::{DATA, LOG};
+use serde::Serialize;
+use sluice_mapreduce::{Failure, Result};
+use std::path::Path;
+
+/// A ticket of another machine is closed after so long. If its holder is still alive, that only begins again.
+const TICKET_LIFE_S: u64 = 24 * 3600;
+
+/// What a sweep has done.
+#[derive(Debug, Default, Serialize)]
+pub struct Swept {
+    /// How many objects it has deleted.
+    pub deleted_objects: usize,
+    /// The versions that can still be read.
+    pub versions: Vec<VersionId>,
+    /// Whether a withdrawn person is still there, since no update has taken them out.
+    pub awaits_update: bool,
+    /// Whether it has erased a name that the next changes would have told.
+    pub has_untold_withdrawals: bool,
+}
+
+impl Holder {
+    fn may_be_at_work(&self, here: &Holder) -> bool {
+        let has_ended =
+            self.machine == here.machine && !Path::new(&format!("/proc/{}", self.process)).exists();
+        !has_ended && here.unix_s.saturating_sub(self.unix_s) < TICKET_LIFE_S
+    }
+}
+
+impl Cohort {
+    /// Gives up the versions with a withdrawn person, and all but the last so many if told to `keep` those. Then it
+    /// deletes all garbage. It returns only once a listing has shown none.
+    pub fn sweep(&self, keep: Option<usize>) -> Result<Swept> {
+        let mut swept = Swept::default();
+        self.check_log_is_whole()?;
+        // This comes before any commit, for which the disk may be too full.
+        swept.deleted_objects += self.delete_garbage(&self.snapshot()?.manifest)?;
+        let here = Holder::this_process();
+        log::commit(&self.place, |next| {
+            let before = next.clone();
+            next.tickets.retain(|_, holder| holder.may_be_at_work(&here));
+            let readable = next
+                .versions
+                .iter()
+                .filter(|(_, version)| version.sums.is_some() && !next.is_barred(version));
+            let first_kept = keep
+                .and_then(|count| readable.rev().nth(count.saturating_sub(1)))
+                .map(|(id, _)| *id);
+            next.keep_versions(|id, _| first_kept.is_none_or(|first| id >= first));
+            next.prune();
+            Ok(*next != before)
+        })?;
+        let untold = self.edit(|register, manifest| {
+            let withdrawn = register.persons.withdrawn_names();
+            let count = register.former_names.len();
+            register
+                .former_names
+                .retain(|name, _| manifest.is_erasing || !withdrawn.contains(name));
+            register.closes_tickets = true;
+            Ok((register.former_names.len() < count)
+                .then(|| has_untold_withdrawals(manifest, register)))
+        })?;
+        swept.has_untold_withdrawals = untold == Some(true);
+        let manifest = self.snapshot()?.manifest;
+        for _ in 0..crate::MAX_TRIES {
+            let deleted = self.delete_garbage(&manifest)?;
+            swept.deleted_objects += deleted;
+            if deleted == 0 {
+                self.place.delete_hidden(&garbage_by(&manifest))?;
+                let readable = manifest
+                    .versions
+                    .iter()
+                    .filter(|(_, version)| version.sums.is_some() && !manifest.is_barred(version));
+                swept.versions = readable.map(|(id, _)| *id).collect();
+                swept.awaits_update = manifest.is_erasing;
+                return Ok(swept);
+            }
+        }
+        Err(Failure::Retryable(format!(
+            "{} still lists objects that were deleted",
+            self.place.show(DATA)
+        )))
+    }
+
+    fn delete_garbage(&self, manifest: &Manifest) -> Result<usize> {
+        let is_garbage = garbage_by(manifest);
+        let names = self.place.list(DATA, usize::MAX)?;
+        let keys = Vec::from_iter(
+            names.iter().filter(|name| is_garbage(name)).map(|name| format!("{DATA}/{name}")),
+        );
+        if keys.is_empty() {
+            return Ok(0);
+        }
+        // A copy that was taken while the cohort changed may have only the objects of another manifest.
+        let present = std::collections::HashSet::<_>::from_iter(names);
+        let latest = self.snapshot()?.manifest;
+        let packs = latest.all_layers().flat_map(|layers| &layers.0);
+        let still_named =
+            packs.filter(|pack| manifest.all_layers().any(|layers| layers.0.contains(pack)));
+        if let Some(pack) = { still_named }.find(|pack| !present.contains(&pack.name())) {
+            let shown = self.place.show(&pack.key());
+            return Err(Failure::Fatal(format!(
+                "{shown} is missing, so nothing was deleted; put it back from a copy"
+            )));
+        }
+        // After a loss of power, an earlier manifest must not be the latest again.
+        self.place.sync(LOG)?;
+        self.place.delete(&keys).map(|()| keys.len())
+    }
+}

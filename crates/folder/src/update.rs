@@ -1,0 +1,345 @@
+//! Makes a version: the steps of a cluster's night after its appends, on this machine.
+//!
+//! ```text
+//! copy the members that need it ─► review ─► sum each range ─► commit ─► erase and merge ─► the changes
+//! ```
+//!
+//! Each step is chosen from the latest manifest, so it does not matter which command has done the ones before.
+
+use crate::changes::Since;
+use crate::manifest::{Batch, Version, VersionId, unix_s};
+use crate::pack::Layers;
+use crate::register::Register;
+use crate::settings::{Settings, spec_of};
+use crate::{Cohort, Snapshot};
+use serde::Serialize;
+use sluice_catalog::cohort::MemberKey;
+use sluice_mapreduce::cohort::{self, Changes, carve, review, summarize};
+use sluice_mapreduce::{Failure, Job, PartBytes, PartitionContext, Result, unwritable};
+use sluice_plan::merging::MAX_BATCH_MEMBERS;
+use sluice_protocol::{
+    BasePart, Baseline, CopyOrder, Findings, LEDGER, MemberId, Members, Partition, Review,
+    ReviewOrder, SummaryOrder,
+};
+use std::collections::{BTreeMap, BTreeSet};
+use std::io::Write;
+
+/// What an update has made.
+#[derive(Debug, Serialize)]
+pub struct Updated {
+    /// The new version, or the head if nothing has changed and no changes were asked for.
+    pub version: VersionId,
+    /// Whether it has made that.
+    pub is_new: bool,
+    /// How many samples that has.
+    pub samples: u64,
+    /// How many files.
+    pub files: usize,
+    /// How it differs from the earlier one, if that was asked for.
+    pub changes: Option<Changes>,
+    /// Whether it has taken a withdrawn person out, whom a sweep is yet to delete.
+    pub has_erased: bool,
+    /// The sums of all files' counters.
+    pub counters: BTreeMap<String, u64>,
+    /// What the user should know.
+    pub warnings: Vec<String>,
+    #[serde(skip)]
+    pub(crate) record: Version,
+    /// The ledger's summary with the changes. These name the withdrawn, so it is not stored.
+    #[serde(skip)]
+    pub(crate) ledger: Vec<u8>,
+}
+
+/// One try, from one manifest.
+struct Night<'a> {
+    cohort: &'a Cohort,
+    snapshot: &'a Snapshot<'a>,
+    settings: Settings,
+    register: Register,
+    job: Box<dyn Job>,
+}
+
+impl Cohort {
+    /// Makes a version of the present files, erases what is withdrawn, and merges small batches. With `since`, its
+    /// changes can then be [had](Cohort::changes_of).
+    pub fn update(&self, since: Option<Since>) -> Result<Updated> {
+        let mut has_erased = false;
+        let mut updated = self.retrying(|snapshot| {
+            has_erased |= snapshot.manifest.is_erasing;
+            Night::new(self, snapshot)?.next_step(since)
+        })?;
+        while self.retrying(|snapshot| self.tidy(snapshot, true))? {}
+        loop {
+            match self.retrying(|snapshot| self.tidy(snapshot, false)) {
+                Ok(true) => continue,
+                Ok(false) => {}
+                Err(failure) => {
+                    updated.warnings.push(format!("small batches were not merged: {failure}"))
+                }
+            }
+            return Ok(Updated { has_erased, ..updated });
+        }
+    }
+}
+
+impl<'a> Night<'a> {
+    fn new(cohort: &'a Cohort, snapshot: &'a Snapshot<'a>) -> Result<Night<'a>> {
+        let settings = snapshot.settings()?;
+        let register = snapshot.register()?;
+        let job = cohort.open_job(snapshot, &settings, register.rules(), register.description())?;
+        Ok(Night { cohort, snapshot, settings, register, job })
+    }
+
+    /// Returns nothing until it has made the version.
+    fn next_step(&self, since: Option<Since>) -> Result<Option<Updated>> {
+        let manifest = &self.snapshot.manifest;
+        if manifest.current.is_empty() && manifest.versions.is_empty() && !manifest.is_erasing {
+            let url = &self.cohort.url;
+            return Err(Failure::Input(format!(
+                "{url} has no files; `sluice cohort add` counts some"
+            )));
+        }
+        let erased = manifest.current.intersection(&manifest.erased);
+        if !erased.is_empty() {
+            return self.copy(&erased).map(|()| None);
+        }
+        let summary_key = spec_of(&*self.job)?.summary_key.id().0;
+        let head = manifest.head().filter(|(_, head)| head.summary_key == summary_key);
+        if let Some((id, head)) =
+            head.filter(|(_, head)| since.is_none() && head.as_of == self.register.revision)
+        {
+            return Ok(Some(self.outcome(id, head.clone(), Findings::default())));
+        }
+        // Taking most samples out costs more than summing the others.
+        let distance = |head: &Version| {
+            head.members.difference(&manifest.current).len()
+                + manifest.current.difference(&head.members).len()
+        };
+        let earlier =
+            head.map(|(_, head)| head).filter(|head| distance(head) < manifest.current.len());
+        let baseline = since.map(|since| self.cohort.baseline(manifest, &self.register, since));
+        let mut ledger = Vec::new();
+        match self.review(earlier, baseline.transpose()?, &mut ledger)? {
+            Review::Sound(findings) => self.sum(earlier, *findings, ledger, summary_key),
+            Review::Relabelled { unfit, renamed } if unfit.is_empty() => {
+                self.copy(&renamed).map(|()| None)
+            }
+            Review::Relabelled { unfit, .. } => {
+                let names = self.want_files(&unfit)?;
+                Err(Failure::Input(format!(
+                    "the pileups of {names} cannot be divided as their samples now are; add those files \
+                     again, or take them out with `sluice cohort drop`"
+                )))
+            }
+            Review::Doubtful(members) => self.want_files(&members).map(|_| None),
+            Review::Carved(_) => unreachable!("only a copy reports that"),
+        }
+    }
+
+    fn outcome(&self, id: VersionId, record: Version, findings: Findings) -> Updated {
+        let mut warnings = findings.warnings;
+        let wanted = self.register.files.iter().filter(|(_, entry)| entry.is_wanted);
+        warnings.extend(wanted.map(|(name, _)| name).next().map(|name| {
+            format!("{name} has changed hands since it was counted, so some checks need the file; add it again")
+        }));
+        Updated {
+            version: id,
+            is_new: false,
+            samples: record.samples,
+            files: record.members.len(),
+            changes: None,
+            has_erased: false,
+            counters: findings.counters,
+            warnings,
+            record,
+            ledger: Vec::new(),
+        }
+    }
+
+    fn review(
+        &self,
+        earlier: Option<&Version>,
+        baseline: Option<Baseline>,
+        out: &mut Vec<u8>,
+    ) -> Result<Review> {
+        let Snapshot { manifest, reader } = self.snapshot;
+        let wanted = self.register.files.values().filter(|entry| entry.is_wanted);
+        let order = ReviewOrder {
+            members: manifest.current.clone(),
+            earlier: earlier.map(|version| version.members.clone()).unwrap_or_default(),
+            baseline,
+            dropped: Vec::new(),
+            excused: wanted.map(|entry| entry.member_id()).collect(),
+        };
+        let ledger =
+            reader.join(LEDGER, manifest.layers_of(&order.members.union(&order.earlier)))?;
+        let reviewed =
+            self.in_range(LEDGER, |range| review(&*self.job, range, ledger.part(), &order, out));
+        reviewed.map_err(|failure| match failure {
+            Failure::Fatal(why) if why.contains("--allow-duplicates") => Failure::Input(format!(
+                "{why} (to `sluice cohort init`); `sluice cohort drop {} FILE` takes a file out",
+                self.cohort.url
+            )),
+            failure => failure,
+        })
+    }
+
+    fn in_range<T>(&self, index: Partition, task: impl FnOnce(&PartitionContext<'_>) -> T) -> T {
+        let labels = BTreeSet::new();
+        let workspace = self.cohort.work.share();
+        let keys = &self.settings.bounds.keys_of(index);
+        task(&PartitionContext { index, keys, ..PartitionContext::sole(&labels, &workspace) })
+    }
+
+    fn sum(
+        &self,
+        earlier: Option<&Version>,
+        findings: Findings,
+        ledger: Vec<u8>,
+        summary_key: u64,
+    ) -> Result<Option<Updated>> {
+        let Snapshot { manifest, reader } = self.snapshot;
+        let summary =
+            cohort::Version::open(PartBytes { file: &ledger, bytes: ledger.len() as u64 })?;
+        let changes = summary.map(|summary| summary.changes()).transpose()?.flatten();
+        let mut stored_ledger = Vec::new();
+        match changes.as_ref().is_some_and(|changes| !changes.withdrawn.is_empty()) {
+            true => _ = self.review(earlier, None, &mut stored_ledger)?,
+            false => stored_ledger.clone_from(&ledger),
+        }
+        let head = manifest.head().map(|(id, _)| id);
+        let is_next = |next: &crate::Manifest| {
+            next.head().map(|(id, _)| id) == head
+                && manifest.current.difference(&next.stored()).is_empty()
+        };
+        let Some(ticket) = self.cohort.ticket(self.snapshot, |next| is_next(next))? else {
+            return Ok(None);
+        };
+        let read = findings
+            .fresh
+            .iter()
+            .fold(findings.touched.members.clone(), |all, fresh| all.union(&fresh.members));
+        let earlier_sums = earlier.and_then(|version| version.sums.as_ref());
+        let layers = Vec::from_iter(earlier_sums.into_iter().chain(manifest.layers_of(&read)));
+        reader.read_indexes(layers.iter().flat_map(|layers| &layers.0))?;
+        let sum_range = |range: Partition, out: &mut dyn Write| {
+            if range == LEDGER {
+                return out.write_all(&stored_ledger).map_err(unwritable);
+            }
+            let blobs = reader.join(range, layers.iter().copied())?;
+            let first = blobs.first().filter(|_| earlier_sums.is_some());
+            let order = SummaryOrder {
+                members: manifest.current.clone(),
+                except: BTreeSet::new(),
+                earlier: first.map(|first| BasePart {
+                    blob: Default::default(),
+                    bytes: first.bytes,
+                    hash: first.hash,
+                }),
+                touched: findings.touched.clone(),
+                fresh: findings.fresh.clone(),
+            };
+            self.in_range(range, |range| summarize(&*self.job, range, blobs.part(), &order, out))
+        };
+        let record = Version {
+            members: manifest.current.clone(),
+            samples: findings.labels,
+            as_of: self.register.revision,
+            unix_s: unix_s(),
+            summary_key,
+            sums: Some(self.write(&ticket, sum_range)?),
+        };
+        let id = head.unwrap_or(0) + 1;
+        let is_committed = ticket.commit(|_, next| {
+            let applies = is_next(next);
+            next.versions.insert(id, record.clone());
+            next.offered.extend(changes.is_some().then_some(id));
+            Ok(applies)
+        })?;
+        Ok(is_committed.then(|| Updated {
+            is_new: true,
+            changes,
+            ledger,
+            ..self.outcome(id, record, findings)
+        }))
+    }
+
+    fn write(
+        &self,
+        ticket: &crate::log::Ticket<'_>,
+        make: impl Fn(Partition, &mut dyn Write) -> Result<()> + Sync,
+    ) -> Result<Layers> {
+        let work = &self.cohort.work;
+        ticket.write(self.settings.ranges(), (work.threads, work), make)
+    }
+
+    /// Gives the files of some members new ones, which are copies without what is withdrawn, and under the present names.
+    fn copy(&self, members: &Members) -> Result<()> {
+        let Snapshot { manifest, reader } = self.snapshot;
+        let originals = Members::from_iter(members.iter().take(MAX_BATCH_MEMBERS));
+        let files =
+            self.register.files.iter().filter(|(_, entry)| originals.contains(entry.member_id()));
+        let files = BTreeMap::from_iter(
+            files.map(|(name, entry)| (entry.member_id(), entry.as_file(name))),
+        );
+        let mut first = 0;
+        let ticket = self.cohort.ticket(self.snapshot, |next| {
+            first = next.next_member;
+            next.next_member += files.len() as MemberId;
+            originals.difference(&next.current).is_empty()
+        })?;
+        let Some(ticket) = ticket else { return Ok(()) };
+        let keys = files.values().filter_map(MemberKey::of).map(|key| key.0).collect();
+        let mut order =
+            CopyOrder { members: originals.clone(), first, files: keys, label: None, kept: None };
+        let copy_range = |order: &CopyOrder, range: Partition, out: &mut dyn Write| {
+            carve(
+                &*self.job,
+                reader.join(range, manifest.layers_of(&originals))?.part(),
+                range,
+                order,
+                out,
+            )
+        };
+        let mut ledger = Vec::new();
+        let Some(Review::Carved(kept)) = copy_range(&order, LEDGER, &mut ledger)? else {
+            unreachable!("the ledger's task reports what is kept")
+        };
+        order.kept = Some(kept.clone());
+        let layers = self.write(&ticket, |range, out| match range {
+            LEDGER => out.write_all(&ledger).map_err(unwritable),
+            _ => copy_range(&order, range, out).map(drop),
+        })?;
+        let batch = Batch { members: (first..first + files.len() as MemberId).into(), layers };
+        let edit = |register: &mut Register| {
+            for (((original, file), copy), kept) in files.iter().zip(first..).zip(&kept) {
+                if register.files.get(&file.name).is_none_or(|entry| entry.member_id() != *original)
+                {
+                    return Ok(false);
+                }
+                register.give_member(&file.name, copy, kept.labels.iter().cloned().collect());
+            }
+            Ok(true)
+        };
+        let add_batch = |next: &mut crate::Manifest| {
+            next.batches.push(batch.clone());
+            true
+        };
+        self.cohort.commit_edit(ticket, edit, add_batch).map(drop)
+    }
+
+    /// Has the next `add` count the files of these members again. Returns the first of their names.
+    fn want_files(&self, members: &Members) -> Result<String> {
+        const MAX_NAMED: usize = 10;
+        self.cohort.edit(|register, _| {
+            let entries =
+                register.files.values_mut().filter(|entry| members.contains(entry.member_id()));
+            let news = entries.filter(|entry| !entry.is_wanted).map(|entry| entry.is_wanted = true);
+            Ok((news.count() > 0).then_some(()))
+        })?;
+        let files =
+            self.register.files.iter().filter(|(_, entry)| members.contains(entry.member_id()));
+        let names = Vec::from_iter(files.take(MAX_NAMED).map(|(name, _)| name.as_str())).join(", ");
+        Ok(if members.len() > MAX_NAMED { names + " and more" } else { names })
+    }
+}

@@ -1,0 +1,80 @@
+//! Reads all of a cohort, and names each object that is missing or damaged.
+
+use crate::pack::{BLOCK_BYTES, Pack};
+use crate::place::{DATA, LOG};
+use crate::threads::side_by_side;
+use crate::{Cohort, Snapshot, log};
+use serde::Serialize;
+use sluice_mapreduce::{Failure, Result};
+use std::collections::BTreeSet;
+
+const PIECE_BYTES: u64 = 1024 * BLOCK_BYTES;
+
+/// What a sound cohort has.
+#[derive(Debug, Serialize)]
+pub struct Verified {
+    /// How many manifests.
+    pub manifests: u64,
+    /// How many other objects.
+    pub objects: usize,
+    /// The size of those.
+    pub bytes: u64,
+}
+
+impl Cohort {
+    /// Fails if a manifest is missing that others, or an object, show to have been there.
+    pub(crate) fn check_log_is_whole(&self) -> Result<()> {
+        let names = self.place.list(DATA, usize::MAX)?;
+        let packs = names.iter().filter(|name| name.ends_with(Pack::EXTENSION));
+        let last_ticket = packs.filter_map(|name| log::ticket_in(name)).max();
+        let last = self.snapshot()?.manifest.number.max(last_ticket.unwrap_or(0));
+        let names = self.place.list(LOG, usize::MAX)?;
+        let numbers = BTreeSet::from_iter(names.iter().filter_map(|name| log::number_in(name)));
+        match (0..=last).find(|number| !numbers.contains(number)) {
+            None => Ok(()),
+            Some(number) => Err(Failure::Fatal(format!(
+                "{} is missing; put it back from a copy",
+                self.place.show(&log::key_of(number))
+            ))),
+        }
+    }
+
+    /// Checks every manifest, and every byte that the latest one names.
+    pub fn verify(&self) -> Result<Verified> {
+        self.check_log_is_whole()?;
+        self.retrying(|snapshot| {
+            let Snapshot { manifest, reader } = snapshot;
+            let threads = reader.threads_or(self.work.threads);
+            let packs = Vec::from_iter(manifest.all_layers().flat_map(|layers| &layers.0));
+            let starts = |pack: &Pack| (0..pack.bytes).step_by(PIECE_BYTES as usize);
+            let pieces =
+                packs.iter().flat_map(|pack| starts(pack).map(move |start| (*pack, start)));
+            let read_piece = |(pack, start): (&Pack, u64)| {
+                Ok(reader.fetch(pack, start..pack.bytes.min(start + PIECE_BYTES)).err())
+            };
+            let of_packs = side_by_side(threads, pieces, read_piece)?;
+            let of_log = side_by_side(threads, 0..manifest.number, |number| {
+                Ok(log::read(&self.place, number).err())
+            })?;
+            let problems = of_packs.into_iter().chain(of_log).flatten();
+            let problems = BTreeSet::from_iter(problems.map(|failure| failure.to_string()));
+            if !problems.is_empty() {
+                return Err(Failure::Fatal(Vec::from_iter(problems).join("\n")));
+            }
+            snapshot.settings()?;
+            let register = snapshot.register()?;
+            let broken =
+                |rule: &str| Failure::Fatal(format!("{} breaks the rule that {rule}", self.url));
+            manifest.check_invariants().map_err(broken)?;
+            register
+                .persons
+                .check_invariants(&register.all_files())
+                .map_err(|rule| broken(&rule))?;
+            if register.current() != manifest.current {
+                return Err(broken("the current members are the files'"));
+            }
+            let bytes = packs.iter().map(|pack| pack.stored_bytes()).sum();
+            Ok(Some(Verified { manifests: manifest.number + 1, objects: packs.len(), bytes }))
+        })
+    }
+}
