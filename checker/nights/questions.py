@@ -2,10 +2,10 @@
 
 import json
 import subprocess
-from collections.abc import Iterator
+from collections.abc import Iterator, Sequence
 from pathlib import Path
 from random import Random
-from typing import NamedTuple
+from typing import Any, NamedTuple
 
 from .. import cohort, pileup
 from .repeats import Caller
@@ -134,16 +134,26 @@ def read(question: Question, folder: Path) -> bytes:
     if question.format != "tsv":
         return pileup.table_of_vcf(subprocess.check_output(["bcftools", "view", file], text=True))
     if question.kind == "carriers":
-        return file.read_bytes()
+        return carriers_of(*(line.split("\t") for line in file.read_text().splitlines()))
     # The mean and the shares are turned back into counts.
     rows = [line.split("\t") for line in file.read_text().splitlines()[1:]]
     return text_of([name, bases, *(round(float(part) * int(bases)) for part in parts)] for name, bases, *parts in rows)
 
 
+def carriers_of(titles: list[str], *rows: Sequence[Any]) -> bytes:
+    """All columns but GQ, which the truth does not model. AF is given as the count that it stands for."""
+    records = [dict(zip(titles, row, strict=True)) for row in rows]
+    for record in records:
+        if "AF" in record:
+            record["AF"] = "." if record["AF"] in (None, ".") else round(float(record["AF"]) * int(record["AN"]))
+    judged = [title for title in titles if title not in ("GQ", "GENOTYPE_QUALITY")]
+    return text_of([judged, *([record[title] for title in judged] for record in records)])
+
+
 def read_parquet(question: Question, files: list[Path]) -> bytes:
     titles, *rows = json.loads(subprocess.check_output([PYTHON_WITH_DUCKDB, "-c", PRINT_PARQUET, *files]))
     if question.kind == "carriers":
-        return text_of([map(str.upper, titles), *rows])
+        return carriers_of([title.upper() for title in titles], *rows)
     records = [dict(zip(titles, row, strict=True)) for row in rows]
     for record in records:
         if "AF" in record:
@@ -197,13 +207,15 @@ def answer(
     if question.kind != "carriers":
         shown = [] if question.kind == "sites" else columns
         return truth.table(samples, rows, shown, caller.call if options.genotypes else None, columns * question.frequencies)
-    lines = [CARRIERS + ["GENOTYPE"] * options.genotypes]
+    has_frequencies = options.genotypes and not question.samples and not question.excluded
+    lines = [CARRIERS + ["GENOTYPE"] * options.genotypes + ["AC", "AN", "AF"] * has_frequencies]
     for allele in truth.in_order(rows):
+        frequencies = truth.frequencies(caller.call, allele, columns * has_frequencies).values()
         for name in columns:
             if caller.may_be_carrier(allele, name):
                 return None
             if caller.is_carrier(allele, name):
                 depth, ref_forward, alt_forward, ref_reverse, alt_reverse = truth.cell(samples[name], allele)
-                call = [caller.call(allele, name)] * options.genotypes
+                call = [caller.call(allele, name)] * options.genotypes + [*frequencies]
                 lines.append([*allele, name, depth, ref_forward, ref_reverse, alt_forward, alt_reverse, *call])
     return text_of(lines)

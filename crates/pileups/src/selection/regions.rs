@@ -1,6 +1,6 @@
 //! The parts of the genome that a job is restricted to.
 
-use super::table::{Column, Row, Shape, at, is_for_a_browser, is_in_order, read_table};
+use super::table::{Column, Row, Shape, at, is_for_a_browser, is_in_order, read_table_with};
 use super::{beyond_contig, parse_regions, unknown_contig};
 use crate::reference::Reference;
 use crate::window::Window;
@@ -13,6 +13,7 @@ pub const CONTIG: Column = &["chrom", "chr", "chromosome", "contig"];
 /// "From" and "to" are the titles of bcftools' regions, which count from 1.
 const FIRST: Column = &["start", "chromstart", "begin"];
 const LAST: Column = &["end", "chromend", "stop"];
+const NAME: Column = &["name", "gene", "genename", "genesymbol", "symbol"];
 const BED: Shape<'static> = Shape {
     columns: &[CONTIG, FIRST, LAST],
     remarks: &[&[], &["bp", "0based", "inclusive"], &["bp", "exclusive"]],
@@ -106,9 +107,9 @@ impl Regions {
 
     fn read_bed(path: &Path, reference: &Reference) -> Result<Vec<Region>> {
         let mut regions = Vec::new();
-        for_each_bed_region(path, |name, start, end| {
+        for_each_bed_region(path, |BedLine { contig, start, end, .. }| {
             let contig =
-                reference.contig_id(name.as_bytes()).ok_or_else(|| unknown_contig(name))?;
+                reference.contig_id(contig.as_bytes()).ok_or_else(|| unknown_contig(&contig))?;
             regions.push(Region { contig, start, end }.checked(reference)?);
             Ok(())
         })?;
@@ -125,6 +126,19 @@ impl Regions {
             joins
         });
         self
+    }
+
+    /// The positions that it shares with others.
+    pub fn intersection(&self, other: &Regions) -> Regions {
+        let mut shared = Vec::new();
+        for &Region { contig, start, end } in self.iter() {
+            let theirs = other.on_contig(contig);
+            let from = &theirs[theirs.partition_point(|region| region.end <= start)..];
+            shared.extend(from.iter().take_while(|region| region.start < end).map(|region| {
+                Region { contig, start: start.max(region.start), end: end.min(region.end) }
+            }));
+        }
+        Regions(shared)
     }
 
     /// How many there are, once merged.
@@ -178,16 +192,17 @@ impl Regions {
     }
 }
 
-/// The values of `--regions`, with each BED file replaced by its regions as samtools writes them.
-pub fn inline_bed_files(arguments: &[String]) -> Result<Vec<String>> {
+/// The values of `--regions`, with each BED file replaced by its regions as samtools writes them. Each comes with the
+/// name that its line has, or with an empty one.
+pub fn inline_bed_files(arguments: &[String]) -> Result<Vec<(String, String)>> {
     let mut regions = Vec::new();
     for argument in arguments {
         if !is_bed_file(argument.as_ref()) {
-            regions.push(argument.clone());
+            regions.push((argument.clone(), String::new()));
             continue;
         }
-        for_each_bed_region(argument.as_ref(), |name, start, end| {
-            regions.push(format!("{{{name}}}:{}-{end}", start + 1));
+        for_each_bed_region(argument.as_ref(), |BedLine { contig, start, end, name }| {
+            regions.push((format!("{{{contig}}}:{}-{end}", start + 1), name));
             Ok(())
         })?;
     }
@@ -202,28 +217,39 @@ fn is_bed_file(argument: &Path) -> bool {
     argument.exists() && !argument.is_dir()
 }
 
-/// Calls `visit` with the contig, the start and the end on each line of a BED file.
+struct BedLine {
+    contig: String,
+    start: u32,
+    end: u32,
+    /// It is empty if the line has none.
+    name: String,
+}
+
+/// Calls `visit` with each line of a BED file.
 fn for_each_bed_region(
     path: &Path,
-    mut visit: impl FnMut(&str, u32, u32) -> std::result::Result<(), String>,
+    mut visit: impl FnMut(BedLine) -> std::result::Result<(), String>,
 ) -> Result<()> {
-    let table = read_table(path, &BED, |(Row::Plain(cells) | Row::Titled(cells))| {
-        let number = |column: usize| cells.get(column)?.parse::<u32>().ok();
-        match number(1).zip(number(2)) {
-            None if is_for_a_browser(cells[0]) => Ok(None),
-            Some((start, end)) if start < end => Ok(Some((cells[0].to_owned(), start, end))),
-            Some((start, end)) if start == end => Err(format!(
-                "this region is empty; BED counts from 0 and leaves out the end, \
+    let table =
+        read_table_with(path, &BED, Some(NAME), |(Row::Plain(cells) | Row::Titled(cells))| {
+            let number = |column: usize| cells.get(column)?.parse::<u32>().ok();
+            match number(1).zip(number(2)) {
+                None if is_for_a_browser(cells[0]) => Ok(None),
+                Some((start, end)) if start < end => {
+                    let name =
+                        cells.get(3).copied().filter(|name| *name != ".").unwrap_or_default();
+                    Ok(Some(BedLine { contig: cells[0].into(), start, end, name: name.into() }))
+                }
+                Some((start, end)) if start == end => Err(format!(
+                    "this region is empty; BED counts from 0 and leaves out the end, \
                  so position {end} is {} to {end}",
-                end.saturating_sub(1)
-            )),
-            _ => Err("this is not a region; BED has a contig, a start and a later end, \
+                    end.saturating_sub(1)
+                )),
+                _ => Err("this is not a region; BED has a contig, a start and a later end, \
                       both in digits alone, and a comment begins with #"
-                .into()),
-        }
-    })?;
+                    .into()),
+            }
+        })?;
     let mut rows = table.rows.into_iter();
-    rows.try_for_each(|(line, (name, start, end))| {
-        visit(&name, start, end).map_err(|problem| at(path, line, &problem))
-    })
+    rows.try_for_each(|(number, line)| visit(line).map_err(|problem| at(path, number, &problem)))
 }

@@ -71,6 +71,8 @@ struct Titles {
     /// Where each column is.
     places: Vec<Option<usize>>,
     separator: char,
+    /// Where the further column is, if one is asked for.
+    further: Option<Option<usize>>,
 }
 
 /// Reads the table at `path`. `parse` returns `None` for a row that says nothing.
@@ -79,9 +81,24 @@ pub fn read_table<T>(
     shape: &Shape<'_>,
     parse: impl Fn(Row<'_>) -> std::result::Result<Option<T>, String>,
 ) -> Result<Table<T>> {
+    read_table_with(path, shape, None, parse)
+}
+
+/// The same, but a [titled](Row::Titled) row ends with its cell of a `further` column, which has no say in how the
+/// table is read. If no title names that, it is the next one, provided that the others are in their plain order.
+pub(super) fn read_table_with<T>(
+    path: &Path,
+    shape: &Shape<'_>,
+    further: Option<Column>,
+    parse: impl Fn(Row<'_>) -> std::result::Result<Option<T>, String>,
+) -> Result<Table<T>> {
     let text = read_text(path)?;
     let separator = shape.separator_of(&text);
     let titles = shape.titles_of(&text, separator).map_err(|(line, why)| at(path, line, &why))?;
+    let titles = titles.map(|titles| Titles {
+        further: further.map(|column| titles.place_of_further(column)),
+        ..titles
+    });
     let parse = |cells: &[&str]| match &titles {
         Some(titles) => parse(Row::Titled(&titles.arrange(cells, shape)?)),
         None => parse(Row::Plain(cells)),
@@ -312,7 +329,7 @@ impl Shape<'_> {
                 return Err((line.number, why.into()));
             }
             let cells = cells.into_iter().map(String::from).collect();
-            return Ok(Some(Titles { line: line.number, cells, places, separator }));
+            return Ok(Some(Titles { line: line.number, cells, places, separator, further: None }));
         }
         let last = comments.last().filter(|line| is_as_wide(line) && !line.is_prose());
         match last.and_then(|line| Some((line.number, self.misplaced(&line.cells())?))) {
@@ -478,10 +495,8 @@ impl Titles {
         shape: &Shape<'_>,
     ) -> std::result::Result<Vec<&'c str>, String> {
         // The comment above a BED file often names only its first three columns.
-        let may_have_more = || {
-            let is_in_order = self.places.iter().zip(0..).all(|(place, own)| *place == Some(own));
-            !shape.has_samples && self.cells[0].starts_with('#') && is_in_order
-        };
+        let may_have_more =
+            || !shape.has_samples && self.cells[0].starts_with('#') && self.are_in_order();
         if cells.len() > self.cells.len() && !may_have_more() {
             return Err("it has more cells than there are titles; give each column one".into());
         }
@@ -499,7 +514,17 @@ impl Titles {
             );
         }
         let cell = |place: &Option<usize>| place.and_then(|at| cells.get(at).copied());
-        Ok(self.places.iter().map(|place| cell(place).unwrap_or_default()).collect())
+        let places = self.places.iter().chain(&self.further);
+        Ok(places.map(|place| cell(place).unwrap_or_default()).collect())
+    }
+
+    fn are_in_order(&self) -> bool {
+        self.places.iter().zip(0..).all(|(place, own)| *place == Some(own))
+    }
+
+    fn place_of_further(&self, column: Column) -> Option<usize> {
+        let place = |name: &&str| self.cells.iter().position(|title| letters(title) == *name);
+        column.iter().find_map(place).or(self.are_in_order().then_some(self.places.len()))
     }
 }
 

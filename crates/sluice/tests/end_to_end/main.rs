@@ -3,6 +3,7 @@
 mod absent_stores;
 mod adding_up;
 mod adoption;
+mod analysts;
 mod backup;
 mod bases;
 mod changes;

@@ -58,7 +58,7 @@ fn every_answer_is_what_bcftools_finds_in_the_whole_of_an_ordinary_output_or_of_
         ask --frequencies --samples S003,S001; bcftools query -f '%AC %AN[ %GT]\n' found > counted
         bcftools view -s S003,S001 $all | bcftools query -f '%AC %AN[ %GT]\n' > due; same counted due
 
-        ask --carriers; tail -n +2 found > counted
+        ask --carriers; tail -n +2 found | cut -f1-11 > counted
         bcftools query -f '[%CHROM %POS %REF %ALT %SAMPLE %DP %ADF{0} %ADR{0} %ADF{1} %ADR{1} %GT\n]' $all |
             awk '$9 + $10 >= 3 && 10 * ($9 + $10) >= $6' | tr ' ' '\t' > due; same counted due
 
@@ -112,7 +112,6 @@ fn every_answer_is_what_bcftools_finds_in_the_whole_of_an_ordinary_output_or_of_
         ("--samples-file nobody", "names no sample"),
         ("--samples S001 --exclude-samples S001", "leaves no sample"),
         ("--exclude-samples S01", "`S01` is not a sample"),
-        ("--no-samples --samples S001", "add --frequencies"),
         ("--groups sexes:population", "expected a line of titles"),
         ("--groups groups --samples S004", "lists none of the samples"),
         ("--new-since 9", "there is no job 9"),

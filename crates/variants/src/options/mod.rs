@@ -4,7 +4,7 @@ mod growing;
 mod store_keys;
 mod thresholds;
 
-pub use thresholds::Thresholds;
+pub use thresholds::{Thresholds, is_at_least, parse_fraction};
 
 use crate::job::Counting;
 use crate::output::{Style, check_contig_names, format_named};

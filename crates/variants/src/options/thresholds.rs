@@ -122,11 +122,11 @@ impl fmt::Display for Thresholds {
 
 /// Whether `reads` are at least this fraction of `depth`. A quotient that equals the fraction is
 /// rounded just as the fraction was. A product is not: 0.28 times 25 comes out above 7.
-fn is_at_least(fraction: f64, reads: u64, depth: u64) -> bool {
+pub fn is_at_least(fraction: f64, reads: u64, depth: u64) -> bool {
     reads as f64 / depth.max(1) as f64 >= fraction
 }
 
-fn parse_fraction(text: &str) -> Result<f64, &'static str> {
+pub fn parse_fraction(text: &str) -> Result<f64, &'static str> {
     text.parse()
         .ok()
         .filter(|value| (0.0..=1.0).contains(value))

@@ -1,5 +1,6 @@
 //! The samples' columns of a row of the VCF.
 
+use super::call_filter::CallFilter;
 use super::frequencies::AlleleCount;
 use super::genotype::{Caller, Genotype};
 use super::vcf::{number, numbers};
@@ -30,6 +31,7 @@ pub struct Cells<'a> {
     /// The sexes that occur, and each sample's index among them.
     sexes: Vec<&'a str>,
     sex_of_sample: Vec<usize>,
+    filter: CallFilter,
 }
 
 impl<'a> Cells<'a> {
@@ -39,7 +41,12 @@ impl<'a> Cells<'a> {
         sexes.sort_unstable();
         sexes.dedup();
         let sex_of_sample = each.map(|sex| sexes.partition_point(|other| *other < sex)).collect();
-        Cells { style, sexes, sex_of_sample }
+        Cells { style, sexes, sex_of_sample, filter: CallFilter::default() }
+    }
+
+    /// The same, with the calls missing that fail a filter.
+    pub fn filtered(self, filter: CallFilter) -> Cells<'a> {
+        Cells { filter, ..self }
     }
 
     pub fn has_genotypes(&self) -> bool {
@@ -60,10 +67,12 @@ impl<'a> Cells<'a> {
         samples: &[Counts],
     ) -> impl Iterator<Item = AlleleCount> {
         let caller = Caller::of(change);
-        samples
-            .iter()
-            .zip(self.ploidies(contig, position))
-            .map(move |(counts, ploidy)| caller.count(counts, ploidy))
+        let passes_all = self.filter.passes_all();
+        let count = move |(counts, ploidy)| match passes_all {
+            true => caller.count(counts, ploidy),
+            false => self.filter.apply(counts, caller.call(counts, ploidy)).count(),
+        };
+        samples.iter().zip(self.ploidies(contig, position)).map(count)
     }
 
     /// Each sample's genotype, if those are called.
@@ -75,7 +84,8 @@ impl<'a> Cells<'a> {
     ) -> impl Iterator<Item = Genotype> {
         let call_all = |caller: Caller| {
             let cells = samples.iter().zip(self.ploidies(contig, position));
-            cells.map(move |(counts, ploidy)| caller.call(counts, ploidy))
+            cells
+                .map(move |(counts, ploidy)| self.filter.apply(counts, caller.call(counts, ploidy)))
         };
         self.has_genotypes().then(|| call_all(Caller::of(change))).into_iter().flatten()
     }

@@ -41,6 +41,23 @@ impl Genotype {
     pub fn number(&self) -> u8 {
         Genotype::NAMES.iter().take_while(|name| **name != self.name).count() as u8
     }
+
+    /// What it adds to `AC` and `AN`.
+    #[inline]
+    pub fn count(&self) -> AlleleCount {
+        let (copies, called) = match self.name.as_bytes() {
+            [b'.', ..] => (0, 0),
+            [only] => (only - b'0', 1),
+            [first, .., last] => (first + last - 2 * b'0', 2),
+            [] => (0, 0),
+        };
+        AlleleCount { copies: copies.into(), called }
+    }
+
+    /// The same with a missing `GT` of its ploidy.
+    pub fn into_missing(self) -> Genotype {
+        Genotype { name: if self.name.len() == 1 { "." } else { "./." }, ..self }
+    }
 }
 
 /// So many of so many entries show the allele. Reads for other alleles count against it, so a sample with

@@ -3,6 +3,7 @@
 //! store has no such parts, and its rows are made from what is [`stored`].
 
 mod bcf;
+mod call_filter;
 mod cells;
 mod changes;
 mod compact;
@@ -26,18 +27,19 @@ mod table;
 mod tsv;
 mod vcf;
 
+pub use call_filter::CallFilter;
 pub use cells::{Cells, Style};
 pub use compact::{Part, PartRows, Writer as PartOfRows};
 pub use format::{AsOneFile, Rendering, format_named};
 pub use frequencies::{AlleleCount, Frequencies};
-pub use genotype::Caller;
+pub use genotype::{Caller, Genotype};
 pub use grid::Grid;
 pub use lines::Header;
 pub use parquet::{begin_file as begin_parquet, write_column};
 pub use part_writer::PartWriter;
 pub use sample_list::SampleList;
 pub use select::{Places, select_text};
-pub use stored::{Scope, View};
+pub use stored::{Carrier, Scope, Sieve, View};
 pub use table::{Block, Row, RowVisitor, Table};
 pub use tsv::tsv_cell;
 pub use vcf::{Info, check_contig_names, preamble, share, titles};

@@ -17,11 +17,16 @@ use std::ops::Range;
 const SCAN_BYTES: u64 = 2 * BLOCK_BYTES as u64;
 
 /// The ranges of `POS` on each contig, ascending and apart. If there are none, all rows are meant.
-#[derive(Serialize, Deserialize)]
+#[derive(Default, Serialize, Deserialize)]
 pub struct Places(BTreeMap<Vec<u8>, Vec<Range<u64>>>);
 
 impl Places {
     pub const ALL: Places = Places(BTreeMap::new());
+
+    /// No row is at these.
+    pub fn none() -> Places {
+        Places([Default::default()].into())
+    }
 
     pub fn of<'n>(regions: &Regions, name_of: impl Fn(u32) -> &'n str) -> Places {
         let mut places = Places::ALL;

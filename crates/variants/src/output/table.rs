@@ -4,6 +4,7 @@
 use super::Style;
 use super::cells::Cells;
 use super::frequencies::{AlleleCount, Frequencies};
+use super::genotype::{Caller, Genotype};
 use super::select::Places;
 use super::vcf::{self, Info};
 use sluice_mapreduce::PartBytes;
@@ -87,6 +88,8 @@ pub struct Row<'a> {
     /// Its `INFO`, if that need not or cannot be added up from `counts`.
     pub info: Option<Info>,
     pub frequencies: Frequencies<'a>,
+    /// The whole cohort's `AC` and `AN`, if a look-up has needed them.
+    pub cohort: Option<AlleleCount>,
     pub counts: &'a [Counts],
     pub cells: &'a Cells<'a>,
 }
@@ -122,10 +125,10 @@ impl Row<'_> {
         self.cells.called((self.contig, self.position), self.change, self.counts)
     }
 
-    /// One sample's `GT`, if genotypes are called.
-    pub fn genotype_of(&self, sample: usize) -> Option<&'static str> {
+    /// One sample's genotype before any filter, if genotypes are called.
+    pub fn genotype_of(&self, sample: usize) -> Option<Genotype> {
         let ploidy = self.cells.ploidy_of((self.contig, self.position), sample)?;
-        Some(super::genotype::Caller::of(self.change).call(&self.counts[sample], ploidy).name)
+        Some(Caller::of(self.change).call(&self.counts[sample], ploidy))
     }
 
     /// Its first eight columns.

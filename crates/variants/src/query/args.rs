@@ -1,12 +1,17 @@
 //! The options by which `sluice fetch` asks a question.
 
+use super::allele_file::AlleleFiles;
 use super::alleles::NamedAllele;
+use super::carriers::Comparison;
 use super::client::Asked;
 use super::coverage::Coverage;
+use super::filters::{Bounds, Filters};
 use super::groups::Groups;
 use super::names::SampleNames;
 use super::partial::IfPartial;
+use super::pedigree::Pedigree;
 use super::{Query, Question};
+use crate::output::CallFilter;
 use crate::ploidy::Ploidy;
 use clap::{ArgMatches, FromArgMatches};
 use sluice_mapreduce::{Failure, JobId, LookUp, Result};
@@ -14,7 +19,22 @@ use sluice_pileups::selection::{inline_bed_files, read_names};
 use std::collections::BTreeSet;
 use std::path::{Path, PathBuf};
 
-const ABOUT_ROWS: [&str; 4] = ["alleles", "new_since", "frequencies", "groups"];
+const ABOUT_ROWS: [&str; 14] = [
+    "alleles",
+    "new_since",
+    "frequencies",
+    "groups",
+    "sums",
+    "alleles_file",
+    "exclude_alleles_file",
+    "min_af",
+    "max_af",
+    "min_ac",
+    "max_ac",
+    "min_gq",
+    "min_depth",
+    "min_fraction",
+];
 const USUAL_THRESHOLDS: [u64; 4] = [1, 10, 20, 30];
 
 // Each of these asks for less than the whole output, or for something else, and so is off by default.
@@ -29,8 +49,17 @@ pub struct FetchOptions {
 
     /// Rows for these alleles, whether or not the output has them
     #[arg(long, value_name = "CHROM:POS:REF:ALT,...", value_delimiter = ',')]
-    #[arg(conflicts_with_all = ["regions", "new_since"])]
+    #[arg(conflicts_with_all = ["regions", "new_since", "alleles_file", "exclude_alleles_file"])]
     alleles: Vec<String>,
+
+    #[command(flatten)]
+    allele_files: AlleleFiles,
+
+    #[command(flatten)]
+    bounds: Bounds,
+
+    #[command(flatten)]
+    calls: CallFilter,
 
     /// Answer with a warning if the job has not counted all of those regions, or if the reads for
     /// those indels at other positions cannot be looked for
@@ -62,8 +91,22 @@ pub struct FetchOptions {
     no_samples: bool,
 
     /// A line for each sample whose own reads meet the job's thresholds for an allele
-    #[arg(long, group = "question", conflicts_with_all = ["frequencies", "groups"])]
+    #[arg(long, group = "question", conflicts_with = "sums")]
     carriers: bool,
+
+    /// Only the carriers that are children of --pedigree and are called with the allele, while both
+    /// parents are called without it
+    #[arg(long, requires = "pedigree")]
+    de_novo: bool,
+
+    /// A PED file, which names each child's parents
+    #[arg(long, value_name = "PED")]
+    pedigree: Option<PathBuf>,
+
+    /// Set each carrier beside the reads, the depth and the highest fraction that the samples in
+    /// this file have for its allele
+    #[arg(long, value_name = "FILE")]
+    background: Option<PathBuf>,
 
     /// Each sample's mean depth, and the share of the positions that reach some depths, in --regions or
     /// else everywhere
@@ -86,11 +129,16 @@ pub struct FetchOptions {
     #[arg(long, value_name = "FILE")]
     sexes: Option<PathBuf>,
 
-    /// Add AC, AN and AF to INFO, from the genotypes of the chosen samples
+    /// Add AC, AN and AF, from those calls of the chosen samples that pass the bounds
     #[arg(long)]
     frequencies: bool,
 
-    /// Add them for each group too, by a table of samples and their groups. If it has more than two
+    /// Let INFO add up the reads of the chosen samples, and not those of the whole cohort. With
+    /// --no-samples and without --frequencies it does so anyway
+    #[arg(long)]
+    sums: bool,
+
+    /// Add AC, AN and AF for each group too, by a table of samples and their groups. If it has more than two
     /// columns, name those that are meant: samples.tsv:population,batch
     #[arg(long, value_name = "FILE[:COLUMNS]")]
     groups: Option<String>,
@@ -117,7 +165,7 @@ fn job_id(text: &str) -> std::result::Result<JobId, &'static str> {
 impl FetchOptions {
     /// The look-up that these options ask for, unless none is given.
     pub fn look_up(matches: &ArgMatches) -> Result<Option<Box<dyn LookUp>>> {
-        let options = FetchOptions::from_arg_matches(matches)
+        let mut options = FetchOptions::from_arg_matches(matches)
             .map_err(|error| Failure::Input(error.to_string()))?;
         if options
             == (FetchOptions { allow_partial: options.allow_partial, ..FetchOptions::default() })
@@ -127,7 +175,10 @@ impl FetchOptions {
         let mut files = Vec::from_iter(options.regions.iter().map(PathBuf::from));
         files.extend(options.samples_file.iter().chain(&options.exclude_samples_file).cloned());
         files.extend(options.groups.iter().map(|groups| Groups::split(groups).0.to_owned()));
-        files.extend(options.sexes.clone());
+        files.extend(
+            [&options.sexes, &options.pedigree, &options.background].into_iter().flatten().cloned(),
+        );
+        files.extend(options.allele_files.paths().cloned());
         files.retain(|path| match path.metadata() {
             Ok(found) => found.is_file(),
             Err(error) => error.kind() != std::io::ErrorKind::NotFound,
@@ -136,6 +187,7 @@ impl FetchOptions {
         let is_whole = options == FetchOptions { format, allow_partial, ..FetchOptions::default() };
         let sexes = options.sexes.as_deref().map(Ploidy::read_sexes_to_check).transpose()?;
         Ok(Some(Box::new(Asked {
+            allele_files: std::mem::take(&mut options.allele_files),
             query: options.into_query()?,
             since,
             format,
@@ -161,15 +213,31 @@ impl FetchOptions {
         }
     }
 
-    fn into_query(self) -> Result<Query> {
-        let question = self.question();
-        if !self.coverage && (self.by_region || !self.thresholds.is_empty()) {
-            return Err(Failure::Input(
-                "--thresholds and --by-region are for --coverage; give that too".into(),
-            ));
-        } else if !self.sample_stats && self.sexes.is_some() {
-            return Err(Failure::Input("--sexes is for --sample-stats; give that too".into()));
+    /// Refuses an option that lacks the question which it is for.
+    fn check(&self) -> Result<()> {
+        let companions = [
+            (
+                self.by_region || !self.thresholds.is_empty(),
+                self.coverage,
+                "--thresholds and --by-region are for --coverage",
+            ),
+            (self.sexes.is_some(), self.sample_stats, "--sexes is for --sample-stats"),
+            (
+                self.de_novo || self.background.is_some(),
+                self.carriers,
+                "--de-novo and --background are for --carriers",
+            ),
+            (self.pedigree.is_some(), self.de_novo, "--pedigree is for --de-novo"),
+        ];
+        match companions.iter().find(|(is_given, has_question, _)| *is_given && !has_question) {
+            Some((.., rule)) => Err(Failure::Input(format!("{rule}; give that too"))),
+            None => self.bounds.check(),
         }
+    }
+
+    fn into_query(self) -> Result<Query> {
+        self.check()?;
+        let question = self.question();
         let groups = self.groups.as_deref().map(Groups::read).transpose()?;
         let frequencies = groups.or(self.frequencies.then(Groups::default));
         let in_file = |path: &Option<PathBuf>| path.as_deref().map_or(Ok(Vec::new()), read_names);
@@ -179,26 +247,30 @@ impl FetchOptions {
             excluded: in_file(&self.exclude_samples_file)?,
             excluded_lists: self.exclude_samples,
         };
-        if question == Question::Sites && frequencies.is_none() && !samples.are_all() {
-            return Err(Failure::Input(
-                "--no-samples leaves out the samples that are chosen, and INFO describes the whole \
-                 cohort; leave one option out, or add --frequencies for their AC, AN and AF"
-                    .into(),
-            ));
-        }
+        let are_only_summed = question == Question::Sites && frequencies.is_none();
+        let has_own_sums = (self.sums || are_only_summed) && !samples.are_all();
+        let parents = self.pedigree.as_deref().filter(|_| self.de_novo).map(Pedigree::read);
+        let comparison =
+            Comparison { parents: parents.transpose()?, background: in_file(&self.background)? };
         let alleles = self.alleles.iter().map(|text| NamedAllele::parse(text));
         let alleles = Some(alleles.collect::<Result<Vec<_>>>()?).filter(|all| !all.is_empty());
         let may_be_region = |text: &&String| !text.contains('/') && Path::new(text).is_file();
         let region_files = self.regions.iter().filter(may_be_region).cloned().collect();
-        let regions = inline_bed_files(&self.regions)?;
+        let mut names = inline_bed_files(&self.regions)?;
+        let regions = names.iter().map(|(region, _)| region.clone()).collect();
+        names.retain(|(_, name)| !name.is_empty() && question == Question::Carriers);
         Ok(Query {
             question,
             regions,
+            names,
             region_files,
             alleles,
             amendments: Vec::new(),
             samples,
             frequencies,
+            has_own_sums,
+            filters: Filters { bounds: self.bounds, calls: self.calls, page: None },
+            comparison,
         })
     }
 }

@@ -1,8 +1,11 @@
 //! The client's half of a look-up: what it asks of the holders, and what it makes of their answers.
 
+use super::allele_file::AlleleFiles;
 use super::alleles::{Findings, NamedAllele};
 use super::args::AnswerFormat;
+use super::filters::Filters;
 use super::frame::TableFile;
+use super::pages::{Page, Pages};
 use super::partial::IfPartial;
 use super::spellings::{self, Amendment, with_reads};
 use super::{MAX_PLANNED_REGIONS, Query, Question, quality};
@@ -20,6 +23,7 @@ use std::path::PathBuf;
 /// All that the options of one `sluice fetch` ask for.
 pub(super) struct Asked {
     pub query: Query,
+    pub allele_files: AlleleFiles,
     /// The job whose rows are left out.
     pub since: Option<JobId>,
     pub format: Option<AnswerFormat>,
@@ -142,9 +146,11 @@ impl Asked {
                 self.ask_rows(holders, Reach::Since(earlier), &self.query)
             }
             (None, Some(earlier)) => {
+                let pages = Pages::of(holders, &self.query, &self.allele_files)?;
                 let alleles = Some(self.new_alleles(holders, earlier)?);
                 let query = Query { alleles, regions: Vec::new(), ..self.query.clone() };
-                let mut answers = holders.ask(Reach::Rows, query.selection())?;
+                let mut answers =
+                    pages.ask(&query, |page| holders.ask(Reach::Rows, page.selection()))?;
                 Findings::take_from(&mut answers).map(|_| answers)
             }
         }
@@ -157,7 +163,8 @@ impl Asked {
         reach: Reach,
         query: &Query,
     ) -> Result<Vec<PathBuf>> {
-        let answers = holders.ask(reach, query.selection())?;
+        let pages = Pages::of(holders, query, &self.allele_files)?;
+        let answers = pages.ask(query, |page| holders.ask(reach, page.selection()))?;
         self.if_partial.check_regions(holders, &self.query).map(|()| answers)
     }
 
@@ -167,7 +174,9 @@ impl Asked {
         let (sites, mut old, mut new) = (self.query.of_sites(), FxHashSet::default(), Vec::new());
         let then = holders.ask_about(earlier, sites.selection())?;
         let then = for_each_row(&then, |row| _ = old.insert(NamedAllele::of(row)))?;
-        let now = for_each_row(&self.ask_rows(holders, Reach::Rows, &sites)?, |row| {
+        let now = holders.ask(Reach::Rows, sites.selection())?;
+        self.if_partial.check_regions(holders, &self.query)?;
+        let now = for_each_row(&now, |row| {
             new.extend(Some(NamedAllele::of(row)).filter(|allele| !old.contains(allele)));
         })?;
         let other = || Failure::Input(format!("--new-since: job {earlier} has another reference"));
@@ -178,6 +187,27 @@ impl Asked {
 pub(super) fn options_of(holders: &mut dyn Holders) -> Result<Variants> {
     serde_json::from_str(&holders.options()?)
         .map_err(|error| Failure::Fatal(format!("the job's options cannot be read: {error}")))
+}
+
+/// The output's header, without its samples.
+pub(super) fn header_of(holders: &mut dyn Holders) -> Result<Header> {
+    read_header(&holders.ask(Reach::Rows, for_the_header(Question::Sites).selection())?)
+}
+
+/// A query whose answer has no row.
+fn for_the_header(question: Question) -> Query {
+    let filters = Filters { page: Some(Page::empty()), ..Filters::default() };
+    Query { question, filters, ..Query::default() }
+}
+
+fn read_header(answers: &[PathBuf]) -> Result<Header> {
+    let path = answers.first().ok_or_else(no_first_part)?;
+    let file = PartFile::open(path)?;
+    Part::open(file.bytes()).and_then(|part| Header::read(part.text())).map_err(disk(path))
+}
+
+pub(super) fn no_first_part() -> Failure {
+    Failure::Fatal("the first part has not answered".into())
 }
 
 /// Asks what only the pileups can tell. `need` says why the rows will not do.

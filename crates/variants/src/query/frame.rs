@@ -36,7 +36,7 @@ pub struct Frame {
 }
 
 impl Frame {
-    /// The titles are in lower case. Text has them in capitals, as a VCF does.
+    /// The titles are those of Parquet.
     pub fn new(columns: impl IntoIterator<Item = (impl Into<String>, Kind)>) -> Frame {
         let columns = columns.into_iter().map(|(title, kind)| (title.into(), kind)).collect();
         Frame { columns, values: Vec::new() }
@@ -64,12 +64,23 @@ impl Frame {
         self.values.is_empty()
     }
 
-    /// Adds a row, which has a value of each column's kind.
-    pub fn push<'v>(&mut self, row: impl IntoIterator<Item = Value<'v>>) {
-        for value in row {
-            let values = std::mem::take(&mut self.values);
-            self.values = postcard::to_extend(&value, values).expect("a vector can grow");
+    /// Adds some values. A row has one of each column's kind.
+    pub fn push<'v>(&mut self, values: impl IntoIterator<Item = Value<'v>>) {
+        for value in values {
+            let encoded = std::mem::take(&mut self.values);
+            self.values = postcard::to_extend(&value, encoded).expect("a vector can grow");
         }
+    }
+
+    /// Some values that many rows have, for [`Frame::push_encoded`].
+    pub fn encode<'v>(values: impl IntoIterator<Item = Value<'v>>) -> Vec<u8> {
+        let mut frame = Frame { columns: Vec::new(), values: Vec::new() };
+        frame.push(values);
+        frame.values
+    }
+
+    pub fn push_encoded(&mut self, values: &[u8]) {
+        self.values.extend_from_slice(values);
     }
 
     /// Adds it to a series.
@@ -160,7 +171,7 @@ impl OutputFormat for TableFile {
         for (number, frame) in frames_of(series).enumerate() {
             let frame = frame?;
             if number == 0 {
-                let titles = frame.columns.iter().map(|(title, _)| title.to_uppercase());
+                let titles = frame.columns.iter().map(|(title, _)| title_in_text(title));
                 writeln!(out, "{}", Vec::from_iter(titles).join("\t"))?;
             }
             for (value, place) in frame.values()?.into_iter().zip(1..) {
@@ -174,6 +185,15 @@ impl OutputFormat for TableFile {
             }
         }
         out.flush()
+    }
+}
+
+/// Text has a column's title as a VCF would. One with any capital is the name of a field already.
+fn title_in_text(title: &str) -> String {
+    match title {
+        "genotype_quality" => "GQ".into(),
+        field if field.contains(char::is_uppercase) => field.into(),
+        other => other.to_uppercase(),
     }
 }
 

@@ -266,6 +266,11 @@ impl Grouping {
             && self.class_of_sample.iter().all(|class| (*class as usize) < self.classes.len())
     }
 
+    /// Whether it has any group but that of all samples.
+    pub fn has_groups(&self) -> bool {
+        self.suffixes.len() > 1
+    }
+
     /// One count for each suffix.
     pub fn count(&self, row: &Row<'_>) -> Vec<AlleleCount> {
         let mut of_class = vec![AlleleCount::default(); self.classes.len()];

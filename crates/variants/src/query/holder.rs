@@ -1,14 +1,12 @@
 //! One part's answer to each question. A part that has nothing to say writes nothing, and so needs no transfer.
 
 use super::alleles::Findings;
-use super::frame::{Frame, Kind, Value};
 use super::piece::{Piece, too_old};
 use super::plan::Plan;
-use super::{Question, coverage, quality};
+use super::{Question, carriers, coverage, quality};
 use crate::output::{Frequencies, PartOfRows, Row, select_text, titles};
 use sluice_mapreduce::{PartBytes, Reach};
 use sluice_pileups::bgzf;
-use sluice_pileups::pileup::Counts;
 use std::io::{self, Write};
 
 /// Writes a part's answer, given the context of a plan.
@@ -21,7 +19,11 @@ pub fn answer(
     let (plan, mut is_first) = (&Plan::decode(context)?, false);
     let mut findings = Piece::read(part, (plan, reach), |piece| {
         is_first = piece.preamble.is_some();
-        let only_cuts = plan.alleles.is_none() && plan.frequencies.is_none();
+        let only_cuts = plan.alleles.is_none()
+            && plan.frequencies.is_none()
+            && !plan.has_own_sums
+            && !plan.filters.is_continued()
+            && plan.filters.pass_all();
         match (&plan.question, piece.as_text()) {
             (_, Some((text, _))) if text.bytes == 0 => Ok(()),
             (Question::Rows | Question::Sites, Some((text, samples))) if only_cuts => {
@@ -29,7 +31,7 @@ pub fn answer(
             }
             (_, Some(_)) => Err(too_old()),
             (Question::Rows | Question::Sites, None) => rows(piece, out),
-            (Question::Carriers, None) => carriers(piece, out),
+            (Question::Carriers, None) => carriers::answer(piece, out),
             (Question::Coverage(asked), None) => coverage::answer(piece, asked, out),
             (Question::SampleStats(None), None) => quality::survey(piece, out),
             (Question::SampleStats(Some(markers)), None) => quality::answer(piece, markers, out),
@@ -44,7 +46,7 @@ pub fn answer(
 
 /// Writes a compact part.
 fn rows(piece: &Piece<'_>, out: &mut dyn Write) -> io::Result<()> {
-    let Plan { question, frequencies: grouping, .. } = piece.plan;
+    let plan @ Plan { question, frequencies: grouping, .. } = piece.plan;
     let has_samples = *question == Question::Rows;
     let columns = || {
         let (names, style) = piece.columns()?;
@@ -54,6 +56,9 @@ fn rows(piece: &Piece<'_>, out: &mut dyn Write) -> io::Result<()> {
     if let Some(preamble) = &piece.preamble {
         header.write_all(preamble.as_bytes())?;
         grouping.iter().try_for_each(|groups| header.write_all(groups.definitions().as_bytes()))?;
+        if plan.has_own_sums {
+            header.write_all(b"##sluice_sums=of the chosen samples\n")?;
+        }
         titles(&columns()?.0, &mut header.text);
     }
     let text_bytes = header.finish()?;
@@ -63,7 +68,7 @@ fn rows(piece: &Piece<'_>, out: &mut dyn Write) -> io::Result<()> {
         |run| {
             let mut rows = PartOfRows::after(Vec::new(), 0);
             run.for_each_row(&mut |row| {
-                let counts = &grouping.as_ref().map_or(Vec::new(), |groups| groups.count(&row));
+                let counts = &plan.frequencies_of(&row);
                 let row = Row { frequencies: Frequencies { suffixes, counts }, ..row };
                 match has_samples {
                     true => rows.write_whole_row(&row),
@@ -78,50 +83,5 @@ fn rows(piece: &Piece<'_>, out: &mut dyn Write) -> io::Result<()> {
         return Ok(());
     }
     let (names, style) = columns()?;
-    part.finish_as(&names, style, suffixes)
-}
-
-/// Writes frames, whose columns are named as in a Parquet output.
-fn carriers(piece: &Piece<'_>, out: &mut dyn Write) -> io::Result<()> {
-    let thresholds = piece.plan.thresholds.as_ref().ok_or_else(too_old)?;
-    let empty = |has_genotypes: bool| {
-        let allele = ["chrom", "pos", "ref", "alt", "sample"]
-            .map(|title| (title, if title == "pos" { Kind::Integer } else { Kind::Text }));
-        let counts = ["depth", "ref_forward", "ref_reverse", "alt_forward", "alt_reverse"];
-        let genotype = has_genotypes.then_some(("genotype", Kind::Text));
-        Frame::new(
-            allele.into_iter().chain(counts.map(|title| (title, Kind::Integer))).chain(genotype),
-        )
-    };
-    if piece.preamble.is_some() {
-        empty(piece.plan.has_genotypes).write(out)?;
-    }
-    let has_genotypes = piece.plan.has_genotypes;
-    piece.fold(
-        |run| {
-            let mut frame = empty(has_genotypes);
-            run.for_each_row(&mut |row| {
-                let [reference, allele] = [row.reference()?, row.allele()?];
-                let [reference, allele] =
-                    [&reference, &allele].map(|text| String::from_utf8_lossy(text));
-                let all = row.counts.iter().enumerate();
-                for (sample, counts) in all.filter(|(_, counts)| thresholds.make_a_carrier(counts))
-                {
-                    let Counts { site, allele: reads, .. } = *counts;
-                    let place = [Value::Text(row.contig), Value::Integer(row.position)];
-                    let names = [&*reference, &*allele, run.names[sample]].map(Value::Text);
-                    let numbers = [site.depth].into_iter().chain(site.reference).chain(reads);
-                    let values = place.into_iter().chain(names).chain(numbers.map(Value::Integer));
-                    frame.push(values.chain(row.genotype_of(sample).map(Value::Text)));
-                }
-                Ok(())
-            })?;
-            let mut written = Vec::new();
-            if !frame.is_empty() {
-                frame.write(&mut written)?;
-            }
-            Ok(written)
-        },
-        |written| out.write_all(&written),
-    )
+    part.finish_as(&names, style, suffixes, plan.filters.calls)
 }

@@ -12,26 +12,35 @@
 //! |---|---|
 //! | [`args`], [`groups`] | the options of `sluice fetch`, and the files that they name |
 //! | [`mod@plan`], [`names`] | checking a query against the output's header |
+//! | [`filters`] | which rows and calls are meant |
+//! | [`allele_file`], [`pages`] | files of alleles, and asking about a stretch of them at a time |
 //! | [`piece`] | one part, cut to the rows and samples of a plan |
 //! | [`holder`] | that part's answer to each question |
+//! | [`carriers`], [`region_names`], [`pedigree`] | the carriers, their genes, and the samples that they are set beside |
 //! | [`alleles`] | alleles that are asked for by name, and may have no row |
 //! | [`spellings`] | the reads that show such an indel at other positions |
 //! | [`coverage`], [`quality`] | the questions whose answers have a line for each sample |
 //! | [`partial`] | refusing an answer that would lack something unseen |
 //! | [`client`] | asking, and putting the answers together |
 
+mod allele_file;
 mod alleles;
 mod args;
+mod carriers;
 mod client;
 mod coverage;
+mod filters;
 mod frame;
 mod groups;
 mod holder;
 mod names;
+mod pages;
 mod partial;
+mod pedigree;
 mod piece;
 mod plan;
 mod quality;
+mod region_names;
 mod spellings;
 
 pub use args::FetchOptions;
@@ -39,6 +48,8 @@ pub use holder::answer;
 pub use plan::plan;
 
 use alleles::NamedAllele;
+use carriers::Comparison;
+use filters::Filters;
 use groups::Groups;
 use names::SampleNames;
 use serde::de::DeserializeOwned;
@@ -76,6 +87,8 @@ struct Query {
     question: Question,
     /// Lists of regions, as samtools writes them. If there are none, all rows are meant.
     regions: Vec<String>,
+    /// The regions that BED files have given a name, each with that, if the answer shows them.
+    names: Vec<(String, String)>,
     /// The names of the BED files that those were read from, which must not be regions too.
     region_files: Vec<String>,
     /// If present, only these alleles are meant.
@@ -85,6 +98,10 @@ struct Query {
     samples: SampleNames,
     /// Present if each row is to have `AC`, `AN` and `AF`, of all those samples and of these groups.
     frequencies: Option<Groups>,
+    /// Whether the sums of `INFO` are to be those of the chosen samples, and not the whole cohort's.
+    has_own_sums: bool,
+    filters: Filters,
+    comparison: Comparison,
 }
 
 impl Query {
@@ -92,6 +109,11 @@ impl Query {
     fn of_sites(&self) -> Query {
         let (regions, region_files) = (self.regions.clone(), self.region_files.clone());
         Query { question: Question::Sites, regions, region_files, ..Query::default() }
+    }
+
+    /// Whether its [`Query::amendments`] have a cell for every sample of the cohort, and not only for the chosen.
+    fn amends_cohort(&self) -> bool {
+        self.filters.bounds.are_given() || self.comparison.is_given()
     }
 
     fn selection(&self) -> Selection {
@@ -124,8 +146,7 @@ fn mistake(why: impl Into<String>) -> io::Error {
 pub mod tests {
     use super::names::{SampleNames, Samples};
     use super::plan::Plan;
-    use super::{Query, Question, Selection, pack};
-    use crate::output::Places;
+    use super::{Query, Selection, pack};
 
     pub fn piece_of(region: &str, sample: &str) -> Selection {
         let samples = SampleNames { chosen: vec![sample.into()], ..SampleNames::default() };
@@ -134,19 +155,6 @@ pub mod tests {
 
     /// A plan that names her so many times.
     pub fn plan_of_the_first_sample(times: usize) -> Vec<u8> {
-        let (question, places, samples) =
-            (Question::Rows, Places::ALL, Samples::at(vec![0; times]));
-        let (alleles, frequencies, thresholds, has_genotypes, is_regional) = Default::default();
-        pack(&Plan {
-            question,
-            places,
-            alleles,
-            samples,
-            frequencies,
-            thresholds,
-            has_genotypes,
-            is_regional,
-            targets: Default::default(),
-        })
+        pack(&Plan { samples: Samples::at(vec![0; times]), ..Plan::default() })
     }
 }

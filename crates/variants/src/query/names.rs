@@ -76,8 +76,9 @@ fn spell_out<'n>(
 }
 
 /// Some samples, as a plan has them.
-#[derive(Serialize, Deserialize)]
+#[derive(Default, Serialize, Deserialize)]
 pub enum Samples {
+    #[default]
     All,
     /// Those that have these places among all, in this order.
     At(Vec<Range<u32>>),
@@ -86,7 +87,7 @@ pub enum Samples {
 }
 
 impl Samples {
-    const MAX_NAMED: usize = BatchesRead::MAX_MEMBERS;
+    pub const MAX_NAMED: usize = BatchesRead::MAX_MEMBERS;
     /// No output has more.
     const MAX_PLACE: u32 = 1 << 24;
 

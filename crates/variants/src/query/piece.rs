@@ -2,6 +2,9 @@
 //!
 //! Of an ordinary part, only the blocks that have those rows are read. Of a version, only their windows are, and
 //! only in the pileups of those samples. Each row keeps the `INFO` of the whole cohort.
+//!
+//! The filters are applied here, to every row that a question is shown. A version's rows are also sifted before
+//! their cells are counted, which changes no answer.
 
 use super::alleles::{Findings, PlacedAllele, rows_for};
 use super::names::Samples;
@@ -10,14 +13,15 @@ use super::quality::Markers;
 use super::spellings::Amendment;
 use super::{Question, mistake};
 use crate::output::{
-    Block, Cells, Header, Info, Part, Places, Row, RowVisitor, Scope, Style, Table, View,
+    AlleleCount, Block, Cells, Header, Info, Part, Places, Row, RowVisitor, Scope, Sieve, Style,
+    Table, View,
 };
 use crate::summary::{RowsOf, Summary, SummedRow};
 use rayon::iter::{IntoParallelRefIterator, ParallelIterator};
 use rustc_hash::{FxHashMap, FxHashSet};
 use sluice_mapreduce::cohort::{Subset, Version};
 use sluice_mapreduce::{PartBytes, Reach};
-use sluice_pileups::pileup::Change;
+use sluice_pileups::pileup::{Change, Counts};
 use std::io;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
@@ -33,6 +37,8 @@ pub struct Piece<'a> {
     /// In the first part, the lines of the header that begin with `##`.
     pub preamble: Option<String>,
     table: &'a dyn Table,
+    /// The same table, if it is a version whose calls have all that the plan's carriers need.
+    pub with_calls: Option<&'a View<'a>>,
     /// The places of the samples among the table's, unless it has no others.
     picks: Option<&'a [usize]>,
     /// The rows that are meant, if the plan names alleles.
@@ -48,10 +54,11 @@ impl Piece<'_> {
         (plan, reach): (&Plan, Reach),
         answer: impl FnOnce(&Piece<'_>) -> io::Result<()>,
     ) -> io::Result<Findings> {
-        let places = if plan.reads_samples() { plan.samples.places() } else { Some(Vec::new()) };
-        let (places, mut findings) = (places.as_deref(), Findings::default());
+        let mut findings = Findings::default();
         let Some(version) = &Version::open(part).map_err(io::Error::other)? else {
-            return Piece::read_ordinary(&Part::open(part)?, plan, places, answer);
+            let table = &Part::open(part)?;
+            let preamble = Header::find(table.text())?.map(|header| header.preamble);
+            return Piece::cut_from_all(table, plan, preamble, None, answer);
         };
         let mut summary = Summary::open(version.summary()).map_err(io::Error::other)?;
         let records = Some(version).filter(|_| reach == Reach::Records);
@@ -66,33 +73,69 @@ impl Piece<'_> {
             }
             (None, None) => None,
         };
-        let scope = match (places, &plan.samples) {
+        let preamble = summary.manifest.preamble.take().filter(|_| !plan.filters.is_continued());
+        let lists = |contig: &str, row: &SummedRow| {
+            plan.filters.list((contig, row.position()), &row.letters, &row.allele.change)
+        };
+        let takes = |cohort| plan.filters.bounds.take(cohort);
+        let sieve = Sieve { lists: &lists, takes: None, thresholds: plan.thresholds.as_ref() };
+        // Alleles that are named may have no row, or reads elsewhere that only the client has added up.
+        if plan.alleles.is_some() && (plan.amends_cohort || plan.needs_cohort()) {
+            let table = &View::of(version, summary, Scope::Cohort, rows).sifted(sieve);
+            return Piece::cut_from_all(table, plan, preamble, records, answer).map(|_| findings);
+        }
+        let places = places_read_by(plan);
+        let scope = match (&places, &plan.samples) {
             (Some(places), _) => Scope::Samples(places),
             (None, Samples::Named(names, subset)) => Scope::Named(names, subset),
             (None, _) => Scope::Cohort,
         };
-        let preamble = summary.manifest.preamble.take();
-        let table = &View::of(version, summary, scope, rows);
-        let wanted = wanted_by(plan);
-        answer(&Piece { plan, preamble, table, picks: None, wanted: wanted.as_ref(), records })?;
+        let counts_all = matches!(scope, Scope::Cohort);
+        let view = View::of(version, summary, scope, rows);
+        let has_index = || view.has_indexed_calls(plan.thresholds.as_ref().ok_or_else(too_old)?);
+        let has_plain_carriers = plan.question == Question::Carriers
+            && plan.alleles.is_none()
+            && plan.compared.is_none()
+            && (plan.frequencies.is_none() || plan.has_frequencies_of_cohort());
+        let lists_calls = has_plain_carriers
+            && (plan.needs_cohort() || !matches!(plan.samples, Samples::Named(..)) && has_index()?);
+        // Without an index, the calls cost what all cells do, which may have to be counted anyway.
+        let reads_calls = lists_calls || plan.needs_cohort() && (!counts_all || has_index()?);
+        let table = &view.sifted(Sieve { takes: reads_calls.then_some(&takes), ..sieve });
+        let (with_calls, wanted) = (lists_calls.then_some(table), wanted_by(plan));
+        let wanted = wanted.as_ref();
+        answer(&Piece { plan, preamble, table, with_calls, picks: None, wanted, records })?;
         Ok(findings)
     }
 
-    fn read_ordinary(
-        table: &Part<'_>,
+    /// Reads a table that has every sample.
+    fn cut_from_all(
+        table: &dyn Table,
         plan: &Plan,
-        places: Option<&[usize]>,
+        preamble: Option<String>,
+        records: Option<&Version<'_>>,
         answer: impl FnOnce(&Piece<'_>) -> io::Result<()>,
     ) -> io::Result<Findings> {
-        // The client makes ordinary parts of a version, if a plan is too large for the workers.
-        let mut of_names = None;
-        if let (Samples::Named(names, _), Some((all, _))) = (&plan.samples, table.columns()?) {
+        let mut picks = places_read_by(plan);
+        // That is also so for an ordinary part, which the client makes of a version if a plan is too large for the workers.
+        if let (None, Samples::Named(names, _)) = (&picks, &plan.samples)
+            && let Some((all, _)) = table.columns()?
+        {
             let place = |name: &String| all.binary_search(&&**name).unwrap_or(usize::MAX);
-            of_names = Some(Vec::from_iter(names.iter().map(place)));
+            picks = Some(names.iter().map(place).collect());
         }
-        let (picks, wanted) = (places.or(of_names.as_deref()), wanted_by(plan));
-        let preamble = Header::find(table.text())?.map(|header| header.preamble);
-        answer(&Piece { plan, preamble, table, picks, wanted: wanted.as_ref(), records: None })?;
+        let preamble = preamble.filter(|_| !plan.filters.is_continued());
+        let (picks, wanted) = (picks.as_deref(), wanted_by(plan));
+        let with_calls = None;
+        answer(&Piece {
+            plan,
+            preamble,
+            table,
+            with_calls,
+            picks,
+            wanted: wanted.as_ref(),
+            records,
+        })?;
         let mut findings = Findings::default();
         let met = wanted.iter().flat_map(Wanted::values).filter(|(met, _)| met.load(Relaxed));
         findings.with_rows.extend(met.flat_map(|(_, asking)| asking).map(|(place, _)| *place));
@@ -130,20 +173,27 @@ impl Piece<'_> {
         work: impl Fn(&Run<'_>) -> io::Result<T> + Sync,
         mut take: impl FnMut(T) -> io::Result<()>,
     ) -> io::Result<()> {
-        let (places, wanted) = (&self.plan.places, self.wanted);
-        self.table.for_blocks(places, &mut |blocks| {
+        let Piece { plan, picks, wanted, .. } = *self;
+        self.table.for_blocks(&plan.places, &mut |blocks| {
             if blocks.is_empty() {
                 return Ok(());
             }
             let (names, style) = &self.columns()?;
-            let cells = self.picks.map(|_| Cells::new(style, names));
-            let (picks, mut bytes) = (self.picks.zip(cells.as_ref()), 0);
+            let is_changed = picks.is_some() || !plan.filters.calls.passes_all();
+            let cells = is_changed.then(|| Cells::new(style, names).filtered(plan.filters.calls));
+            let (cells, mut bytes) = (cells.as_ref(), 0);
             let runs = blocks.split_inclusive(|block| {
                 bytes = if bytes >= RUN_BYTES { 0 } else { bytes } + block.bytes();
                 bytes >= RUN_BYTES
             });
-            let runs =
-                Vec::from_iter(runs.map(|blocks| Run { names, blocks, places, picks, wanted }));
+            let runs = Vec::from_iter(runs.map(|blocks| Run {
+                names,
+                blocks,
+                plan,
+                picks,
+                cells,
+                wanted,
+            }));
             // One run is not worth starting the threads.
             if let [run] = &runs[..] {
                 return take(work(run)?);
@@ -155,6 +205,11 @@ impl Piece<'_> {
             Ok(())
         })
     }
+}
+
+/// The places among all of the samples that a plan reads, if it has them so.
+fn places_read_by(plan: &Plan) -> Option<Vec<usize>> {
+    if plan.reads_samples() { plan.samples.places() } else { Some(Vec::new()) }
 }
 
 fn wanted_by(plan: &Plan) -> Option<Wanted<'_>> {
@@ -210,36 +265,56 @@ pub struct Run<'a> {
     /// The piece's samples.
     pub names: &'a [&'a str],
     blocks: &'a [&'a dyn Block],
-    places: &'a Places,
-    picks: Option<(&'a [usize], &'a Cells<'a>)>,
+    plan: &'a Plan,
+    picks: Option<&'a [usize]>,
+    /// How the piece's cells are called, unless that is as the table's are.
+    cells: Option<&'a Cells<'a>>,
     wanted: Option<&'a Wanted<'a>>,
 }
 
 impl Run<'_> {
     pub fn for_each_row(&self, visit: &mut RowVisitor<'_>) -> io::Result<()> {
-        let mut counts = Vec::new();
+        let plan = self.plan;
+        let (mut of_cohort, mut picked, mut of_chosen) = (Vec::new(), Vec::new(), Vec::new());
         let mut cut = |row: Row<'_>| {
             let Some(amendment) = self.find(&row)? else { return Ok(()) };
-            if self.picks.is_none() && amendment.is_empty() {
-                return visit(row);
+            if !plan.filters.list((row.contig, row.position), row.letters, row.change)? {
+                return Ok(());
             }
-            counts.clear();
             let mut row = Row { ..row };
-            match self.picks {
-                Some((picks, cells)) => {
-                    counts.extend(picks.iter().map(|place| row.counts[*place]));
-                    row.info = Some(row.info());
-                    row.cells = cells;
+            if self.picks.is_some() {
+                row.info = Some(row.info());
+            }
+            let amends_all = plan.amends_cohort || matches!(plan.samples, Samples::All);
+            if amends_all {
+                row.counts = amended(row.counts, amendment, &mut of_cohort);
+            }
+            if plan.needs_cohort() {
+                let cohort = row.cohort.unwrap_or_else(|| {
+                    let mut sum = AlleleCount::default();
+                    row.called().for_each(|called| sum.add(called));
+                    sum
+                });
+                if !plan.filters.bounds.take(cohort) {
+                    return Ok(());
                 }
-                None => counts.extend_from_slice(row.counts),
+                row.cohort = Some(cohort);
             }
-            for (cell, elsewhere) in counts.iter_mut().zip(&amendment.cells) {
-                cell.elsewhere = *elsewhere;
+            if let Some(picks) = self.picks {
+                picked.clear();
+                picked.extend(picks.iter().map(|place| row.counts[*place]));
+                row.counts = &picked;
             }
-            if let Some(share) = amendment.share {
+            if !amends_all {
+                row.counts = amended(row.counts, amendment, &mut of_chosen);
+            }
+            row.cells = self.cells.unwrap_or(row.cells);
+            if plan.has_own_sums {
+                row.info = Some(Info::of(row.counts, row.cells.has_genotypes()));
+            } else if let Some(share) = amendment.share {
                 row.info = row.info.map(|info| Info { share, ..info });
             }
-            visit(Row { counts: &counts, ..row })
+            visit(row)
         };
         self.blocks.iter().try_for_each(|block| block.for_each_row(&mut cut))
     }
@@ -249,15 +324,30 @@ impl Run<'_> {
         &self,
         row @ &Row { contig, position, change, .. }: &Row<'_>,
     ) -> io::Result<Option<&Amendment>> {
+        if !self.plan.places.has_any(contig.as_bytes(), position, position) {
+            return Ok(None);
+        }
         let Some(wanted): Option<&Wanted<'_>> = self.wanted else {
-            return Ok(self
-                .places
-                .has_any(contig.as_bytes(), position, position)
-                .then_some(Amendment::NONE));
+            return Ok(Some(Amendment::NONE));
         };
         let Some((met, asking)) = wanted.get(&(contig, position, change)) else { return Ok(None) };
         met.store(true, Relaxed);
         asking.iter().try_for_each(|(_, allele)| allele.named.check_row(row))?;
         Ok(asking.first().map(|(_, allele)| &allele.amendment))
     }
+}
+
+/// Some cells with their reads at other spellings. They are copied to `room` if that changes any.
+fn amended<'c>(
+    cells: &'c [Counts],
+    amendment: &Amendment,
+    room: &'c mut Vec<Counts>,
+) -> &'c [Counts] {
+    if amendment.cells.is_empty() {
+        return cells;
+    }
+    room.clear();
+    room.extend_from_slice(cells);
+    room.iter_mut().zip(&amendment.cells).for_each(|(cell, elsewhere)| cell.elsewhere = *elsewhere);
+    room
 }

@@ -1,12 +1,15 @@
 //! Checks a query against the header of an output, and says which of its parts and batches can answer.
 
 use super::alleles::{NamedAllele, PlacedAllele};
+use super::carriers::Compared;
 use super::coverage::Targets;
+use super::filters::Filters;
 use super::groups::Grouping;
 use super::names::{SampleNames, Samples};
+use super::region_names::RegionNames;
 use super::{Query, Question, mistake, pack, unpack};
 use crate::options::Thresholds;
-use crate::output::{Header, Part, Places, Table};
+use crate::output::{AlleleCount, Header, Part, Places, Row, Table};
 use crate::summary::Summary;
 use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
@@ -20,14 +23,25 @@ use std::io;
 const MAX_KEY_RANGES: usize = 4096;
 
 /// A [`Query`] that makes sense for its output.
-#[derive(Serialize, Deserialize)]
+#[derive(Default, Serialize, Deserialize)]
 pub(super) struct Plan {
     pub question: Question,
     pub places: Places,
     /// If present, no other row at those places is meant.
     pub alleles: Option<Vec<PlacedAllele>>,
+    /// Whether their amendments have a cell for every sample of the cohort.
+    pub amends_cohort: bool,
+    /// Those that are read.
     pub samples: Samples,
+    /// Present if carriers are set beside other samples.
+    pub compared: Option<Compared>,
     pub frequencies: Option<Grouping>,
+    /// Whether carriers have the whole cohort's `AC`, `AN` and `AF`, in place of those.
+    pub shows_cohort: bool,
+    pub has_own_sums: bool,
+    pub filters: Filters,
+    /// Present if carriers have the names of their regions.
+    pub names: Option<RegionNames>,
     /// The job's, unless its header is too old to have them.
     pub thresholds: Option<Thresholds>,
     pub has_genotypes: bool,
@@ -56,6 +70,8 @@ impl Plan {
         let contigs = Vec::from_iter(header.contigs());
         let numbers = FxHashMap::from_iter(contigs.iter().map(|(name, _)| *name).zip(0..));
         let mut regions = regions_of(&query, &numbers)?;
+        check_genotypes(&query, header)?;
+        let amends_cohort = query.amends_cohort();
         // The empty answer about a region that the reference lacks would pass for "nobody has it".
         let beyond =
             |region: &Region| beyond_contig(contigs[region.contig as usize], region.start.into());
@@ -70,23 +86,28 @@ impl Plan {
         let placed = query.alleles.map(|alleles| alleles.into_iter().map(place).collect());
         let alleles: Option<Vec<PlacedAllele>> = Option::<Result<_>>::transpose(placed)?;
         regions.extend(alleles.iter().flatten().map(PlacedAllele::region));
-        let is_narrow = alleles.is_some() || !regions.is_empty();
+        let is_everywhere = alleles.is_none() && regions.is_empty();
 
         let coverage =
             if let Question::Coverage(asked) = &query.question { Some(asked) } else { None };
-        let needs_names =
-            query.frequencies.is_some() || coverage.is_some_and(|asked| asked.is_by_region);
-        let (samples, names) = choose(&query.samples, needs_names, header, version)?;
-        if query.frequencies.is_some() && !header.has_genotypes {
-            return Err(Failure::Input(
-                "AC, AN and AF are counted from genotypes, and this job has called none; run it \
-                 with --genotypes"
-                    .into(),
-            ));
-        }
+        let needs_names = query.frequencies.is_some()
+            || query.comparison.is_given()
+            || coverage.is_some_and(|asked| asked.is_by_region);
+        let (mut samples, mut names) = choose(&query.samples, needs_names, header, version)?;
         let everyone = SampleNames::default();
         let all = || Ok(choose(&everyone, true, header, version)?.1);
         let frequencies = query.frequencies.map(|groups| groups.of(&names, all, &mut warnings));
+        let mut compared = None;
+        if query.comparison.is_given() {
+            let (all, keeps_all) = (all()?, frequencies.is_some());
+            compared = Some(query.comparison.widen(&mut names, &all, keeps_all, &mut warnings)?);
+            samples = samples_named(&names, &all, version)?;
+        }
+        // The carriers among a few samples cost only their own pileups, and the cohort's frequencies would cost all.
+        let shows_cohort = query.question == Question::Carriers
+            && header.has_genotypes
+            && frequencies.is_none()
+            && (query.samples.are_all() || query.filters.bounds.are_given());
         let is_regional = header.value_of("sluice_regions").is_some();
         let options = header.value_of("sluice_options").unwrap_or_default();
         let has_gaps = is_regional || options.split(' ').any(|word| word == "--only-sites");
@@ -95,14 +116,29 @@ impl Plan {
             None if has_gaps && alleles.is_none() => Targets::within(regions.clone(), &contigs),
             None => Targets::default(),
         };
-        let regions = if coverage.is_some() { targets.joined() } else { Regions::new(regions) };
+        let mut regions = if coverage.is_some() { targets.joined() } else { Regions::new(regions) };
+        if let Some(page) = query.filters.page.as_ref().map(|page| page.regions(&numbers)) {
+            regions = if is_everywhere { page } else { regions.intersection(&page) };
+        }
+        let is_narrow = !is_everywhere || query.filters.page.is_some();
+        let mut named = named_regions(&query.names, &numbers)?;
+        named.retain(|(one, _)| regions.overlaps(one.contig, one.start.into()..one.end.into()));
         let plan = Plan {
             targets,
             question: query.question,
-            places: Places::of(&regions, |contig| contigs[contig as usize].0),
+            places: match regions.count() {
+                0 if is_narrow => Places::none(),
+                _ => Places::of(&regions, |contig| contigs[contig as usize].0),
+            },
             alleles,
+            amends_cohort,
             samples,
+            compared,
             frequencies: frequencies.transpose()?,
+            shows_cohort,
+            has_own_sums: query.has_own_sums,
+            filters: query.filters,
+            names: (!query.names.is_empty()).then(|| RegionNames::of(named.into_iter(), &contigs)),
             thresholds: header.value_of("sluice_options").and_then(Thresholds::among),
             has_genotypes: header.has_genotypes,
             is_regional,
@@ -117,14 +153,40 @@ impl Plan {
         is_sound.then_some(plan).ok_or_else(|| mistake("these are not the job's samples"))
     }
 
-    /// Whether the answer depends on any sample's own counts.
+    /// Whether the answer depends on any of its samples' own counts.
     pub fn reads_samples(&self) -> bool {
         !matches!(self.question, Question::Sites | Question::SampleStats(None))
-            || self.frequencies.is_some()
+            || self.frequencies.is_some() && !self.has_frequencies_of_cohort()
+            || self.has_own_sums
+    }
+
+    /// Whether its frequencies are just the [`Row::cohort`].
+    pub fn has_frequencies_of_cohort(&self) -> bool {
+        self.frequencies.as_ref().is_some_and(|grouping| !grouping.has_groups())
+            && matches!(self.samples, Samples::All)
+            && self.compared.is_none()
+            && self.filters.calls.passes_all()
+    }
+
+    /// Whether each row needs its [`Row::cohort`].
+    pub fn needs_cohort(&self) -> bool {
+        self.filters.bounds.are_given() || self.shows_cohort || self.has_frequencies_of_cohort()
+    }
+
+    /// A row's count in each group, if frequencies are asked for.
+    pub fn frequencies_of(&self, row: &Row<'_>) -> Vec<AlleleCount> {
+        match &self.frequencies {
+            _ if self.has_frequencies_of_cohort() => Vec::from_iter(row.cohort),
+            Some(grouping) => grouping.count(row),
+            None => Vec::new(),
+        }
     }
 
     fn batches(&self) -> BatchesRead {
         match &self.samples {
+            _ if self.needs_cohort() || self.amends_cohort && self.alleles.is_some() => {
+                BatchesRead::All
+            }
             _ if !self.reads_samples() => BatchesRead::None,
             Samples::Named(_, few) if few.members.len() <= BatchesRead::MAX_MEMBERS => {
                 BatchesRead::Of(few.members.clone())
@@ -134,7 +196,37 @@ impl Plan {
     }
 }
 
-fn regions_of(query: &Query, contigs: &FxHashMap<&str, u32>) -> Result<Vec<Region>> {
+/// Refuses what needs genotypes, if the job has none.
+fn check_genotypes(query: &Query, header: &Header) -> Result<()> {
+    let calls = &query.filters.calls;
+    let need = if header.has_genotypes {
+        return Ok(());
+    } else if query.frequencies.is_some() || query.filters.bounds.are_given() {
+        "AC, AN and AF are counted from genotypes"
+    } else if query.comparison.parents.is_some() {
+        "--de-novo compares genotypes"
+    } else if calls.min_gq > 0 || !calls.passes_all() && query.question != Question::Carriers {
+        "these bounds are on genotypes"
+    } else {
+        return Ok(());
+    };
+    Err(Failure::Input(format!("{need}, and this job has called none; run it with --genotypes")))
+}
+
+/// Parses the [`Query::names`].
+pub(super) fn named_regions<'n>(
+    names: &'n [(String, String)],
+    contigs: &FxHashMap<&str, u32>,
+) -> Result<Vec<(Region, &'n str)>> {
+    let mut named = Vec::new();
+    for (text, name) in names {
+        let regions = parse_regions(text, |contig| contigs.get(contig).copied());
+        named.extend(regions.map_err(Failure::Input)?.into_iter().map(|one| (one, name.as_str())));
+    }
+    Ok(named)
+}
+
+pub(super) fn regions_of(query: &Query, contigs: &FxHashMap<&str, u32>) -> Result<Vec<Region>> {
     let parse = |text: &str| parse_regions(text, |name| contigs.get(name).copied());
     if let Some(text) = query.region_files.iter().find(|text| parse(text).is_ok()) {
         return Err(Regions::both_a_file_and_a_region(text));
@@ -172,8 +264,18 @@ fn choose<'a>(
     if asked.are_all() {
         return Ok((Samples::All, all));
     }
-    let (names, places) = (asked.among(&all)?, FxHashMap::from_iter(all.iter().zip(0..)));
-    Ok((Samples::at(names.iter().map(|name| places[name])), names))
+    let names = asked.among(&all)?;
+    Ok((samples_named(&names, &all, None)?, names))
+}
+
+/// Some of `all` the samples, in this order. A few of a version are given with their members.
+fn samples_named(names: &[&str], all: &[&str], version: Option<&Version<'_>>) -> Result<Samples> {
+    if let Some(version) = version.filter(|_| names.len() <= Samples::MAX_NAMED) {
+        let owned = names.iter().copied().map(String::from).collect();
+        return Ok(Samples::Named(owned, version.subset(names)?));
+    }
+    let places = FxHashMap::from_iter(all.iter().zip(0..));
+    Ok(Samples::at(names.iter().map(|name| places[name])))
 }
 
 /// The keys of the first part, which has the header, and those of the windows that some regions touch.

@@ -114,12 +114,17 @@ pub(super) fn find(
             .map(|asked| Indel { asked, others: Vec::new(), has_all: false, is_second: false })
             .collect(),
     };
-    let has_calls =
-        options.genotypes && (query.question == Question::Rows || query.frequencies.is_some());
+    let has_calls = options.genotypes
+        && (query.question != Question::Sites && query.question != Question::Carriers
+            || query.frequencies.is_some()
+            || query.filters.bounds.are_given()
+            || query.has_own_sums);
+    let everyone = &SampleNames::default();
+    let samples = if query.amends_cohort() { everyone } else { &query.samples };
     let wants_cells = has_calls || query.question == Question::Carriers;
     let mut found = Found::default();
     if wants_cells {
-        found = add_up(holders, reach, &options, &query.samples, &indels)?;
+        found = add_up(holders, reach, &options, samples, &indels)?;
     } else {
         warn_of_strays(holders, reach, &indels, &keys)?;
     }
@@ -129,7 +134,7 @@ pub(super) fn find(
     if (found.has_doubts || lacks_carriers)
         && if_partial == IfPartial::Refuse
         && awaits_a_store
-        && let Ok(exact) = add_up(holders, Reach::Records, &options, &query.samples, &indels)
+        && let Ok(exact) = add_up(holders, Reach::Records, &options, samples, &indels)
     {
         found = exact;
         reach = Reach::Records;
@@ -142,11 +147,11 @@ pub(super) fn find(
     }
     if !options.genotypes || query.question == Question::Carriers {
         found.shares.clear();
-    } else if !wants_cells || !query.samples.are_all() {
+    } else if !wants_cells || !samples.are_all() {
         // `INFO` is of the whole cohort.
         let shown = with_reads(holders, reach, &askable(&indels, reach))?;
         indels.retain(|indel| indel.others.iter().any(|other| shown.contains(&other.allele.key())));
-        found.shares = add_up(holders, reach, &options, &SampleNames::default(), &indels)?.shares;
+        found.shares = add_up(holders, reach, &options, everyone, &indels)?.shares;
     }
     if let Some(indel) = found.lacks_carriers.filter(|_| query.question == Question::Carriers) {
         let lack = format!(

@@ -15,6 +15,7 @@ mod published;
 mod vetting;
 
 pub use packed::{Block, Totals};
+pub use published::for_each_row as for_each_published_row;
 pub use vetting::{SiteRules, can_shift_left, change};
 
 use crate::repeats::Shifter;

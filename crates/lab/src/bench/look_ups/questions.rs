@@ -173,7 +173,12 @@ impl<'a> Table<'a> {
     fn check(&self, question: &Question) -> Result<Option<f64>> {
         let mut answers = question.answers.lock().expect("no thread panics");
         ensure!(answers.len() == 1, "it has had {} different answers", answers.len());
-        let found = String::from_utf8(answers.pop_first().unwrap_or_default())?;
+        let mut found = String::from_utf8(answers.pop_first().unwrap_or_default())?;
+        if question.kind == "carriers" {
+            // `bench questions` checks the columns that follow, which bcftools is not asked for here.
+            let cut = |line: &str| Vec::from_iter(line.split('\t').take(11)).join("\t") + "\n";
+            found = found.lines().map(cut).collect();
+        }
         let Some(script) = &question.rival else {
             return self.check_against_reads(&question.options[1], &found).map(|()| None);
         };

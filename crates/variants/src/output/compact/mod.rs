@@ -26,7 +26,7 @@ mod writer;
 pub use reader::{Part, PartRows};
 pub use writer::{Writer, write_table};
 
-use super::Style;
+use super::{CallFilter, Style};
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
 use std::io;
@@ -47,6 +47,9 @@ struct Manifest {
     /// The [suffixes](super::Frequencies::suffixes) of its rows' frequencies.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     groups: Vec<String>,
+    /// The calls that a look-up has asked for.
+    #[serde(default, skip_serializing_if = "CallFilter::passes_all")]
+    filter: CallFilter,
 }
 
 impl Manifest {

@@ -194,7 +194,8 @@ impl table::Block for Block<'_> {
     fn for_each_row(&self, visit: &mut RowVisitor<'_>) -> io::Result<()> {
         let (Manifest { samples, style, groups, .. }, (heads, mut decoder, sums)) =
             (&self.part.manifest, self.open()?);
-        let cells = &Cells::new(style, &Vec::from_iter(samples.iter().map(String::as_str)));
+        let cells = Cells::new(style, &Vec::from_iter(samples.iter().map(String::as_str)));
+        let cells = &cells.filtered(self.part.manifest.filter);
         let counts = &mut vec![Counts::default(); samples.len()];
         let (mut annex_end, mut sums) = (self.offset, sums.iter());
         let ids = self.ids()?;
@@ -220,6 +221,7 @@ impl table::Block for Block<'_> {
                 annex,
                 info,
                 frequencies,
+                cohort: None,
                 counts,
                 cells,
             })?;

@@ -3,9 +3,9 @@
 use super::block::{Body, RowHead, Strays, Sums};
 use super::counts::Encoder;
 use super::{BlockEntry, Manifest, Span};
-use crate::output::Style;
 use crate::output::select::Places;
 use crate::output::table::{Row, Table};
+use crate::output::{CallFilter, Style};
 use sluice_pileups::pileup::{Change, Counts};
 use std::io::{self, Write};
 use std::mem::{replace, take};
@@ -154,13 +154,15 @@ impl<W: Write> Writer<W> {
         self.out.write_all(&strays.unwrap_or_default())
     }
 
-    /// Ends a part that has these samples, and frequencies in these groups.
+    /// Ends a part that has these samples, frequencies in these groups, and the calls that pass a filter.
     pub fn finish_as(
         mut self,
         samples: &[&str],
         style: &Style,
         groups: &[String],
+        filter: CallFilter,
     ) -> io::Result<()> {
+        self.manifest.filter = filter;
         self.manifest.samples = samples.iter().copied().map(String::from).collect();
         (self.manifest.style, self.manifest.groups) = (style.of_samples(samples), groups.into());
         self.finish()

@@ -2,17 +2,18 @@
 //!
 //! Pileups come sample by sample, and a VCF goes row by row. A band is filled in the one order and
 //! rendered in the other, each on all threads. A window whose rows take several bands is read once for
-//! each. Its limits are fixed, so the rendered bytes depend on neither the threads nor the batches.
+//! each, so a look-up's band goes on to the end of its last window. Its limits are fixed, so the rendered bytes
+//! depend on neither the threads nor the batches.
 
-use super::Columns;
+use super::columns::Columns;
 use super::tile::{Tile, Uncounted};
-use crate::output::cells::Cells;
 use crate::output::table::{Annex, Block, Row, RowVisitor};
+use crate::output::{AlleleCount, Cells};
 use crate::repeats::Repeats;
 use crate::summary::{Pileups, RowsOf, Summary, SummedRow};
-use rayon::iter::{ParallelBridge, ParallelIterator};
+use rayon::iter::{IntoParallelRefIterator, ParallelBridge, ParallelIterator};
 use rustc_hash::FxHashMap;
-use sluice_mapreduce::cohort::{Schema, Version};
+use sluice_mapreduce::cohort::{Schema, Subset, Version};
 use sluice_mapreduce::{KeyRange, Records, Result};
 use sluice_pileups::pileup::{Allele, Counts, Strands, decode_strands};
 use sluice_pileups::window::{Key, Window, undecodable};
@@ -21,6 +22,8 @@ use std::ops::Range;
 
 /// A cell takes 4 bytes, or about 14 where reads lie deep.
 const MAX_CELLS: usize = 16 << 20;
+/// A window of 100,000 samples has about half as many. A delivery has a band on each thread, and so never goes so far.
+const MAX_CELLS_OF_A_WINDOW: usize = 128 << 20;
 const MAX_ROWS: usize = 8 << 10;
 const MAX_LETTERS: usize = 1 << 20;
 /// What one thread renders at a time.
@@ -30,25 +33,38 @@ const MAX_BLOCK_ROWS: usize = 1 << 10;
 const PILEUPS_PER_SCAN: u64 = 128;
 
 /// The rows of a band that is yet to be counted.
-#[derive(Default)]
 pub struct Rows {
     rows: Vec<SummedRow>,
+    /// Each one's [`Row::cohort`].
+    cohort: Vec<Option<AlleleCount>>,
     letters: usize,
+    samples: usize,
+    /// How many cells it may have before it ends within a window.
+    most_cells: usize,
 }
 
 impl Rows {
-    pub fn push(&mut self, row: SummedRow) {
+    pub fn new(samples: usize) -> Rows {
+        Rows { rows: Vec::new(), cohort: Vec::new(), letters: 0, samples, most_cells: MAX_CELLS }
+    }
+
+    pub fn of_whole_windows(samples: usize) -> Rows {
+        Rows { most_cells: MAX_CELLS_OF_A_WINDOW, ..Rows::new(samples) }
+    }
+
+    /// Adds a row. If that begins another band, it returns the rows before it.
+    pub fn push(&mut self, row: SummedRow, cohort: Option<AlleleCount>) -> Option<Rows> {
+        let goes_on = self.rows.last().is_some_and(|last| last.window == row.window);
+        let most_cells = if goes_on { self.most_cells } else { MAX_CELLS };
+        let is_full = self.rows.len() * self.samples >= most_cells
+            || self.rows.len() >= MAX_ROWS
+            || self.letters >= MAX_LETTERS;
+        let next = Rows { most_cells: self.most_cells, ..Rows::new(self.samples) };
+        let full = is_full.then(|| std::mem::replace(self, next));
         self.letters += row.letters.len() + row.allele.change.inserted().len();
         self.rows.push(row);
-    }
-
-    pub fn is_empty(&self) -> bool {
-        self.rows.is_empty()
-    }
-
-    pub fn fill_a_band(&self, samples: usize) -> bool {
-        let rows = self.rows.len();
-        rows * samples >= MAX_CELLS || rows >= MAX_ROWS || self.letters >= MAX_LETTERS
+        self.cohort.push(cohort);
+        full
     }
 }
 
@@ -75,8 +91,18 @@ struct Stray {
     reads: u64,
 }
 
+/// What one share of the samples has in some stretches.
+#[derive(Default)]
+struct Scanned {
+    /// Each with the place of its stretch among those.
+    tiles: Vec<(usize, Tile)>,
+    carriers: Vec<Carrier>,
+    strays: Vec<Stray>,
+}
+
 pub struct Band {
     rows: Vec<SummedRow>,
+    cohort: Vec<Option<AlleleCount>>,
     samples: usize,
     stretches: Vec<Stretch>,
     /// By row.
@@ -89,7 +115,7 @@ impl Band {
     pub(super) fn count(
         version: &Version<'_>,
         columns: &Columns<'_>,
-        Rows { rows, .. }: Rows,
+        Rows { rows, cohort, .. }: Rows,
     ) -> Result<Band> {
         let (samples, mut stretches, mut first_row) = (columns.names.len(), Vec::new(), 0);
         for same in rows.chunk_by(|one, next| one.window == next.window) {
@@ -113,10 +139,25 @@ impl Band {
         let mut carriers = Vec::new();
         let mut strays = Vec::new();
         for near in stretches.chunk_by_mut(is_near).filter(|_| samples > 0) {
-            scan(version, columns, near, &mut carriers, &mut strays)?;
+            let scan_share = |share| scan(version, columns, share, near);
+            let scanned = match columns.shares(version)? {
+                [all] => vec![scan_share(all)?],
+                shares => shares.par_iter().map(scan_share).collect::<Result<_>>()?,
+            };
+            for share in scanned {
+                share.tiles.into_iter().for_each(|(stretch, tile)| near[stretch].tiles.push(tile));
+                carriers.extend(share.carriers);
+                strays.extend(share.strays);
+            }
         }
+        carriers.sort_unstable_by_key(|carrier| carrier.row);
         strays.sort_unstable_by_key(|stray| stray.row);
-        Ok(Band { rows, samples, stretches, carriers, strays })
+        Ok(Band { rows, cohort, samples, stretches, carriers, strays })
+    }
+
+    /// How many rows it has.
+    pub fn len(&self) -> usize {
+        self.rows.len()
     }
 
     pub fn blocks<'a>(
@@ -133,8 +174,8 @@ impl Band {
         (0..self.rows.len()).step_by(step).map(block).collect()
     }
 
-    /// Replaces `counts` with each sample's in one row.
-    fn read_row(&self, row: usize, counts: &mut [Counts]) {
+    /// Replaces `counts` with each sample's in one row, and returns that.
+    pub fn read_row(&self, row: usize, counts: &mut [Counts]) -> &SummedRow {
         let index = self.stretches.partition_point(|stretch| stretch.first_row <= row) - 1;
         let Stretch { first_row, tiles, .. } = &self.stretches[index];
         if tiles.iter().map(Tile::samples).sum::<usize>() < self.samples {
@@ -150,26 +191,28 @@ impl Band {
             counts[stray.column as usize].elsewhere.add(stray.reads);
         }
         self.rows[row].calling.mark(counts);
+        &self.rows[row]
     }
 }
 
-/// Reads the records from the first of these stretches to the last, and counts them.
+/// Reads some samples' records from the first of these stretches to the last, and counts them.
 fn scan(
     version: &Version<'_>,
     columns: &Columns<'_>,
-    stretches: &mut [Stretch],
-    carriers: &mut Vec<Carrier>,
-    strays: &mut Vec<Stray>,
-) -> Result<()> {
+    share: &Subset,
+    stretches: &[Stretch],
+) -> Result<Scanned> {
     let start = stretches.first().map(|first| first.window.key().to_vec());
     let end = stretches.last().map(|last| last.window.place(0).to_vec());
-    let records = version.records(&Pileups, &columns.subset, &KeyRange { start, end })?;
+    let records = version.records(&Pileups, share, &KeyRange { start, end })?;
     let mut long_indels = FxHashMap::default();
-    for Stretch { window, first_row, alleles, .. } in &*stretches {
+    for Stretch { window, first_row, alleles, .. } in stretches {
         let rows = alleles.iter().zip(*first_row as u32..);
         let long = rows.filter(|(allele, _)| allele.change.is_long());
         long_indels.extend(long.map(|(allele, row)| ((*window, allele.clone()), row)));
     }
+    let mut found = Scanned::default();
+    let Scanned { carriers, strays, .. } = &mut found;
     let (held, next_name) = (None, 0);
     let mut reader =
         Reader { records, columns, stretches, long_indels, carriers, strays, held, next_name };
@@ -178,10 +221,8 @@ fn scan(
         Ok((stretch, pileups.count(&stretches[stretch].alleles).ok_or_else(undecodable)?))
     };
     let tiles = std::iter::from_fn(|| reader.next_tile().transpose()).par_bridge().map(count);
-    for (stretch, tile) in tiles.collect::<Result<Vec<_>>>()? {
-        stretches[stretch].tiles.push(tile);
-    }
-    Ok(())
+    found.tiles = tiles.collect::<Result<_>>()?;
+    Ok(found)
 }
 
 /// Deals the records of a scan out to tiles.
@@ -250,21 +291,50 @@ impl Block for BandBlock<'_> {
     fn for_each_row(&self, visit: &mut RowVisitor<'_>) -> io::Result<()> {
         let counts = &mut vec![Counts::default(); self.band.samples];
         for index in self.rows.clone() {
-            self.band.read_row(index, counts);
-            let row = &self.band.rows[index];
-            visit(Row {
-                contig: self.summary.contig_of(row.window).map_err(io::Error::other)?,
-                position: row.position(),
-                id: &row.id,
-                change: &row.allele.change,
-                letters: &row.letters,
-                annex: Annex { file: self.summary.bytes, range: row.annex.clone() },
-                info: (self.rows_of == RowsOf::Cohort).then_some(row.info),
-                frequencies: Default::default(),
-                counts,
-                cells: self.cells,
-            })?;
+            let row = self.band.read_row(index, counts);
+            let row = as_row(row, self.summary, counts, self.cells)?;
+            let info = row.info.filter(|_| self.rows_of == RowsOf::Cohort);
+            visit(Row { info, cohort: self.band.cohort[index], ..row })?;
         }
         Ok(())
     }
+}
+
+/// A summary's row with some samples' counts.
+pub fn as_row<'a>(
+    row: &'a SummedRow,
+    summary: &'a Summary<'a>,
+    counts: &'a [Counts],
+    cells: &'a Cells<'a>,
+) -> io::Result<Row<'a>> {
+    Ok(Row {
+        contig: summary.contig_of(row.window).map_err(io::Error::other)?,
+        position: row.position(),
+        id: &row.id,
+        change: &row.allele.change,
+        letters: &row.letters,
+        annex: Annex { file: summary.bytes, range: row.annex.clone() },
+        info: Some(row.info),
+        frequencies: Default::default(),
+        cohort: None,
+        counts,
+        cells,
+    })
+}
+
+#[test]
+fn a_look_up_counts_a_window_of_100_000_samples_in_one_band() {
+    use sluice_pileups::pileup::Change;
+    let row = |number: u32| SummedRow {
+        window: Window { contig: 0, index: number / 700 },
+        allele: Allele { offset: (number % 700) as u16, change: Change::Snv(0) },
+        letters: b"C"[..].into(),
+        annex: 0..0,
+        info: Default::default(),
+        id: Default::default(),
+        calling: Default::default(),
+    };
+    let mut rows = Rows::of_whole_windows(100_000);
+    let bands = (0..=2100).filter_map(|number| rows.push(row(number), None));
+    assert_eq!(Vec::from_iter(bands.map(|band| band.rows.len())), [700; 3]);
 }

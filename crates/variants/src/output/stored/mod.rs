@@ -1,23 +1,36 @@
 //! One part of a version of a cohort store, as a [`Table`].
 //!
 //! The rows and their `INFO` come from the summary. The cells are not stored: they are counted from the
-//! pileups, a [band] of rows at a time, and only for the windows and samples that are asked for.
+//! pileups, a [band] of rows at a time, and only for the windows and samples that are asked for. A [`Sieve`] drops
+//! rows before that, and a question that needs only their [calls] counts no band of its own.
 
 mod band;
+mod calls;
+mod columns;
 mod tile;
+
+pub use calls::Carrier;
 
 use super::cells::Cells;
 use super::select::Places;
-use super::table::{BlocksVisitor, Table, visit_blocks};
-use super::{Style, vcf};
+use super::table::{BlocksVisitor, Row, Table, visit_blocks};
+use super::{AlleleCount, Style, vcf};
+use crate::options::Thresholds;
 use crate::summary::{RowsOf, Summary, SummedRow};
-use band::{Band, Rows};
+use band::{Band, Rows, as_row};
+use calls::Calls;
+use columns::Columns;
 use sluice_mapreduce::cohort::{Subset, Version};
 use sluice_mapreduce::{Failure, PartBytes, Result};
 use sluice_pileups::bgzf;
 use std::cell::OnceCell;
 use std::collections::BTreeMap;
 use std::io::{self, Write};
+
+/// The calls of about so many rows are read at a time, and then those to the end of their window.
+const STRETCH_ROWS: usize = 1 << 10;
+const MAX_STRETCH_ROWS: usize = 8 << 10;
+const MAX_STRETCH_LETTERS: usize = 1 << 20;
 
 /// Which rows and columns of a version are meant.
 pub enum Scope<'a> {
@@ -31,13 +44,14 @@ pub enum Scope<'a> {
     Fresh,
 }
 
-/// The samples of a [`Scope`].
-struct Columns<'a> {
-    subset: Subset,
-    /// In the order of the output.
-    names: Vec<&'a str>,
-    /// The same in ascending order, each with its column.
-    by_name: Vec<(&'a str, u32)>,
+/// Which rows a look-up wants, as far as that can be told without their cells.
+pub struct Sieve<'a> {
+    /// Goes by a row's contig and allele.
+    pub lists: &'a dyn Fn(&str, &SummedRow) -> io::Result<bool>,
+    /// Goes by the whole cohort's calls. If it is present, the rows get their [`Row::cohort`].
+    pub takes: Option<&'a (dyn Fn(AlleleCount) -> bool + Sync)>,
+    /// The job's, unless its header is too old to have them.
+    pub thresholds: Option<&'a Thresholds>,
 }
 
 pub struct View<'a> {
@@ -48,6 +62,8 @@ pub struct View<'a> {
     columns: OnceCell<Result<Columns<'a>>>,
     /// Its rows, unless they are all of the summary's.
     rows: Option<Vec<SummedRow>>,
+    /// Only a look-up has one.
+    sieve: Option<Sieve<'a>>,
     /// The header, if this is the first part.
     text: Vec<u8>,
 }
@@ -60,7 +76,88 @@ impl<'a> View<'a> {
         scope: Scope<'a>,
         rows: Option<Vec<SummedRow>>,
     ) -> View<'a> {
-        View { version, summary, scope, columns: OnceCell::new(), rows, text: Vec::new() }
+        View {
+            version,
+            summary,
+            scope,
+            columns: OnceCell::new(),
+            rows,
+            sieve: None,
+            text: Vec::new(),
+        }
+    }
+
+    /// The same with only the rows that pass a sieve.
+    pub fn sifted(self, sieve: Sieve<'a>) -> View<'a> {
+        View { sieve: Some(sieve), ..self }
+    }
+
+    /// Whether the cohort's calls cost far less than its pileups do.
+    pub fn has_indexed_calls(&self, thresholds: &Thresholds) -> io::Result<bool> {
+        let calls = Calls::open(self.version, &self.summary, thresholds);
+        Ok(calls.map_err(io::Error::other)?.is_indexed())
+    }
+
+    pub fn style(&self) -> &Style {
+        &self.summary.manifest.style
+    }
+
+    /// Visits its rows at some places, a stretch at a time. Each has no cells, but its [`Row::cohort`] and the
+    /// whole cohort's carriers.
+    pub fn for_carriers(
+        &self,
+        places: &Places,
+        mut visit: impl FnMut(Vec<(Row<'_>, Vec<Carrier<'_>>)>) -> io::Result<()>,
+    ) -> io::Result<()> {
+        let calls = self.calls()?;
+        let takes = self.sieve.as_ref().and_then(|sieve| sieve.takes).unwrap_or(&|_| true);
+        let cells = Cells::new(self.style(), &[]);
+        self.for_stretches(places, |rows| {
+            let mut carried = Vec::new();
+            for (row, found) in rows.iter().zip(calls.read(&rows, takes).map_err(io::Error::other)?)
+            {
+                if !found.carriers.is_empty() {
+                    let row = as_row(row, &self.summary, &[], &cells)?;
+                    carried.push((Row { cohort: Some(found.cohort), ..row }, found.carriers));
+                }
+            }
+            visit(carried)
+        })
+    }
+
+    fn calls(&self) -> io::Result<Calls<'_>> {
+        let thresholds = self.sieve.as_ref().and_then(|sieve| sieve.thresholds);
+        let thresholds = thresholds.ok_or_else(|| io::Error::other("the job has no thresholds"))?;
+        Calls::open(self.version, &self.summary, thresholds).map_err(io::Error::other)
+    }
+
+    /// Visits the rows at some places that its sieve lists, some windows at a time.
+    fn for_stretches(
+        &self,
+        places: &Places,
+        mut visit: impl FnMut(Vec<SummedRow>) -> io::Result<()>,
+    ) -> io::Result<()> {
+        let (mut rows, mut letters) = (Vec::<SummedRow>::new(), 0);
+        let mut add = |row: SummedRow| {
+            let contig = self.summary.contig_of(row.window).map_err(io::Error::other)?;
+            if !self.sieve.as_ref().map_or(Ok(true), |sieve| (sieve.lists)(contig, &row))? {
+                return Ok(());
+            }
+            let goes_on = rows.last().is_some_and(|last| last.window == row.window);
+            let most = if goes_on { MAX_STRETCH_ROWS } else { STRETCH_ROWS };
+            if rows.len() >= most || letters >= MAX_STRETCH_LETTERS {
+                letters = 0;
+                visit(std::mem::take(&mut rows))?;
+            }
+            letters += row.letters.len() + row.allele.change.inserted().len();
+            rows.push(row);
+            Ok(())
+        };
+        match &self.rows {
+            Some(given) => given.iter().cloned().try_for_each(&mut add)?,
+            None => self.summary.for_each_row(self.rows_of(), places, &mut add)?,
+        }
+        if rows.is_empty() { Ok(()) } else { visit(rows) }
     }
 
     pub fn open(version: &'a Version<'a>, scope: Scope<'a>) -> io::Result<View<'a>> {
@@ -83,25 +180,21 @@ impl<'a> View<'a> {
 
     fn list_columns(&self) -> Result<Columns<'a>> {
         let version = self.version;
-        let whole = |subset: &Subset| version.labels(subset).map(|names| (subset.clone(), names));
-        let (subset, names) = match self.scope {
-            Scope::Cohort => whole(version.all())?,
-            Scope::Fresh => whole(version.fresh().ok_or_else(tells_no_changes)?)?,
+        Ok(match self.scope {
+            Scope::Cohort => Columns::of(version, version.all())?,
+            Scope::Fresh => Columns::of(version, version.fresh().ok_or_else(tells_no_changes)?)?,
             Scope::Named(names, subset) => {
-                (subset.clone(), names.iter().map(String::as_str).collect())
+                Columns::new(subset.clone(), names.iter().map(String::as_str).collect())
             }
-            Scope::Samples([]) => Default::default(),
+            Scope::Samples([]) => Columns::default(),
             Scope::Samples(places) => {
                 let all = version.labels(version.all())?;
                 let names = places.iter().map(|place| all.get(*place).copied());
                 let names = Option::<Vec<_>>::from_iter(names)
                     .ok_or_else(|| Failure::Input("these are not the job's samples".into()))?;
-                (version.subset(&names)?, names)
+                Columns::new(version.subset(&names)?, names)
             }
-        };
-        let mut by_name = Vec::from_iter(names.iter().copied().zip(0..));
-        by_name.sort_unstable();
-        Ok(Columns { subset, names, by_name })
+        })
     }
 
     fn rows_of(&self) -> RowsOf {
@@ -141,19 +234,26 @@ impl Table for View<'_> {
     }
 
     fn for_blocks(&self, places: &Places, visit: &mut BlocksVisitor<'_>) -> io::Result<()> {
-        let mut rows = Rows::default();
-        let mut add = |row| {
-            rows.push(row);
-            match rows.fill_a_band(self.listed_columns()?.names.len()) {
-                true => self.visit_band(std::mem::take(&mut rows), visit),
-                false => Ok(()),
+        let takes = self.sieve.as_ref().and_then(|sieve| sieve.takes);
+        let calls = takes.map(|_| self.calls()).transpose()?;
+        let begin = if self.sieve.is_some() { Rows::of_whole_windows } else { Rows::new };
+        let mut band = None;
+        self.for_stretches(places, |rows| {
+            let found = calls.as_ref().map(|calls| calls.read(&rows, &|_| false));
+            let mut found = found.transpose().map_err(io::Error::other)?.into_iter().flatten();
+            for row in rows {
+                let cohort = found.next().map(|calls| calls.cohort);
+                if takes.zip(cohort).is_some_and(|(takes, cohort)| !takes(cohort)) {
+                    continue;
+                }
+                let samples = self.listed_columns()?.names.len();
+                if let Some(full) = band.get_or_insert_with(|| begin(samples)).push(row, cohort) {
+                    self.visit_band(full, visit)?;
+                }
             }
-        };
-        match &self.rows {
-            Some(given) => given.iter().cloned().try_for_each(&mut add)?,
-            None => self.summary.for_each_row(self.rows_of(), places, &mut add)?,
-        }
-        if rows.is_empty() { Ok(()) } else { self.visit_band(rows, visit) }
+            Ok(())
+        })?;
+        band.map_or(Ok(()), |last| self.visit_band(last, visit))
     }
 }
 

@@ -1,0 +1,68 @@
+//! New mutations, and carriers beside normal samples.
+
+use super::{NEW_MUTATIONS, counted};
+
+const PEDIGREE: &str = "f dad 0 0 1 0\nf mum 0 0 2 0\nf ann dad mum 2 0\nf bob dad mum 1 0\n\
+    f dee cy ann 2 0\ng gus ed flo 1 0\n";
+
+#[test]
+fn new_mutations_and_the_background_are_what_the_whole_vcf_shows() {
+    let sandbox = counted();
+    sandbox.write("trios.ped", PEDIGREE);
+    sandbox.write(
+        "trios.csv",
+        "Mother,Sample,Father\r\nmum,ann,dad\r\nmum,bob,dad\r\nann,dee,cy\r\nflo,gus,ed\r\n",
+    );
+    sandbox.write("normals", "n2\nthin1\nn1\n");
+    let script = r#"
+        for bounds in "0 0" "20 10"; do
+            read quality depth <<< $bounds
+            for trio in ann,dad,mum bob,dad,mum dee,cy,ann gus,ed,flo; do
+                bcftools view -s $trio whole/*.gz | bcftools query -f '%CHROM %POS %REF %ALT[ %GT %GQ %DP %AD{1}]\n' |
+                    awk -v child=${trio%%,*} -v quality=$quality -v depth=$depth '
+                        function passes(at) { return $(at + 1) >= quality && $(at + 2) >= depth }
+                        $5 ~ /1/ && $8 >= 3 && $9 ~ /^[0\/]+$/ && $13 ~ /^[0\/]+$/ && passes(5) && passes(9) && passes(13) {
+                            print $1, $2, $3, $4, child
+                        }'
+            done | sort > due
+            for pedigree in trios.ped trios.csv; do
+                sluice fetch $JOB --carriers --de-novo --pedigree $pedigree --min-gq $quality --min-depth $depth |
+                    awk 'NR > 1 { print $1, $2, $3, $4, $5 }' | sort | diff - due
+            done
+        done
+
+        bcftools query -s n1,n2,thin1 -f '%CHROM %POS %REF %ALT[ %DP %AD{1}]\n' whole/*.gz > normal
+        for samples in "" "--samples gus,n1" "--de-novo --pedigree trios.ped"; do
+            sluice fetch $JOB --carriers --max-af 0.2 $samples --background normals > found
+            sluice fetch $JOB --carriers --max-af 0.2 $samples | diff - <(cut -f1-15 found)
+            awk 'NR == FNR { row[$1, $2, $3, $4] = $0; next } FNR > 1 {
+                split(row[$1, $2, $3, $4], cell); samples = reads = depth = most = 0
+                for (i = 5; i < 11; i += 2) if (cell[i]) {
+                    samples++; depth += cell[i]; reads += cell[i + 1]
+                    if (cell[i + 1] / cell[i] > most) most = cell[i + 1] / cell[i]
+                }
+                if ($16 != samples || $17 != reads || $18 != depth || ($19 - most) ^ 2 > 1e-12) exit 1
+                lines++
+            } END { if (lines < 3) exit 1 }' normal found
+        done
+        sluice fetch $JOB --carriers --de-novo --pedigree trios.ped --min-gq 20 --min-depth 10 --samples ann | tail -n +2 | cut -f2"#;
+    for job in [1, 3] {
+        let due = String::from_iter(NEW_MUTATIONS.map(|position| format!("{position}\n")));
+        assert_eq!(sandbox.shell(&format!("JOB={job}{script}")), due);
+    }
+
+    let said =
+        sandbox.shell("sluice fetch 2 --carriers --de-novo --pedigree trios.ped 2>&1 > /dev/null");
+    assert!(said.contains("children that the output lacks, such as gus"), "{said}");
+    for (table, reason) in [
+        ("f ann Dad Mum 2 0\n", "none of the samples has both of its parents"),
+        ("f ann dad mum 2 0\nf ann cy mum 2 0\n", "line 2: ann had other parents"),
+        ("f ann dad mum 2 0\nf mum cy ann 2 0\n", "own ancestor"),
+        ("ann dad mum\n", "expected a PED line"),
+    ] {
+        sandbox.write("table", table);
+        sandbox.fails("fetch 3 --carriers --de-novo --pedigree table -o none", reason);
+    }
+    sandbox.fails("fetch 3 --carriers --background trios.ped -o none", "is not a sample");
+    sandbox.fails("fetch 3 --background normals -o none", "are for --carriers");
+}

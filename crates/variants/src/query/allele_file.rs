@@ -1,0 +1,277 @@
+//! Reads the files of `--alleles-file` and `--exclude-alleles-file`: a VCF, a BCF, or a table.
+//!
+//! An allele is matched as it is spelt, less the letters that its `REF` and `ALT` share. Only those in the question's
+//! regions are held, in 16 bytes each.
+
+use crate::ploidy::plain_name;
+use crate::sites::{change, for_each_published_row};
+use rustc_hash::FxHashMap;
+use sluice_mapreduce::{Failure, Holders, Result, disk};
+use sluice_pileups::pileup::Change;
+use sluice_pileups::selection::{
+    BYTE_ORDER_MARK, CONTIG, Regions, TableColumn, TableRow, TableShape, is_in_order, open_text,
+    read_table, unknown_contig, unreadable,
+};
+use smallvec::SmallVec;
+use std::fs::File;
+use std::io::{self, Read};
+use std::path::{Path, PathBuf};
+
+const LETTERS: &[u8; 8] = b"ACGTNNNN";
+const COLUMNS: [TableColumn; 4] =
+    [CONTIG, &["pos", "position"], &["ref", "reference"], &["alt", "alternate", "alternative"]];
+const TABLE: TableShape<'static> = TableShape {
+    columns: &COLUMNS,
+    remarks: &[&[], &["bp", "1based"]],
+    counts_from: None,
+    has_samples: false,
+    may_be_at: |title, place| is_in_order(&COLUMNS, title, place),
+    explains_itself: |cells| matches!(cells, [_, _, old, new, ..] if are_bases(old) && are_bases(new)),
+};
+
+#[derive(Default, PartialEq, clap::Args)]
+pub struct AlleleFiles {
+    /// Only the rows of the alleles in this file, which is a VCF, a BCF, or a table of CHROM, POS,
+    /// REF and ALT
+    #[arg(long, value_name = "FILE")]
+    alleles_file: Option<PathBuf>,
+
+    /// Leave out the rows of the alleles in such a file
+    #[arg(long, value_name = "FILE")]
+    exclude_alleles_file: Option<PathBuf>,
+}
+
+/// An allele of a file.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub struct Entry {
+    pub contig: u32,
+    /// Counts from 0.
+    pub position: u32,
+    pub code: u64,
+}
+
+impl Entry {
+    pub fn place(&self) -> (u32, u32) {
+        (self.contig, self.position)
+    }
+}
+
+/// What both files come to.
+pub struct Listed {
+    /// Whether only these alleles are meant, or else all others.
+    pub keeps: bool,
+    /// In ascending order.
+    pub entries: Vec<Entry>,
+}
+
+/// Stands for an allele among those at its position, whose `REF` begins with this letter. An insertion is a hash of
+/// 59 bits, and any other allele is a small number.
+pub fn code_of(letter: u8, change: &Change) -> u64 {
+    let (kind, detail) = match change {
+        Change::Snv(base) => (0, u64::from(*base)),
+        Change::Deletion(length) => (1, u64::from(*length)),
+        Change::Insertion(letters) => (2, xxhash_rust::xxh3::xxh3_64(letters)),
+    };
+    let letter = LETTERS.iter().position(|own| *own == letter).unwrap_or(4);
+    detail << 5 | kind << 3 | letter as u64
+}
+
+/// The letter that a code was made with.
+pub fn letter_of(code: u64) -> u8 {
+    LETTERS[code as usize % 8]
+}
+
+fn are_bases(text: &str) -> bool {
+    !text.is_empty() && text.bytes().all(|letter| b"ACGTNacgtn".contains(&letter))
+}
+
+impl AlleleFiles {
+    pub fn paths(&self) -> impl Iterator<Item = &PathBuf> {
+        self.alleles_file.iter().chain(&self.exclude_alleles_file)
+    }
+
+    pub fn are_given(&self) -> bool {
+        self.paths().next().is_some()
+    }
+
+    /// Reads what they have in some regions, or else everywhere.
+    pub fn read(
+        &self,
+        holders: &dyn Holders,
+        contigs: &FxHashMap<&str, u32>,
+        regions: Option<&Regions>,
+    ) -> Result<Option<Listed>> {
+        let spellings = contigs.keys().map(|name| (plain_name(name), *name)).collect();
+        let reader = Reader { contigs, spellings, regions };
+        let read = |path: &Option<PathBuf>| {
+            path.as_deref().map(|path| reader.read(path, holders)).transpose()
+        };
+        Ok(match (read(&self.alleles_file)?, read(&self.exclude_alleles_file)?) {
+            (None, excluded) => excluded.map(|entries| Listed { keeps: false, entries }),
+            (Some(mut entries), excluded) => {
+                let excluded = excluded.unwrap_or_default();
+                entries.retain(|entry| excluded.binary_search(entry).is_err());
+                Some(Listed { keeps: true, entries })
+            }
+        })
+    }
+}
+
+struct Reader<'a> {
+    contigs: &'a FxHashMap<&'a str, u32>,
+    /// Their names by their [plain](plain_name) ones.
+    spellings: FxHashMap<String, &'a str>,
+    regions: Option<&'a Regions>,
+}
+
+/// What one line has.
+#[derive(Default)]
+struct Line {
+    entries: SmallVec<[Entry; 1]>,
+    is_on_unknown_contig: bool,
+    /// Whether one of its alleles changes several bases, as no row does.
+    is_complex: bool,
+}
+
+impl Reader<'_> {
+    fn read(&self, path: &Path, holders: &dyn Holders) -> Result<Vec<Entry>> {
+        let (mut entries, mut lines, mut unknown, mut complex) = (Vec::new(), 0u64, 0, 0);
+        self.for_each_line(&rereadable(path, holders.scratch())?, |line| {
+            entries.extend(line.entries);
+            lines += 1;
+            unknown += u64::from(line.is_on_unknown_contig);
+            complex += u64::from(line.is_complex);
+        })?;
+        let file = path.display();
+        if lines == 0 {
+            holders.warn(&format!("{file} lists no allele"));
+        } else if unknown == lines {
+            return Err(Failure::Input(format!(
+                "{file}: the reference has none of its contigs; spell them as it does"
+            )));
+        } else if unknown > 0 {
+            holders
+                .warn(&format!("{file}: {unknown} lines are on contigs that the reference lacks"));
+        }
+        if complex > 0 {
+            holders.warn(&format!(
+                "{file}: {complex} lines change several bases at once, and so match no row; use \
+                 bcftools norm --atomize"
+            ));
+        }
+        entries.sort_unstable();
+        entries.dedup();
+        Ok(entries)
+    }
+
+    fn for_each_line(&self, path: &Path, mut visit: impl FnMut(Line)) -> Result<()> {
+        let mut start = Vec::new();
+        open_text(path)?.take(32).read_to_end(&mut start).map_err(unreadable(path))?;
+        let start = start.strip_prefix(BYTE_ORDER_MARK.as_bytes()).unwrap_or(&start);
+        let leads = ["##fileformat=VCF", "#CHROM\tPOS\tID\tREF\tALT", "BCF\x02"];
+        if leads.iter().any(|lead| start.starts_with(lead.as_bytes())) {
+            return for_each_published_row(path, |row| {
+                let line = self.parse(row.contig, row.position, row.reference, row.alternatives);
+                line.map(&mut visit).map_err(|why| row.number.refuse(path, &why))
+            });
+        }
+        let table = read_table(path, &TABLE, |row| {
+            let [contig, position, old, new] = cells_of(row).ok_or(
+                "expected CHROM, POS, REF and ALT, as four columns or as CHROM:POS:REF:ALT",
+            )?;
+            let position = position.parse().map_err(|_| "POS is not a position, counted from 1")?;
+            self.parse(contig, position, old, new).map(Some)
+        })?;
+        table.rows.into_iter().for_each(|(_, line)| visit(line));
+        Ok(())
+    }
+
+    /// `position` counts from 1, and `alternatives` have commas between them.
+    fn parse(
+        &self,
+        contig: &str,
+        position: u32,
+        reference: &str,
+        alternatives: &str,
+    ) -> std::result::Result<Line, String> {
+        let unanchored =
+            "REF and ALT must be bases, and an indel has the base before it, as in a VCF";
+        if !reference.bytes().all(|letter| letter.is_ascii_alphabetic()) || reference.is_empty() {
+            return Err(unanchored.into());
+        }
+        let mut line = Line::default();
+        let Some(&number) = self.contigs.get(contig) else {
+            return match self.spellings.get(&plain_name(contig)) {
+                Some(name) => Err(format!("{}, such as {name}", unknown_contig(contig))),
+                None => Ok(Line { is_on_unknown_contig: true, ..line }),
+            };
+        };
+        let old = normalized(reference);
+        for alternative in alternatives.split(',').map(str::trim).filter(|_| position > 0) {
+            let is_symbolic = matches!(alternative, "." | "*")
+                || alternative.contains(['<', '[', ']'])
+                || alternative.starts_with('.') != alternative.ends_with('.');
+            if is_symbolic {
+                continue;
+            } else if !are_bases(alternative) {
+                return Err(unanchored.into());
+            }
+            let new = normalized(alternative);
+            let shared = old.iter().zip(&new).take_while(|(old, new)| old == new).count();
+            let trimmed =
+                |skipped: usize| Some((skipped, change(old.get(skipped..)?, new.get(skipped..)?)?));
+            let Some((skipped, change)) = (0..=shared).find_map(trimmed) else {
+                line.is_complex |= old != new;
+                continue;
+            };
+            let position = (position - 1).saturating_add(skipped as u32);
+            if self.regions.is_none_or(|regions| regions.contains(number, position.into())) {
+                let code = code_of(old[skipped], &change);
+                line.entries.push(Entry { contig: number, position, code });
+            }
+        }
+        Ok(line)
+    }
+}
+
+/// Letters as rows have them.
+fn normalized(letters: &str) -> SmallVec<[u8; 16]> {
+    let capitals = letters.bytes().map(|letter| letter.to_ascii_uppercase());
+    capitals.map(|letter| if b"ACGT".contains(&letter) { letter } else { b'N' }).collect()
+}
+
+/// The `CHROM`, `POS`, `REF` and `ALT` of a table's row.
+fn cells_of(row: TableRow<'_>) -> Option<[&str; 4]> {
+    let is_number = |cell: &str| cell.parse::<u64>().is_ok();
+    match row {
+        TableRow::Titled(cells) => cells.try_into().ok().filter(|_| !cells.contains(&"")),
+        // The rows of a VCF without its header.
+        TableRow::Plain(&[contig, position, id, old, new, ..])
+            if is_number(position) && !are_bases(id) && !is_number(id) && id != "-" =>
+        {
+            Some([contig, position, old, new])
+        }
+        TableRow::Plain(&[contig, position, old, new, ..])
+            if is_number(position) && !is_number(old) =>
+        {
+            Some([contig, position, old, new])
+        }
+        TableRow::Plain(cells) => {
+            let mut fields = cells.first()?.rsplitn(4, [':', '-', '_']);
+            let [new, old, position, contig] = std::array::from_fn(|_| fields.next());
+            Some([contig?, position?, old?, new?])
+        }
+    }
+}
+
+/// The path of a file that can be opened twice. A pipe is copied.
+fn rereadable(path: &Path, scratch: &Path) -> Result<PathBuf> {
+    let mut source = File::open(path).map_err(unreadable(path))?;
+    if source.metadata().map_err(unreadable(path))?.is_file() {
+        return Ok(path.into());
+    }
+    let copy = scratch.join("piped-alleles");
+    let mut file = File::create(&copy).map_err(disk(&copy))?;
+    io::copy(&mut source, &mut file).map_err(unreadable(path))?;
+    Ok(copy)
+}

@@ -1,0 +1,323 @@
+//! A part's answer to `--carriers`: frames with a line for each sample whose own reads meet the job's thresholds.
+//!
+//! The lines come from the version's calls if those will do, and otherwise from the rows' cells. The counts' columns
+//! are named as in a Parquet output.
+
+use super::frame::{Frame, Kind, Value};
+use super::mistake;
+use super::names::Samples;
+use super::pedigree::Pedigree;
+use super::piece::{Piece, too_old};
+use super::plan::Plan;
+use crate::output::{AlleleCount, Caller, Carrier, Genotype, Row, Style, View};
+use rayon::iter::ParallelIterator;
+use rayon::slice::ParallelSlice;
+use rustc_hash::{FxHashMap, FxHashSet};
+use serde::{Deserialize, Serialize};
+use sluice_mapreduce::{Failure, Result};
+use sluice_pileups::pileup::Counts;
+use std::io::{self, Write};
+
+/// One thread makes a frame of so many rows' calls.
+const ROWS_PER_FRAME: usize = 128;
+
+/// The samples that carriers are set beside, in the user's words.
+#[derive(Clone, Default, Serialize, Deserialize)]
+pub struct Comparison {
+    /// If present, only new mutations are meant.
+    pub parents: Option<Pedigree>,
+    pub background: Vec<String>,
+}
+
+/// The same as columns of a plan.
+#[derive(Serialize, Deserialize)]
+pub struct Compared {
+    /// So many of the first columns are the chosen samples. The others are only read.
+    pub chosen: usize,
+    /// If only new mutations are meant: each child, its father and its mother, by the child.
+    trios: Option<Vec<[usize; 3]>>,
+    background: Vec<usize>,
+}
+
+impl Comparison {
+    pub fn is_given(&self) -> bool {
+        self.parents.is_some() || !self.background.is_empty()
+    }
+
+    /// Adds to the `chosen` samples the others of `all` that have to be read. Unless it `keeps_all` of those, it drops
+    /// the ones who can have no line.
+    pub fn widen<'n>(
+        &'n self,
+        chosen: &mut Vec<&'n str>,
+        all: &[&'n str],
+        keeps_all: bool,
+        warnings: &mut Vec<String>,
+    ) -> Result<Compared> {
+        let known = FxHashSet::from_iter(all.iter().copied());
+        if let Some(name) = self.background.iter().find(|name| !known.contains(name.as_str())) {
+            return Err(Failure::Input(format!(
+                "--background: `{name}` is not a sample of this job"
+            )));
+        }
+        let mut trios = Vec::new();
+        if let Some(pedigree) = &self.parents {
+            trios = trios_among(pedigree, chosen, &known, warnings)?;
+            if !keeps_all {
+                *chosen = trios.iter().map(|[child, ..]| *child).collect();
+            }
+        }
+        let count = chosen.len();
+        let mut columns = FxHashMap::from_iter(chosen.iter().copied().zip(0..));
+        let mut column_of = |name: &'n str| {
+            *columns.entry(name).or_insert_with(|| {
+                chosen.push(name);
+                chosen.len() - 1
+            })
+        };
+        let trios = trios.into_iter().map(|trio| trio.map(&mut column_of)).collect();
+        let mut background = Vec::from_iter(self.background.iter().map(|name| column_of(name)));
+        background.sort_unstable();
+        background.dedup();
+        Ok(Compared { chosen: count, trios: self.parents.as_ref().map(|_| trios), background })
+    }
+}
+
+/// Those of some samples whose parents are both known, each with them.
+fn trios_among<'n>(
+    pedigree: &'n Pedigree,
+    samples: &[&'n str],
+    known: &FxHashSet<&str>,
+    warnings: &mut Vec<String>,
+) -> Result<Vec<[&'n str; 3]>> {
+    let (mut trios, mut orphans) = (Vec::new(), Vec::new());
+    for &child in samples {
+        match pedigree.parents_of(child) {
+            [Some(father), Some(mother)] if known.contains(father) && known.contains(mother) => {
+                trios.push([child, father, mother]);
+            }
+            [None, None] => {}
+            _ => orphans.push(child),
+        }
+    }
+    if trios.is_empty() {
+        return Err(Failure::Input(
+            "--de-novo: none of the samples has both of its parents in the output; spell the \
+             pedigree's names as the output does"
+                .into(),
+        ));
+    }
+    if let [first, ..] = orphans[..] {
+        let count = orphans.len();
+        warnings.push(format!(
+            "--de-novo leaves out {count} of the children, such as {first}, since the output lacks a parent"
+        ));
+    }
+    let is_missed =
+        |child: &&str| !known.contains(child) && pedigree.parents_of(child) != [None; 2];
+    if let Some(first) = pedigree.people().find(is_missed) {
+        warnings.push(format!("the pedigree has children that the output lacks, such as {first}"));
+    }
+    Ok(trios)
+}
+
+impl Compared {
+    fn fits(&self, columns: usize) -> bool {
+        let mut all = self.trios.iter().flatten().flatten().chain(&self.background);
+        self.chosen <= columns && all.all(|column| *column < columns)
+    }
+
+    /// Whether a carrier gets its line.
+    fn passes(&self, plan: &Plan, row: &Row<'_>, sample: usize) -> bool {
+        let Some(trios) = &self.trios else { return true };
+        let Ok(place) = trios.binary_search_by_key(&sample, |[child, ..]| *child) else {
+            return false;
+        };
+        let lacks_it = |parent: &usize| {
+            row.genotype_of(*parent).is_some_and(|genotype| {
+                matches!(genotype.count(), AlleleCount { copies: 0, called: 1.. })
+                    && plan.filters.calls.trusts(&row.counts[*parent], genotype.quality)
+            })
+        };
+        row.genotype_of(sample).is_some_and(|genotype| genotype.count().copies > 0)
+            && trios[place][1..].iter().all(lacks_it)
+    }
+
+    /// The background's samples with any depth, their reads for the allele, their depth, and its highest fraction.
+    fn background_of<'v>(&self, row: &Row<'_>) -> impl Iterator<Item = Value<'v>> {
+        let cells = self.background.iter().map(|column| &row.counts[*column]);
+        let cells = cells.filter(|cell| cell.site.depth > 0);
+        let fraction = |cell: &Counts| cell.allele_reads() as f64 / cell.site.depth as f64;
+        let values = [
+            Value::Integer(cells.clone().count() as u64),
+            Value::Integer(cells.clone().map(Counts::allele_reads).sum()),
+            Value::Integer(cells.clone().map(|cell| cell.site.depth).sum()),
+            cells.map(fraction).reduce(f64::max).map_or(Value::Missing, Value::Float),
+        ];
+        values.into_iter().filter(|_| !self.background.is_empty())
+    }
+}
+
+/// A sample that gets a line, unless its call fails the filter.
+struct Line<'a> {
+    sample: &'a str,
+    counts: &'a Counts,
+    genotype: Option<Genotype>,
+}
+
+fn empty_frame(plan: &Plan) -> Frame {
+    let integer = |title: &str| (title.to_owned(), Kind::Integer);
+    let text = |title: &str| (title.to_owned(), Kind::Text);
+    let mut columns = vec![text("chrom"), integer("pos"), text("ref"), text("alt"), text("sample")];
+    columns
+        .extend(["depth", "ref_forward", "ref_reverse", "alt_forward", "alt_reverse"].map(integer));
+    if plan.has_genotypes {
+        columns.extend([text("genotype"), integer("genotype_quality")]);
+    }
+    let of_cohort = plan.shows_cohort.then(String::new);
+    for suffix in plan.frequencies.iter().flat_map(|groups| &groups.suffixes).chain(&of_cohort) {
+        columns.extend(["AC", "AN"].map(|key| integer(&format!("{key}{suffix}"))));
+        columns.push((format!("AF{suffix}"), Kind::Float));
+    }
+    columns.extend(plan.names.as_ref().map(|_| text("name")));
+    if plan.compared.as_ref().is_some_and(|compared| !compared.background.is_empty()) {
+        columns.extend(["background_samples", "background_reads", "background_depth"].map(integer));
+        columns.push(("background_max_fraction".into(), Kind::Float));
+    }
+    Frame::new(columns)
+}
+
+/// Adds a row's lines.
+fn push<'a>(
+    frame: &mut Frame,
+    plan: &Plan,
+    row: &Row<'_>,
+    lines: impl Iterator<Item = Line<'a>>,
+) -> io::Result<()> {
+    let filter = &plan.filters.calls;
+    let passes = |Line { counts, genotype, .. }: &Line<'_>| {
+        let quality = genotype.as_ref().and_then(|genotype| genotype.quality);
+        filter.trusts(counts, quality) && filter.has_fraction(counts)
+    };
+    let mut lines = lines.filter(passes).peekable();
+    if lines.peek().is_none() {
+        return Ok(());
+    }
+    let [reference, allele] = [row.reference()?, row.allele()?];
+    let [reference, allele] = [&reference, &allele].map(|text| String::from_utf8_lossy(text));
+    let place = [Value::Text(row.contig), Value::Integer(row.position)];
+    let before = Frame::encode(place.into_iter().chain([&*reference, &*allele].map(Value::Text)));
+
+    let of_cohort = row.cohort.filter(|_| plan.shows_cohort);
+    let mut after = Vec::new();
+    for count in plan.frequencies_of(row).into_iter().chain(of_cohort) {
+        after.extend([count.copies, count.called].map(|number| Value::Integer(number.into())));
+        after.push(count.frequency().map_or(Value::Missing, Value::Float));
+    }
+    let name = plan.names.as_ref().map(|names| names.at(row.contig, row.position));
+    after.extend(name.map(|name| name.map_or(Value::Missing, Value::Text)));
+    after.extend(plan.compared.iter().flat_map(|compared| compared.background_of(row)));
+    let after = Frame::encode(after);
+
+    for Line { sample, counts: Counts { site, allele, .. }, genotype } in lines {
+        let numbers = [site.depth].into_iter().chain(site.reference).chain(*allele);
+        let call = genotype.map(|Genotype { name, quality, .. }| {
+            [Value::Text(name), quality.map_or(Value::Missing, |own| Value::Integer(own.into()))]
+        });
+        frame.push_encoded(&before);
+        frame.push([Value::Text(sample)].into_iter().chain(numbers.map(Value::Integer)));
+        frame.push(call.into_iter().flatten());
+        frame.push_encoded(&after);
+    }
+    Ok(())
+}
+
+/// A frame as it is sent, which is nothing if it has no line.
+fn written(frame: &Frame) -> io::Result<Vec<u8>> {
+    let mut bytes = Vec::new();
+    if !frame.is_empty() {
+        frame.write(&mut bytes)?;
+    }
+    Ok(bytes)
+}
+
+pub fn answer(piece: &Piece<'_>, out: &mut dyn Write) -> io::Result<()> {
+    let plan = piece.plan;
+    let thresholds = plan.thresholds.as_ref().ok_or_else(too_old)?;
+    if piece.preamble.is_some() {
+        empty_frame(plan).write(out)?;
+    }
+    if let Some(view) = piece.with_calls {
+        return answer_from_calls(piece, view, out);
+    }
+    piece.fold(
+        |run| {
+            let compared = plan.compared.as_ref();
+            if compared.is_some_and(|compared| !compared.fits(run.names.len())) {
+                return Err(mistake("these are not the job's samples"));
+            }
+            let chosen = compared.map_or(run.names.len(), |compared| compared.chosen);
+            let mut frame = empty_frame(plan);
+            run.for_each_row(&mut |row| {
+                let has_line = |sample: &usize| {
+                    thresholds.make_a_carrier(&row.counts[*sample])
+                        && compared.is_none_or(|compared| compared.passes(plan, &row, *sample))
+                };
+                let line = |sample: usize| Line {
+                    sample: run.names[sample],
+                    counts: &row.counts[sample],
+                    genotype: row.genotype_of(sample),
+                };
+                push(&mut frame, plan, &row, (0..chosen).filter(has_line).map(line))
+            })?;
+            written(&frame)
+        },
+        |written| out.write_all(&written),
+    )
+}
+
+fn answer_from_calls(piece: &Piece<'_>, view: &View<'_>, out: &mut dyn Write) -> io::Result<()> {
+    let (plan, style) = (piece.plan, view.style());
+    let mut columns = None;
+    view.for_carriers(&plan.places, |mut rows| {
+        if !matches!(plan.samples, Samples::All) && columns.is_none() && !rows.is_empty() {
+            columns = Some(FxHashMap::from_iter(piece.columns()?.0.into_iter().zip(0..)));
+        }
+        for (_, carriers) in &mut rows {
+            match &columns {
+                None => carriers.sort_unstable_by_key(|carrier| carrier.sample),
+                Some(columns) => {
+                    carriers.retain(|carrier| columns.contains_key(carrier.sample));
+                    carriers.sort_by_cached_key(|carrier| -> u32 { columns[carrier.sample] });
+                }
+            }
+        }
+        // One frame is not worth starting the threads.
+        let frames = match rows.len() <= ROWS_PER_FRAME {
+            true => vec![frame_of_calls(plan, style, &rows)?],
+            false => {
+                let frame = |rows: &[_]| frame_of_calls(plan, style, rows);
+                rows.par_chunks(ROWS_PER_FRAME).map(frame).collect::<io::Result<_>>()?
+            }
+        };
+        frames.iter().try_for_each(|written| out.write_all(written))
+    })
+}
+
+fn frame_of_calls(
+    plan: &Plan,
+    style: &Style,
+    rows: &[(Row<'_>, Vec<Carrier<'_>>)],
+) -> io::Result<Vec<u8>> {
+    let mut frame = empty_frame(plan);
+    for (row, carriers) in rows {
+        let caller = Caller::of(row.change);
+        let lines = carriers.iter().map(|Carrier { sample, counts }| {
+            let table = style.genotypes.as_ref();
+            let ploidy =
+                table.map(|table| table.at(row.contig, row.position, table.sex_of(sample)));
+            Line { sample, counts, genotype: ploidy.map(|ploidy| caller.call(counts, ploidy)) }
+        });
+        push(&mut frame, plan, row, lines)?;
+    }
+    written(&frame)
+}

@@ -1,0 +1,96 @@
+//! Who is whose child, from a PED file or a table with the titles sample, father and mother.
+
+use serde::{Deserialize, Serialize};
+use sluice_mapreduce::{Failure, Result};
+use sluice_pileups::selection::{TableColumn, TableRow, TableShape, at_line, read_table};
+use std::collections::BTreeMap;
+use std::path::Path;
+
+const COLUMNS: [TableColumn; 3] = [
+    &["iid", "individualid", "individual", "sample", "sampleid", "child", "proband", "name", "id"],
+    &["pat", "father", "fatherid", "paternal", "paternalid", "patid", "pid", "dad", "dadid"],
+    &["mat", "mother", "motherid", "maternal", "maternalid", "matid", "mid", "mom", "momid"],
+];
+const SHAPE: TableShape<'static> = TableShape {
+    columns: &COLUMNS,
+    remarks: &[],
+    counts_from: None,
+    has_samples: true,
+    explains_itself: |cells| matches!(cells, [_, _, _, _, "0" | "1" | "2", "-9" | "0" | "1" | "2"]),
+    may_be_at: |title, place| {
+        COLUMNS.iter().position(|column| column.contains(&title)).is_none_or(|own| own + 1 == place)
+    },
+};
+/// A longer line of ancestors means that somebody is their own.
+const MAX_GENERATIONS: usize = 64;
+
+/// Each person's father and mother, where they are known.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct Pedigree(BTreeMap<String, [Option<String>; 2]>);
+
+impl Pedigree {
+    pub fn read(path: &Path) -> Result<Pedigree> {
+        let table = read_table(path, &SHAPE, |row| {
+            let (TableRow::Titled(&[child, father, mother])
+            | TableRow::Plain(&[_, child, father, mother, ..])) = row
+            else {
+                return Err("expected a PED line: a family, a sample, a father and a mother".into());
+            };
+            let known = |name: &str| {
+                (!matches!(name, "" | "0" | "-9" | "." | "NA")).then(|| name.to_owned())
+            };
+            match (known(child), [father, mother].map(known)) {
+                (None, _) => Err("this line names no sample".into()),
+                (_, [Some(father), Some(mother)]) if father == mother => {
+                    Err(format!("{father} is both the father and the mother"))
+                }
+                (Some(child), parents) => Ok(Some((child, parents))),
+            }
+        })?;
+        let mut people = BTreeMap::new();
+        for (line, (child, parents)) in table.rows {
+            if people.get(&child).is_some_and(|earlier| *earlier != parents) {
+                return Err(at_line(path, line, &format!("{child} had other parents before")));
+            }
+            people.insert(child, parents);
+        }
+        let pedigree = Pedigree(people);
+        let refuse = |why: String| Failure::Input(format!("{}: {why}", path.display()));
+        if pedigree.0.is_empty() {
+            return Err(refuse("this file names no sample".into()));
+        }
+        pedigree.generations().map_err(|name| {
+            refuse(format!("{name} is their own ancestor, or descends from somebody who is"))
+        })?;
+        Ok(pedigree)
+    }
+
+    /// Those who have a line.
+    pub fn people(&self) -> impl Iterator<Item = &str> {
+        self.0.keys().map(String::as_str)
+    }
+
+    /// A person's father and mother.
+    pub fn parents_of(&self, name: &str) -> [Option<&str>; 2] {
+        self.0.get(name).map_or([None; 2], |parents| parents.each_ref().map(Option::as_deref))
+    }
+
+    /// The length of each one's longest line of ancestors, or else somebody whose line has no end.
+    pub fn generations(&self) -> std::result::Result<BTreeMap<&str, usize>, &str> {
+        let mut generations = BTreeMap::<&str, usize>::new();
+        loop {
+            let mut has_changed = false;
+            for name in self.people() {
+                let above = |parent| generations.get(parent).copied().unwrap_or(0) + 1;
+                let own = self.parents_of(name).into_iter().flatten().map(above).max().unwrap_or(0);
+                if own > MAX_GENERATIONS {
+                    return Err(name);
+                }
+                has_changed |= generations.insert(name, own) != Some(own);
+            }
+            if !has_changed {
+                return Ok(generations);
+            }
+        }
+    }
+}
