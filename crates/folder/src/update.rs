@@ -231,11 +231,13 @@ impl<'a> Night<'a> {
             let order = SummaryOrder {
                 members: manifest.current.clone(),
                 except: BTreeSet::new(),
-                earlier: first.map(|first| BasePart {
+                earlier: Vec::from_iter(first.map(|first| BasePart {
                     blob: Default::default(),
                     bytes: first.bytes,
                     hash: first.hash,
-                }),
+                })),
+                kept: 0,
+                threads: 1,
                 touched: findings.touched.clone(),
                 fresh: findings.fresh.clone(),
             };

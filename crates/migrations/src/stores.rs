@@ -6,8 +6,8 @@ use crate::conversion::Subject;
 use crate::value::{Name, Result, Value};
 use serde::Serialize;
 use sluice_catalog::MetaState;
-use sluice_catalog::cohort::{StoreId, Summed, Units};
-use sluice_protocol::{MemberId, Members};
+use sluice_catalog::cohort::{StoreId, Summed, Sums, Units};
+use sluice_protocol::{BlobId, MemberId, Members};
 use sluice_v7 as v7;
 use std::collections::BTreeMap;
 use v7::protocol::NamedBy;
@@ -21,7 +21,11 @@ struct MemberUnits {
 /// Edits a struct or an enum of this name wherever it occurs, also in workers' files.
 pub fn reshape(name: Name, new: &mut Value) -> Result<()> {
     match name {
-        "Store" => new.set("units", &MemberUnits::default()),
+        "Store" => {
+            new.set("sums", &Vec::<Sums>::new())?;
+            new.set("units", &MemberUnits::default())
+        }
+        "Version" => new.set("under", &Vec::<BlobId>::new()),
         _ => Ok(()),
     }
 }

@@ -249,8 +249,12 @@ pub struct SummaryOrder {
     pub members: Members,
     /// Those of their labels that it leaves out.
     pub except: BTreeSet<String>,
-    /// The summary to bring up to date, which is in the worker's store.
-    pub earlier: Option<BasePart>,
+    /// The summary to bring up to date, if any, and then those under it. They are in the worker's store.
+    pub earlier: Vec<BasePart>,
+    /// So many of the last of those will lie under the new summary too. They have no other members than it has.
+    pub kept: u32,
+    /// How many threads may share the work. The summary does not depend on that.
+    pub threads: u32,
     /// The [`Findings::touched`].
     pub touched: Subset,
     /// The [`Findings::fresh`].

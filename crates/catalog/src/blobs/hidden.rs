@@ -62,6 +62,11 @@ impl MetaState {
             return Departure::Removed;
         }
         let mut ids = id_ranges(blobs_of(&output.dataset.files));
+        if let Some((store, version)) = self.version_of(job) {
+            for under in store.stack(version).iter().skip(1) {
+                ids.extend(id_ranges(under.blobs().iter().map(|part| part.blob)));
+            }
+        }
         let mut kind = String::new();
         if let Origin::Job { program, .. } = &output.origin {
             kind.clone_from(&program.kind);

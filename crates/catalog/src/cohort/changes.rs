@@ -108,7 +108,7 @@ impl Version {
     }
 }
 
-fn require(holds: bool, otherwise: &str) -> Result<(), Refusal> {
+pub(super) fn require(holds: bool, otherwise: &str) -> Result<(), Refusal> {
     if holds { Ok(()) } else { Err(Refusal::conflict(otherwise)) }
 }
 
@@ -286,6 +286,7 @@ impl MetaState {
     fn check_version(&self, store: &Store, version: &Version) -> Result<(), Refusal> {
         let erased = version.members.difference(&store.held);
         require(erased.is_empty(), "a file has been erased from the cohort store meanwhile")?;
+        store.check_under(version)?;
         self.check_new_blobs(store, &version.summaries)
     }
 
@@ -358,6 +359,7 @@ impl MetaState {
             StoreChange::Head(version) => {
                 self.blobs
                     .commit_to_store(id, version.blobs(), || store.lanes_of(&version.members));
+                store.keep_under(version);
                 // The next night tells its changes since that job, whose output may be gone.
                 let alike = store.head.as_ref().filter(|head| {
                     (&head.members, head.remarks) == (&version.members, version.remarks)
@@ -406,6 +408,7 @@ impl MetaState {
             is_attached: true,
             batches: Vec::new(),
             held: Members::default(),
+            sums: Vec::new(),
             used: Members::default(),
             blank: Members::default(),
             next_member: 0,
@@ -437,6 +440,7 @@ impl MetaState {
         let store = self.stores.get_mut(store).filter(|store| store.serves(spec));
         let store = store.ok_or_else(|| Refusal::conflict("that cohort store is not the job's"))?;
         self.blobs.commit_to_store(store.id, version.blobs(), || store.lanes_of(&version.members));
+        store.keep_under(version);
         store.versions.insert(job, version.clone());
         if *moves_head {
             store.spec = template(spec);

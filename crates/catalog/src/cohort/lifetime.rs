@@ -159,12 +159,10 @@ impl MetaState {
             while let Some(store) = self.stores.get_mut(&id)
                 && let Some(released) = store.released.pop_front_if(is_unseen)
             {
-                if let Release::Version(version, why) = released.what
-                    && !store.kept_versions().any(|kept| kept.is(&version))
-                {
-                    let is_hidden = version.blobs().next().is_some_and(|blob| self.is_hidden(blob));
-                    let why = if is_hidden { Departure::Expired } else { why };
-                    self.blobs.leave_store(version.blobs(), why);
+                let Release::Version(version, why) = released.what else { continue };
+                for layer in store.let_go_of(version) {
+                    let why = if self.is_hidden(layer.id()) { Departure::Expired } else { why };
+                    self.blobs.leave_store(layer.blobs().iter().map(|part| part.blob), why);
                 }
             }
         }

@@ -14,6 +14,7 @@ mod erasure;
 mod files;
 mod fills;
 mod found;
+mod layers;
 mod lifetime;
 mod remade;
 #[cfg(test)]
@@ -24,6 +25,7 @@ pub use changes::{NewVersion, StoreChange};
 pub use erasure::{Erasures, Source};
 pub use files::{Coverage, MemberKey};
 pub(crate) use fills::Fills;
+pub use layers::{Layer, Sums};
 pub use units::{Summed, Units};
 
 use crate::MetaState;
@@ -89,6 +91,8 @@ pub struct Version {
     pub remarks: ContentHash,
     /// One for each range.
     pub summaries: Vec<BasePart>,
+    /// The [layers](Store::sums) that lie under those, the nearest first.
+    pub under: Vec<BlobId>,
     /// Whether its [changes](sluice_protocol::Changes) may name a label that was withdrawn.
     pub names_withdrawn: bool,
     /// The members of the labels that its changes call added or changed.
@@ -123,6 +127,8 @@ pub struct Store {
     batches: Vec<Arc<Batch>>,
     /// The members of those.
     held: Members,
+    /// The summaries that lie under those of a kept version.
+    sums: Vec<Arc<Sums>>,
     /// The members that have ever been in a batch.
     used: Members,
     next_member: MemberId,
@@ -235,12 +241,6 @@ impl Store {
         self.released.iter().any(|released| !self.without_kept(released.members()).is_empty())
     }
 
-    /// The blobs of its batches and its kept versions.
-    pub fn parts(&self) -> impl Iterator<Item = &BasePart> {
-        let summaries = self.kept_versions().flat_map(|version| &version.summaries);
-        self.batches.iter().flat_map(|batch| &batch.blobs).chain(summaries)
-    }
-
     /// The members that it holds only for hidden versions.
     pub fn expired_members(&self) -> Members {
         let hidden = self.hidden_versions().values();
@@ -300,7 +300,7 @@ impl Version {
         self.summaries.iter().map(|part| part.blob)
     }
 
-    /// Whether the two are one. No blob is in two versions.
+    /// Whether the two are one. No blob is among the summaries of two.
     pub fn is(&self, other: &Version) -> bool {
         self.summaries.first() == other.summaries.first()
     }

@@ -83,6 +83,13 @@ impl World {
         let version = |world: &mut World, job| {
             let (members, summaries) = (meta.coverage(store?, job).members, world.blobs());
             let (summary_key, names_withdrawn, fresh) = Default::default();
+            // Half of the versions try to lie over the head's.
+            let head = store?.head().filter(|_| summaries[0].blob.0 % 2 == 0);
+            let under = head
+                .iter()
+                .flat_map(|head| store.unwrap().stack(head))
+                .map(|layer| layer.id())
+                .collect();
             Some(Arc::new(Version {
                 job,
                 twin: None,
@@ -90,6 +97,7 @@ impl World {
                 summary_key,
                 remarks: Default::default(),
                 summaries,
+                under,
                 names_withdrawn,
                 fresh,
             }))
@@ -359,9 +367,9 @@ fn a_job_over_a_million_files_learns_which_are_new() {
 }
 
 fn empty_version(job: JobId, summaries: Vec<BasePart>) -> Version {
-    let (members, summary_key, remarks, names_withdrawn, fresh) = Default::default();
+    let (members, summary_key, remarks, names_withdrawn, fresh, under) = Default::default();
     let (job, twin) = (Some(job), None);
-    Version { job, twin, members, summary_key, remarks, summaries, names_withdrawn, fresh }
+    Version { job, twin, members, summary_key, remarks, summaries, under, names_withdrawn, fresh }
 }
 
 /// Job 1 has an output. Job 2 has begun blob 10 of the first file, as part of a version if it is the `night`.

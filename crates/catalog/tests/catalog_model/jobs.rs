@@ -56,6 +56,7 @@ pub fn version(job: Option<JobId>, members: Members, summaries: &[BasePart]) -> 
         summary_key: ContentHash::default(),
         remarks: ContentHash::default(),
         summaries: summaries.to_vec(),
+        under: Vec::new(),
         names_withdrawn: false,
         fresh: Members::default(),
     })

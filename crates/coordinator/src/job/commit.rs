@@ -55,7 +55,7 @@ pub(super) fn verify(
     }
 }
 
-/// Whether the batches from which a night's output is read have their copies too, however old they are. The
+/// Whether the layers from which a night's output is read have their copies too, however old they are. The
 /// night waits for as long as their repair goes on.
 pub(super) fn await_batches(cx: &mut Context) -> bool {
     let (goal, cluster) = (&cx.job.goal, &*cx.cluster);
@@ -63,7 +63,10 @@ pub(super) fn await_batches(cx: &mut Context) -> bool {
         goal.night().and(goal.step()).and_then(|step| cluster.meta().stores.get(&step.store));
     let Some((store, version)) = store.zip(goal.version()) else { return true };
     let members = version.labels().members;
-    let Some(short) = cluster.short_of_copies(store, &members).next() else { return true };
+    let under = || version.under().iter().find_map(|layer| cluster.short_in(layer));
+    let Some(short) = cluster.short_of_copies(store, &members).next().or_else(under) else {
+        return true;
+    };
     let reason = "waiting for a further copy of the cohort store's batches";
     if !sites::is_available(cluster, &cx.job.program, &short) {
         cx.do_without_stored(reason);

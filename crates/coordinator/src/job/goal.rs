@@ -6,7 +6,7 @@
 
 use super::commit::VerifiedOutput;
 use super::input::MapStage;
-use sluice_catalog::cohort::{BatchId, MemberKey, StoreChange, StoreId, Units, Version};
+use sluice_catalog::cohort::{BatchId, Layer, MemberKey, StoreChange, StoreId, Units, Version};
 use sluice_catalog::{MetaState, hash_of};
 use sluice_protocol::{
     BasePart, Baseline, BatchLabel, CohortSpec, CohortStep, CohortTask, CopyOrder, Findings, JobId,
@@ -68,6 +68,12 @@ pub(super) struct NewSummaries {
     pub cohort: Arc<CohortSpec>,
     /// The version whose summaries are brought up to date.
     pub earlier: Option<Arc<Version>>,
+    /// Those summaries, and the ones under them.
+    pub stack: Vec<Layer>,
+    /// How many of the lowest of those stay under the new ones.
+    pub kept: usize,
+    /// The [`SummaryOrder::threads`].
+    pub threads: u32,
     /// What the ledger's task has found. It follows from the order, so the first answer is final.
     pub review: Option<Review>,
 }
@@ -123,7 +129,7 @@ impl Goal {
             }
             Work::Version(version) => {
                 let mut blobs = step.blobs_of(meta, &version.summed_members(), range);
-                blobs.extend(version.earlier_summary(range));
+                blobs.extend(version.earlier_summaries(range));
                 blobs
             }
         }
@@ -202,7 +208,9 @@ impl Goal {
                 let order = SummaryOrder {
                     members,
                     except,
-                    earlier: version.earlier_summary(range),
+                    earlier: version.earlier_summaries(range),
+                    kept: version.kept as u32,
+                    threads: version.threads,
                     touched: touched.clone(),
                     fresh: fresh.clone(),
                 };
@@ -272,6 +280,7 @@ impl Step {
                     summary_key: version.cohort.summary_key,
                     remarks: hash_of(&version.cohort.remarks),
                     summaries: blobs,
+                    under: version.under().iter().map(Layer::id).collect(),
                     fresh: fresh
                         .map(|fresh| fresh.members.intersection(members))
                         .unwrap_or_default(),
@@ -324,7 +333,12 @@ impl NewSummaries {
         }
     }
 
-    fn earlier_summary(&self, range: Partition) -> Option<BasePart> {
-        Some(self.earlier.as_ref()?.summaries[range as usize])
+    /// The layers that will lie under its summaries.
+    pub fn under(&self) -> &[Layer] {
+        &self.stack[self.stack.len() - self.kept..]
+    }
+
+    fn earlier_summaries(&self, range: Partition) -> Vec<BasePart> {
+        self.stack.iter().map(|layer| layer.blobs()[range as usize]).collect()
     }
 }

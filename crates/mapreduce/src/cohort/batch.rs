@@ -9,7 +9,7 @@
 //! The index lets a reader skip to some keys, and the directories let it skip the values of members
 //! that it does not want. This is a stored format, which every later release must read.
 
-use super::trailer::{BlobWriter, Kind, Section, decode, encode};
+use super::trailer::{BODY, BlobWriter, Kind, Layer, Section, decode, encode};
 use super::{Members, Schema, Subset, malformed};
 use crate::block::{put_record, put_varint, take_record, take_varint};
 use crate::{ContentHash, KeyRange, PartBytes, ReadAt, Result, unwritable};
@@ -19,7 +19,6 @@ use std::collections::VecDeque;
 use std::io::Write;
 use std::ops::Range;
 
-const KIND: Kind = *b"SLBATCH1";
 /// A block ends when its directory or its values have grown to this.
 const DIRECTORY_BYTES: usize = 16 << 10;
 const VALUES_BYTES: usize = 2 << 20;
@@ -116,15 +115,15 @@ impl<'a> BatchWriter<'a> {
         let ids = Members::from_iter(members.iter().map(|member| member.id));
         let mut members = encode(&(ids, members));
         members.extend(label.iter().flat_map(encode));
-        self.out.finish(&encode(&self.index), &members, KIND)
+        self.out.finish(Kind::Batch, &[("index", &encode(&self.index)), ("members", &members)])
     }
 }
 
 /// What a blob says of itself, if it is one of a merged or carved batch.
 pub fn read_label(file: &dyn ReadAt, part: BasePart) -> Result<Option<LabelledBlob>> {
-    let blob = Section::from(PartBytes { file, bytes: part.bytes }).pop_blob(KIND)?;
-    let Some([.., stored]) = blob else { return Ok(None) };
-    let stored = stored.read_all()?;
+    let blob = Section::from(PartBytes { file, bytes: part.bytes }).pop_layer(Kind::Batch)?;
+    let Some(blob) = blob else { return Ok(None) };
+    let stored = blob.required("members")?.read_all()?;
     let ((members, _), rest): ((Members, Vec<StoredMember<'_>>), _) =
         postcard::take_from_bytes(&stored).map_err(|_| malformed())?;
     if rest.is_empty() {
@@ -151,12 +150,21 @@ pub struct Batch<'a> {
 pub struct Batches<'a>(Vec<Batch<'a>>);
 
 impl<'a> Batches<'a> {
-    /// Takes all batches off the end of a file. After a restore two may have the same member, who is then
-    /// read from only one.
+    /// Takes all batches off the end of a file.
     pub fn pop(file: &mut Section<'a>) -> Result<Batches<'a>> {
+        let layers = std::iter::from_fn(|| file.pop_layer(Kind::Batch).transpose());
+        Batches::among(layers.collect::<Result<Vec<_>>>()?.iter())
+    }
+
+    /// The batches among some layers. After a restore two may have the same member, who is then read from only the first.
+    pub fn among<'l>(layers: impl Iterator<Item = &'l Layer<'a>>) -> Result<Batches<'a>>
+    where
+        'a: 'l,
+    {
         let (mut batches, mut seen) = (Vec::new(), Members::default());
-        while let Some([blocks, index, members]) = file.pop_blob(KIND)? {
-            let members = members.read_all()?;
+        for layer in layers.filter(|layer| layer.kind == Kind::Batch) {
+            let (blocks, index) = (layer.required(BODY)?, layer.required("index")?);
+            let members = layer.required("members")?.read_all()?;
             let ids = decode::<Members>(&members)?.difference(&seen);
             seen = seen.union(&ids);
             batches.push(Batch { blocks, index, ids, members });

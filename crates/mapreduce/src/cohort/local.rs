@@ -1,6 +1,7 @@
 //! A store in memory, for testing a job's summaries without a cluster. It runs the real tasks.
 
-use super::trailer::encode;
+use super::batch::Batches;
+use super::trailer::{Section, encode};
 use super::{
     FileFacts, FileRecords, Members, append, carve, flush, merge_batches, review, summarize,
 };
@@ -24,6 +25,10 @@ pub struct LocalStore {
     next_member: MemberId,
     /// For each range, the blobs of all batches.
     ranges: Vec<Vec<u8>>,
+    /// At most so many summaries of an earlier version stay under a new one's.
+    pub most_kept: usize,
+    /// How many threads may make a summary.
+    pub threads: u32,
 }
 
 /// A version of a [`LocalStore`].
@@ -32,8 +37,10 @@ pub struct LocalVersion {
     pub members: Members,
     /// What its review has found.
     pub findings: Findings,
-    /// The summary of each range.
+    /// The summary of each range, followed by those under it.
     pub summaries: Vec<Vec<u8>>,
+    /// The members of the versions whose summaries those are, and the length of each in each range.
+    stack: Vec<(Members, Vec<usize>)>,
 }
 
 fn whole(file: &Vec<u8>) -> PartBytes<'_> {
@@ -63,7 +70,7 @@ impl LocalStore {
     pub fn new(job: &dyn Job, workspace: Workspace) -> Result<LocalStore> {
         let plan = JobPlan::simple(summarizer(job)?.spec().map_err(Failure::Fatal)?.ranges(), 1);
         let ranges = vec![Vec::new(); plan.bounds.partitions() as usize];
-        Ok(LocalStore { plan, workspace, next_member: 0, ranges })
+        Ok(LocalStore { plan, workspace, next_member: 0, ranges, most_kept: 0, threads: 1 })
     }
 
     /// Maps some files, given by their names and contents, into a batch. They become these members.
@@ -163,32 +170,47 @@ impl LocalStore {
             Review::Carved(_) => return Err(malformed()),
         };
         let Subset { members, except } = findings.chosen.clone().unwrap_or(members.into());
+        let earlier_stack = earlier.map_or(&[][..], |earlier| &earlier.stack);
+        let lowest = earlier_stack.iter().rev().take(self.most_kept);
+        let kept = lowest.take_while(|(theirs, _)| theirs.difference(&members).is_empty()).count();
+        let under = &earlier_stack[earlier_stack.len() - kept..];
+        let mut lengths = vec![ledger.len()];
         for (range, out) in (1..).zip(others) {
             let summary = earlier.map(|earlier| &earlier.summaries[range][..]);
-            let describe = |summary: &[u8]| {
+            let describe = |(_, lengths): &(Members, Vec<usize>)| {
                 let (blob, hash) = Default::default();
-                BasePart { blob, bytes: summary.len() as u64, hash }
+                BasePart { blob, bytes: lengths[range] as u64, hash }
             };
             let order = SummaryOrder {
                 members: members.clone(),
                 except: except.clone(),
-                earlier: summary.map(describe),
+                earlier: earlier_stack.iter().map(describe).collect(),
+                kept: kept as u32,
+                threads: self.threads,
                 touched: findings.touched.clone(),
                 fresh: findings.fresh.clone(),
             };
             let file = &Joined([summary.unwrap_or_default(), &self.ranges[range]]);
             let bytes = file.0.iter().map(|blobs| blobs.len() as u64).sum();
             summarize(job, &about(range as u32), PartBytes { file, bytes }, &order, out)?;
+            lengths.push(out.len());
+            let summary = summary.unwrap_or_default();
+            let kept_bytes: usize = under.iter().map(|(_, lengths)| lengths[range]).sum();
+            out.extend(&summary[summary.len() - kept_bytes..]);
         }
-        Ok(Ok(LocalVersion { members, findings, summaries }))
+        let stack = [&[(members.clone(), lengths)], under].concat();
+        Ok(Ok(LocalVersion { members, findings, summaries, stack }))
     }
 
-    /// Takes the batches of some stored [parts](Self::parts) in place of its own. They must have this version's summaries.
-    pub fn load(&mut self, version: &LocalVersion, parts: &[Vec<u8>]) -> Result<()> {
-        let batches =
-            |(part, summary): (&Vec<u8>, &Vec<u8>)| part.strip_prefix(&summary[..]).map(Vec::from);
-        self.ranges = Option::from_iter(parts.iter().zip(&version.summaries).map(batches))
-            .ok_or_else(malformed)?;
+    /// Takes the batches of some stored [parts](Self::parts) in place of its own, and their summaries in place of a version's.
+    pub fn load(&mut self, version: &mut LocalVersion, parts: &[Vec<u8>]) -> Result<()> {
+        for (range, part) in parts.iter().enumerate() {
+            let mut summary = Section::from(whole(part));
+            Batches::pop(&mut summary)?;
+            let (summary, batches) = part.split_at(summary.bytes as usize);
+            (version.summaries[range], self.ranges[range]) = (summary.into(), batches.into());
+            version.stack[0].1[range] = summary.len();
+        }
         Ok(())
     }
 

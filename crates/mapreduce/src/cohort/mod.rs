@@ -14,7 +14,7 @@
 //! | `misfits` | finding the members that a job cannot read as they are |
 //! | `review` | judging a version as a whole, and comparing it with earlier ones |
 //! | `version` | summaries, and the parts of an output |
-//! | `trailer` | how each blob ends, so that several can be read as one file |
+//! | `trailer` | how each blob names its kind and its sections, so that several can be read as one file |
 
 mod append;
 mod batch;

@@ -2,43 +2,85 @@
 //!
 //! ```text
 //! summary = what the job has written, the version's members, any labels that it leaves out, its changes, trailer
-//! part    = summary, the range's blob of each batch that has any of those members, perhaps an earlier summary
+//! stack   = summary, the summaries under it from the nearest on
+//! part    = stack, the range's blob of each batch that has any of those members, perhaps an earlier stack
 //! ```
 //!
-//! A summary names members and no batches, so those can be merged under it. It is a stored format.
+//! A summary names members and no batches, so those can be merged under it. It may have only what differs from the
+//! summaries of some earlier versions, which then lie *under* it. It is a stored format.
 
 use super::batch::{Batches, StoredMember, subset_of};
 use super::scan::Totals;
-use super::trailer::{BlobWriter, Kind, Section, decode, encode};
+use super::trailer::{BODY, BlobWriter, Joined, Kind, Layer, Section, decode, encode};
 use super::{Changes, Members, Schema, Subset, malformed, summarizer};
 use crate::tasks::{catching_panics, write_part};
 use crate::{Job, KeyRange, PartBytes, PartitionContext, Records, Result};
 use sluice_protocol::{MemberId, SummaryOrder};
 use std::collections::{BTreeSet, HashSet};
 use std::io::Write;
+use xxhash_rust::xxh3::xxh3_64_with_seed;
 
-const KIND: Kind = *b"SLSUMRY1";
+/// A summary and those under it.
+struct Stack<'a> {
+    /// What the job has written into each, the lowest first.
+    bodies: Joined<'a>,
+    /// The sections of the uppermost.
+    members: Section<'a>,
+    changes: Section<'a>,
+}
+
+impl<'a> Stack<'a> {
+    /// The stacks among some layers.
+    fn among(layers: &[Layer<'a>]) -> Result<Vec<Stack<'a>>> {
+        let mut summaries = layers.iter().filter(|layer| layer.kind == Kind::Summary);
+        let mut stacks = Vec::new();
+        while let Some(top) = summaries.next() {
+            let mut bodies = vec![top.required(BODY)?];
+            for hash in Stack::hashes_under(top)? {
+                let under = summaries.next().ok_or_else(malformed)?;
+                if Stack::hash_of(under)? != hash {
+                    return Err(malformed());
+                }
+                bodies.push(under.required(BODY)?);
+            }
+            bodies.reverse();
+            let (members, changes) = (top.required("members")?, top.required("changes")?);
+            stacks.push(Stack { bodies: Joined(bodies), members, changes });
+        }
+        Ok(stacks)
+    }
+
+    fn hashes_under(top: &Layer<'_>) -> Result<Vec<u64>> {
+        top.section("under").map_or(Ok(Vec::new()), |under| decode(&under.read_all()?))
+    }
+
+    /// Tells a summary from those of other versions, so that none is read over the wrong ones.
+    fn hash_of(layer: &Layer<'_>) -> Result<u64> {
+        let members = layer.required("members")?.read_all()?;
+        Ok(xxh3_64_with_seed(&members, layer.required(BODY)?.bytes))
+    }
+}
 
 /// One part of an output that lies in a store.
 pub struct Version<'a> {
-    summary: Section<'a>,
+    summary: Joined<'a>,
     changes: Section<'a>,
     all: Subset,
     fresh: Option<Subset>,
     batches: Batches<'a>,
-    earlier: Option<Section<'a>>,
+    earlier: Option<Joined<'a>>,
 }
 
 impl<'a> Version<'a> {
     /// Opens a part, unless it is an ordinary one.
     pub fn open(part: PartBytes<'a>) -> Result<Option<Version<'a>>> {
-        let file = &mut Section::from(part);
-        let (last, batches) = (file.pop_blob(KIND)?, Batches::pop(file)?);
-        let ([summary, members, changes], earlier) = match (file.pop_blob(KIND)?, last) {
-            (Some(own), earlier) => (own, earlier.map(|[summary, ..]| summary)),
-            (None, Some(own)) => (own, None),
-            (None, None) => return Ok(None),
+        let layers = Section::from(part).layers()?;
+        let mut stacks = Stack::among(&layers)?.into_iter();
+        let Some(Stack { bodies: summary, members, changes }) = stacks.next() else {
+            return Ok(None);
         };
+        let earlier = stacks.next().map(|stack| stack.bodies);
+        let batches = Batches::among(layers.iter().rev())?;
         let stored = members.read_all()?;
         let ((members, fresh), rest) =
             postcard::take_from_bytes(&stored).map_err(|_| malformed())?;
@@ -53,14 +95,15 @@ impl<'a> Version<'a> {
         }))
     }
 
-    /// What [`Summarizes::summarize`](super::Summarizes::summarize) has written.
+    /// What [`Summarizes::summarize`](super::Summarizes::summarize) has written: into the lowest summary of its stack
+    /// first, and into its own last.
     pub fn summary(&self) -> PartBytes<'_> {
         self.summary.as_part()
     }
 
     /// The summary of the version [since](crate::Reach::Since) which a look-up asks what is new.
     pub fn earlier_summary(&self) -> Option<PartBytes<'_>> {
-        self.earlier.as_ref().map(Section::as_part)
+        self.earlier.as_ref().map(Joined::as_part)
     }
 
     /// All of its labels.
@@ -130,10 +173,14 @@ impl<'a> Version<'a> {
 pub struct Update<'a> {
     schema: &'a dyn Schema,
     batches: Batches<'a>,
-    earlier: Option<(Section<'a>, Members)>,
+    earlier: Option<(Joined<'a>, Members)>,
+    /// The [hashes](Stack::hash_of) of the summaries that will lie under the new one.
+    under: Vec<u64>,
     members: &'a Members,
     touched: Subset,
     fresh: Option<&'a Subset>,
+    /// The [`SummaryOrder::threads`].
+    pub threads: usize,
 }
 
 impl<'a> Update<'a> {
@@ -143,13 +190,28 @@ impl<'a> Update<'a> {
         fresh: Option<&'a Subset>,
     ) -> Self {
         let (batches, touched) = Default::default();
-        Update { schema, batches, earlier: None, members, touched, fresh }
+        Update {
+            schema,
+            batches,
+            earlier: None,
+            under: Vec::new(),
+            members,
+            touched,
+            fresh,
+            threads: 1,
+        }
     }
 
     /// The earlier summary, which has the same [`summary_key`](super::CohortSpec::summary_key). Without
     /// one, every label is touched.
     pub fn earlier(&self) -> Option<PartBytes<'_>> {
         self.earlier.as_ref().map(|(summary, _)| summary.as_part())
+    }
+
+    /// How much of the start of that will lie under the new summary, which need not repeat what is still true there.
+    pub fn kept_bytes(&self) -> u64 {
+        let bodies = self.earlier.iter().flat_map(|(bodies, _)| &bodies.0);
+        bodies.take(self.under.len()).map(|body| body.bytes).sum()
     }
 
     /// The records of some groups that the touched labels had in the earlier summary, to be taken out of it.
@@ -173,24 +235,35 @@ impl<'a> Update<'a> {
     }
 }
 
-/// Writes a range's summary. `blobs` has the earlier summary, if there is one, and then the batches.
+/// Writes a range's summary. `blobs` has the earlier stack, if there is one, and then the batches.
 pub fn summarize(
     job: &dyn Job,
     partition: &PartitionContext<'_>,
     blobs: PartBytes<'_>,
-    SummaryOrder { members, except, earlier, touched, fresh }: &SummaryOrder,
+    SummaryOrder { members, except, earlier, kept, threads, touched, fresh }: &SummaryOrder,
     out: &mut dyn Write,
 ) -> Result<()> {
     catching_panics(|| {
-        let file = &mut blobs.into();
+        let layers = Section::from(blobs).layers()?;
         let mut update =
             Update::without_records(summarizer(job)?.schema(), members, fresh.as_ref());
-        (update.batches, update.touched) = (Batches::pop(file)?, touched.clone());
+        (update.batches, update.touched) = (Batches::among(layers.iter().rev())?, touched.clone());
+        update.threads = *threads as usize;
         let mut were = Members::default();
-        if earlier.is_some() {
-            let [summary, stored, _] = file.pop_blob(KIND)?.ok_or_else(malformed)?;
-            were = decode(&stored.read_all()?)?;
-            update.earlier = Some((summary, were.clone()));
+        if !earlier.is_empty() {
+            let stack = Stack::among(&layers)?.pop().ok_or_else(malformed)?;
+            were = decode(&stack.members.read_all()?)?;
+            let depth = stack.bodies.0.len();
+            let first_kept = depth.checked_sub(*kept as usize).ok_or_else(malformed)?;
+            for layer in &layers[first_kept..depth] {
+                // What lies under a summary must go with it, so it may have nobody else's records.
+                let theirs: Members = decode(&layer.required("members")?.read_all()?)?;
+                if !theirs.difference(members).is_empty() {
+                    return Err(malformed());
+                }
+                update.under.push(Stack::hash_of(layer)?);
+            }
+            update.earlier = Some((stack.bodies, were.clone()));
         }
         // A summary that misses a member would pass that on to every later one.
         if were.difference(&touched.members) != members.difference(&touched.members) {
@@ -216,6 +289,10 @@ pub(super) fn write_summary(
         if !except.is_empty() {
             labels.extend(encode(except));
         }
-        blob.finish(&labels, &encode(&changes), KIND)
+        let (changes, under) = (encode(&changes), encode(&update.under));
+        blob.finish(
+            Kind::Summary,
+            &[("members", &labels), ("changes", &changes), ("under", &under)],
+        )
     })
 }

@@ -224,7 +224,7 @@ impl World {
     /// For how long a task on the store keeps a core busy, if it reads so many bytes.
     pub(crate) fn store_task_s(task: &CohortTask, bytes: u64) -> f64 {
         let CohortStep::Summarize(order) = &task.step else { return bytes as f64 / APPEND_SPEED };
-        let sums = order.earlier.map_or(0, |earlier| earlier.bytes);
+        let sums = order.earlier.iter().map(|earlier| earlier.bytes).sum::<u64>();
         (bytes - sums) as f64 / SUM_SPEED + sums as f64 / UPDATE_SPEED
     }
 
@@ -291,6 +291,7 @@ impl World {
             summary_key,
             remarks: ContentHash::default(),
             summaries,
+            under: Vec::new(),
             names_withdrawn: false,
             fresh: Default::default(),
         }

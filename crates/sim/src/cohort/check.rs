@@ -328,10 +328,7 @@ impl World {
                 );
             }
         }
-        let blobs = meta.stores.values().flat_map(|store| {
-            let summaries = store.kept_versions().flat_map(|version| &version.summaries);
-            store.batches().iter().flat_map(|batch| &batch.blobs).chain(summaries)
-        });
+        let blobs = meta.stores.values().flat_map(Store::parts);
         if !stores.expected.is_empty() {
             let blobs = Vec::from_iter(blobs.map(|part| part.blob));
             self.checker.stores.committed.extend(&blobs);

@@ -213,10 +213,18 @@ impl World {
                 Held::Summary(Summary { members, ..Summary::default() })
             }
             CohortStep::Summarize(order) => {
-                let earlier = order
-                    .earlier
-                    .map(|earlier| self.read_stored(node, task.partition, &earlier).cloned());
-                match earlier.transpose()?.unwrap_or(Held::Summary(Summary::default())) {
+                let read = |earlier| self.read_stored(node, task.partition, earlier).cloned();
+                let stack = order.earlier.iter().map(read).collect::<Result<Vec<_>, _>>()?;
+                for under in &stack[stack.len() - order.kept as usize..] {
+                    let is_its =
+                        |under: &Summary| under.members.difference(&order.members).is_empty();
+                    assert!(
+                        matches!(under, Held::Summary(under) if is_its(under)),
+                        "P1: {under:?} stays"
+                    );
+                    self.marks.note("a summary stayed under another");
+                }
+                match stack.into_iter().next().unwrap_or(Held::Summary(Summary::default())) {
                     Held::Summary(earlier) => {
                         Held::Summary(self.summary_of(batches, earlier, order))
                     }
@@ -237,7 +245,7 @@ impl World {
         order: &SummaryOrder,
     ) -> Summary {
         let (order, last) = (
-            SummaryOrder { earlier: None, ..order.clone() },
+            SummaryOrder { earlier: Vec::new(), ..order.clone() },
             &mut self.checker.stores.last_summary,
         );
         last.take_if(|last| {

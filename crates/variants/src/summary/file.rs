@@ -10,10 +10,14 @@
 //! depth there. The *rows* are all that an export reads. The *fresh rows* are those that the new and
 //! changed samples would give alone. An *annex* has the letters by which deletions reach past their
 //! window, which may be gigabytes. With the [`Manifest`], no reader needs the reference or the options.
+//!
+//! A summary may follow others, which lie under it. Each window is then read from the last that has any sums or rows of it.
 
 use super::chunk::{Decoder, Encoder, SummedRow};
 use super::unreadable;
 use crate::output::{Places, Style};
+use rustc_hash::FxHashSet;
+use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use sluice_mapreduce::{Failure, KeyRange, PartBytes, Result, unwritable};
 use sluice_pileups::window::{WIDTH, Window};
@@ -48,6 +52,54 @@ pub struct Manifest {
     pub fresh_rows: TableSize,
 }
 
+/// All that is needed of the manifest of a summary that lies under another.
+#[derive(Clone, Copy, Deserialize)]
+struct TableSizes {
+    sums: TableSize,
+    rows: TableSize,
+    fresh_rows: TableSize,
+}
+
+/// Where one summary of a stack begins, and what it has.
+#[derive(Clone, Copy)]
+struct Tables {
+    start: u64,
+    sizes: TableSizes,
+}
+
+impl Tables {
+    fn ending_at(end: u64, sizes: TableSizes) -> Result<Tables> {
+        let bytes = sizes.sums.bytes() + sizes.rows.bytes() + sizes.fresh_rows.bytes();
+        Ok(Tables { start: end.checked_sub(bytes).ok_or_else(unreadable)?, sizes })
+    }
+
+    fn sums(self, file: PartBytes<'_>) -> Result<Vec<Chunk>> {
+        chunks(file, self.start, self.sizes.sums)
+    }
+
+    fn rows(self, file: PartBytes<'_>, of: RowsOf) -> Result<Vec<Chunk>> {
+        let TableSizes { sums, rows, fresh_rows } = self.sizes;
+        match of {
+            RowsOf::Cohort => chunks(file, self.start + sums.bytes(), rows),
+            RowsOf::FreshSamples => {
+                chunks(file, self.start + sums.bytes() + rows.bytes(), fresh_rows)
+            }
+        }
+    }
+}
+
+/// The manifest of the summary that ends here, and where that manifest begins.
+fn manifest_before<M: DeserializeOwned>(file: PartBytes<'_>, end: u64) -> Result<(M, u64)> {
+    let trailer_start = end.checked_sub(TRAILER_BYTES).ok_or_else(unreadable)?;
+    let trailer = read(file, trailer_start..end)?;
+    let length = trailer.strip_suffix(MAGIC).and_then(<[u8]>::first_chunk);
+    let start = length.and_then(|length| trailer_start.checked_sub(u64::from_le_bytes(*length)));
+    let start = start.ok_or_else(unreadable)?;
+    let json = zstd::decode_all(&read(file, start..trailer_start)?[..]).ok();
+    let manifest = json.and_then(|json| serde_json::from_slice(&json).ok());
+    Ok((manifest.ok_or_else(unreadable)?, start))
+}
+
 #[derive(Clone, Copy, Default, Serialize, Deserialize)]
 pub struct TableSize {
     chunks_bytes: u64,
@@ -79,18 +131,21 @@ pub enum RowsOf {
 pub struct Summary<'a> {
     pub bytes: PartBytes<'a>,
     pub manifest: Manifest,
+    /// Its own, and then those of the summaries under it.
+    stack: Vec<Tables>,
 }
 
 impl<'a> Summary<'a> {
     /// Reads the manifest.
     pub fn open(bytes: PartBytes<'a>) -> Result<Summary<'a>> {
-        let end = bytes.bytes.checked_sub(TRAILER_BYTES).ok_or_else(unreadable)?;
-        let trailer = read(bytes, end..bytes.bytes)?;
-        let length = trailer.strip_suffix(MAGIC).and_then(<[u8]>::first_chunk);
-        let start = length.and_then(|length| end.checked_sub(u64::from_le_bytes(*length)));
-        let json = zstd::decode_all(&read(bytes, start.ok_or_else(unreadable)?..end)?[..]).ok();
-        let manifest = json.and_then(|json| serde_json::from_slice(&json).ok());
-        Ok(Summary { bytes, manifest: manifest.ok_or_else(unreadable)? })
+        let (manifest, end): (Manifest, _) = manifest_before(bytes, bytes.bytes)?;
+        let Manifest { sums, rows, fresh_rows, .. } = manifest;
+        let mut stack = vec![Tables::ending_at(end, TableSizes { sums, rows, fresh_rows })?];
+        while let Some(&Tables { start: start @ 1.., .. }) = stack.last() {
+            let (sizes, end) = manifest_before(bytes, start)?;
+            stack.push(Tables::ending_at(end, sizes)?);
+        }
+        Ok(Summary { bytes, manifest, stack })
     }
 
     pub fn contig_of(&self, window: Window) -> Result<&str> {
@@ -126,17 +181,38 @@ impl<'a> Summary<'a> {
     }
 
     pub(super) fn sums(&self) -> Result<Table<'a>> {
-        Table::open(self.bytes, 0, self.manifest.sums)
+        self.overlay(|tables| tables.sums(self.bytes))
     }
 
     pub(super) fn rows(&self, of: RowsOf) -> Result<Table<'a>> {
-        let Manifest { sums, rows, fresh_rows, .. } = self.manifest;
         match of {
-            RowsOf::Cohort => Table::open(self.bytes, sums.bytes(), rows),
-            RowsOf::FreshSamples => {
-                Table::open(self.bytes, sums.bytes() + rows.bytes(), fresh_rows)
+            RowsOf::Cohort => self.overlay(|tables| tables.rows(self.bytes, of)),
+            RowsOf::FreshSamples => Ok(self.table(self.stack[0].rows(self.bytes, of)?)),
+        }
+    }
+
+    /// One table of the whole stack.
+    fn overlay(&self, chunks_of: impl Fn(Tables) -> Result<Vec<Chunk>>) -> Result<Table<'a>> {
+        let (mut all, mut hidden) = (Vec::new(), FxHashSet::default());
+        for tables in &self.stack {
+            let own = all.len();
+            all.extend(
+                chunks_of(*tables)?.into_iter().filter(|chunk| !hidden.contains(&chunk.window)),
+            );
+            if tables.start > 0 {
+                // More reads can take a window's last row away, but never its sums.
+                hidden.extend(all[own..].iter().map(|chunk| chunk.window));
+                hidden.extend(tables.sums(self.bytes)?.iter().map(|chunk| chunk.window));
             }
         }
+        all.sort_by_key(|chunk| chunk.window);
+        Ok(self.table(all))
+    }
+
+    fn table(&self, chunks: Vec<Chunk>) -> Table<'a> {
+        let buffer = |tables: &Tables| Buffer { floor: tables.start, ..Buffer::default() };
+        let buffers = self.stack.iter().map(buffer).collect();
+        Table { file: Some(self.bytes), chunks: chunks.into(), buffers }
     }
 }
 
@@ -159,30 +235,37 @@ struct Chunk {
     body: Range<u64>,
 }
 
+/// The chunks of the table that begins here.
+fn chunks(file: PartBytes<'_>, mut start: u64, size: TableSize) -> Result<Vec<Chunk>> {
+    let end = start + size.chunks_bytes;
+    let index = read(file, end..end + size.index_bytes)?;
+    let index: Vec<IndexEntry> = postcard::from_bytes(&index).map_err(|_| unreadable())?;
+    let place = |IndexEntry { window, annex_bytes, body_bytes }| {
+        let annex = start..start + annex_bytes;
+        start = annex.end + body_bytes;
+        Chunk { window, body: annex.end..start, annex }
+    };
+    Ok(index.into_iter().map(place).collect())
+}
+
+/// What has been read ahead in the summary that begins at `floor`.
+#[derive(Default)]
+struct Buffer {
+    floor: u64,
+    start: u64,
+    bytes: Vec<u8>,
+}
+
 /// Reads a table from its first chunk to its last. The default has none.
 #[derive(Default)]
 pub struct Table<'a> {
-    /// The summary, up to the end of the last chunk.
     file: Option<PartBytes<'a>>,
     chunks: VecDeque<Chunk>,
-    buffer_start: u64,
-    buffer: Vec<u8>,
+    /// One for each summary of the stack, the uppermost first.
+    buffers: Vec<Buffer>,
 }
 
-impl<'a> Table<'a> {
-    fn open(file: PartBytes<'a>, mut start: u64, size: TableSize) -> Result<Table<'a>> {
-        let end = start + size.chunks_bytes;
-        let index = read(file, end..end + size.index_bytes)?;
-        let index: Vec<IndexEntry> = postcard::from_bytes(&index).map_err(|_| unreadable())?;
-        let place = |IndexEntry { window, annex_bytes, body_bytes }| {
-            let annex = start..start + annex_bytes;
-            start = annex.end + body_bytes;
-            Chunk { window, body: annex.end..start, annex }
-        };
-        let file = Some(PartBytes { bytes: end, ..file });
-        Ok(Table { file, chunks: index.into_iter().map(place).collect(), ..Table::default() })
-    }
-
+impl Table<'_> {
     /// Takes the next chunk, if it is of this window.
     pub fn next_of(&mut self, window: Window) -> Result<Option<Decoder<'_>>> {
         let chunk = self.next_if(|next| next == window);
@@ -207,12 +290,13 @@ impl<'a> Table<'a> {
     }
 
     fn read(&mut self, Range { start, end }: Range<u64>) -> Result<&[u8]> {
-        if end > self.buffer_start + self.buffer.len() as u64 {
-            let file = self.file.ok_or_else(unreadable)?;
+        let buffer = self.buffers.iter_mut().find(|buffer| buffer.floor <= start);
+        let (buffer, file) = buffer.zip(self.file).ok_or_else(unreadable)?;
+        if end > buffer.start + buffer.bytes.len() as u64 {
             let ahead = end.max(file.bytes.min(start + READ_BYTES));
-            (self.buffer_start, self.buffer) = (start, read(file, start..ahead)?);
+            (buffer.start, buffer.bytes) = (start, read(file, start..ahead)?);
         }
-        Ok(&self.buffer[(start - self.buffer_start) as usize..(end - self.buffer_start) as usize])
+        Ok(&buffer.bytes[(start - buffer.start) as usize..(end - buffer.start) as usize])
     }
 }
 
@@ -248,10 +332,19 @@ impl<W: Write> TableWriter<W> {
         self.out.write_all(&self.body).map_err(unwritable)
     }
 
-    /// Moves over, as they are, the chunks that another table has before a window, or else all.
-    pub fn copy(&mut self, from: &mut Table<'_>, before: Option<Window>) -> Result<()> {
+    /// Moves over, as they are, the chunks that another table has before a window, or else all. It passes over
+    /// those in the first `kept_bytes` of their stack.
+    pub fn copy(
+        &mut self,
+        from: &mut Table<'_>,
+        before: Option<Window>,
+        kept_bytes: u64,
+    ) -> Result<()> {
         let is_due = |window| before.is_none_or(|end| window < end);
         while let Some(Chunk { window, annex, body }) = from.next_if(is_due) {
+            if body.end <= kept_bytes {
+                continue;
+            }
             for start in (annex.start..body.end).step_by(READ_BYTES as usize) {
                 let bytes = from.read(start..body.end.min(start + READ_BYTES))?;
                 self.out.write_all(bytes).map_err(unwritable)?;

@@ -2,7 +2,7 @@
 //! sums at every position and for every allele that any read has shown, and the rows that they give.
 //!
 //! Each sum is of integers, and each term comes from one sample's total over all her files. So taking
-//! her out undoes putting her in, and a summary has the same bytes whatever nights have led to it.
+//! her out undoes putting her in, and a window has the same bytes whatever nights have led to it.
 //!
 //! | module | has |
 //! |---|---|

@@ -1,6 +1,7 @@
 //! Makes the summary of a range from an earlier one, and from the samples that have changed since.
 //!
-//! A window in which none of those has a record is copied as it is. In any other, the earlier alleles
+//! A window in which none of those has a record is copied as it is, or is left to the summary that has it if that stays
+//! under the new one. In any other, the earlier alleles
 //! and the changes are merged in the order of the output, a chunk at a time.
 
 use super::file::{Manifest, RowsOf, Summary, Table, TableSize, TableWriter};
@@ -34,7 +35,11 @@ pub fn summarize(
     match update.earlier().map(Summary::open).transpose()? {
         Some(earlier) => {
             (pass.earlier_sums, pass.earlier_rows) =
-                (earlier.sums()?, earlier.rows(RowsOf::Cohort)?)
+                (earlier.sums()?, earlier.rows(RowsOf::Cohort)?);
+            pass.kept_bytes = update.kept_bytes();
+            if pass.kept_bytes > 0 {
+                contigs.extend(earlier.manifest.contigs.into_keys());
+            }
         }
         None => pass.lacking_sites = with_sites()?,
     }
@@ -108,6 +113,8 @@ struct Pass<'a, S, R> {
     options: &'a Variants,
     earlier_sums: Table<'a>,
     earlier_rows: Table<'a>,
+    /// The [`Update::kept_bytes`].
+    kept_bytes: u64,
     /// The windows whose given sites have no row yet. They get one even where no read lies.
     lacking_sites: BTreeSet<Window>,
     tally: Tally<'a>,
@@ -122,6 +129,7 @@ impl<'a, S: Write, R: Write> Pass<'a, S, R> {
             options,
             earlier_sums: Table::default(),
             earlier_rows: Table::default(),
+            kept_bytes: 0,
             lacking_sites: BTreeSet::new(),
             tally: Tally::new(options, detail),
             positions: vec![SiteSums::default(); WIDTH as usize],
@@ -157,8 +165,8 @@ impl<'a, S: Write, R: Write> Pass<'a, S, R> {
 
     /// Copies the windows before this one, or else all that are left.
     fn copy_earlier(&mut self, before: Option<Window>) -> Result<()> {
-        self.sums.copy(&mut self.earlier_sums, before)?;
-        self.rows.copy(&mut self.earlier_rows, before)
+        self.sums.copy(&mut self.earlier_sums, before, self.kept_bytes)?;
+        self.rows.copy(&mut self.earlier_rows, before, self.kept_bytes)
     }
 
     /// Ends the sums and the rows, and adds the numbers of their contigs to `contigs`.

@@ -245,8 +245,11 @@ fn random_nights_give_what_one_machine_does_and_leave_no_trace() {
                     cohort.put(job, &name, awkward_file(&mut awkward, rng));
                 }
             }
+            cohort.store.most_kept = 0;
+            let whole = cohort.night(job, [last.as_ref(); 2]);
+            assert!(whole.summaries == cohort.night(job, [None, last.as_ref()]).summaries);
+            cohort.store.most_kept = rng.random_range(0..4);
             let version = cohort.night(job, [last.as_ref(); 2]);
-            assert!(version.summaries == cohort.night(job, [None, last.as_ref()]).summaries);
             if rng.random_bool(0.3) {
                 cohort.store.merge(job, &version.members).unwrap();
             }
@@ -270,6 +273,7 @@ fn a_top_up_can_earn_a_row_and_can_take_one_away() {
     for options in ["--min-alt-fraction 0.4", "--min-alt-fraction 0.4 --pooled"] {
         let job = &*bench.job(options).unwrap();
         let (mut cohort, mut last) = (Cohort::new(&bench, job), None);
+        cohort.store.most_kept = 2;
         let nights: [(&[&str], _); 3] =
             [(&[snv, snv, insertion, insertion], 0), (&[snv, insertion], 2), (&[plain; 2], 0)];
         for (night, (reads, rows)) in nights.into_iter().enumerate() {
@@ -282,6 +286,23 @@ fn a_top_up_can_earn_a_row_and_can_take_one_away() {
             last = Some(version);
         }
     }
+}
+
+#[test]
+fn a_night_writes_only_the_windows_that_it_changes() {
+    let bench = bench!();
+    let mut awkward = Awkward::new(&bench, 1);
+    let job = &*bench.job("").unwrap();
+    let mut cohort = Cohort::new(&bench, job);
+    cohort.store.most_kept = 1;
+    cohort.put(job, "wide.sam", awkward.sam(4000));
+    let first = cohort.night(job, [None; 2]);
+    let bytes = |version: &LocalVersion| version.summaries[1..].iter().map(Vec::len).sum::<usize>();
+    let second = cohort.night(job, [Some(&first); 2]);
+    let written = bytes(&second) - bytes(&first);
+    assert!(written < 400 * first.summaries.len(), "{written} bytes over {}", bytes(&first));
+    assert!(written < bytes(&first) / 4, "{written} bytes over {}", bytes(&first));
+    assert!(text("vcf", &cohort.store.parts(&second)) == text("vcf", &cohort.store.parts(&first)));
 }
 
 /// A plan comes from its client, who may have had it made for another output.
@@ -432,11 +453,11 @@ fn a_version_that_was_stored_in_the_first_form_is_still_read() {
     let path =
         |form| format!("{}/tests/variants/{form}-store-form.bin", env!("CARGO_MANIFEST_DIR"));
     if std::env::var_os("WRITE_STORE_FIXTURE").is_some() {
-        std::fs::write(path("third"), postcard::to_stdvec(&fresh).unwrap()).unwrap();
+        std::fs::write(path("fourth"), postcard::to_stdvec(&fresh).unwrap()).unwrap();
     }
     // The second form's ledger has a sample of each file's reads, and its batches say what they were merged from.
-    // The third's has the lane map and the sketch of each file.
-    let [stored, second, latest]: [Parts; 3] = ["first", "second", "third"]
+    // The third's has the lane map and the sketch of each file. The fourth's blobs name their sections.
+    let [stored, second, third, latest]: [Parts; 4] = ["first", "second", "third", "fourth"]
         .map(|form| postcard::from_bytes(&std::fs::read(path(form)).unwrap()).unwrap());
     for format in ["vcf", "sites", "new-samples", "changes"] {
         assert_eq!(text(format, &stored), text(format, &fresh));
@@ -446,12 +467,17 @@ fn a_version_that_was_stored_in_the_first_form_is_still_read() {
     // No export reads the ledger or the sums, but the next night does.
     assert!(latest == fresh, "a stored form has changed, and later nights must read the old one");
 
-    [stored, second].iter().for_each(|stored| count_on_from(&bench, stored));
+    [stored, second, third].iter().for_each(|stored| count_on_from(&bench, stored));
 }
 
 fn count_on_from(bench: &Bench, stored: &Parts) {
-    let (job, (mut cohort, version)) = (&*bench.job(SMALL_OPTIONS).unwrap(), small_night(bench));
-    cohort.store.load(&version, stored).expect("the form of the sums has changed");
+    let (job, (mut cohort, mut version)) =
+        (&*bench.job(SMALL_OPTIONS).unwrap(), small_night(bench));
+    cohort.store.load(&mut version, stored).unwrap();
+    cohort.store.most_kept = 1;
+    cohort.put(job, "dan.sam", lane("dan", &["0 one 2 4M CGTT *"; 2]));
+    checked_parts(bench, &cohort, &cohort.night(job, [Some(&version); 2]));
+    cohort.files.remove("dan.sam");
     cohort.put(job, "bea-2.sam", lane("bea", &["0 one 1 4M AGGT *"; 3]));
     cohort.files.remove("ann-2.sam");
     cohort

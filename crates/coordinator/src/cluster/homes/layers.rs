@@ -4,36 +4,11 @@ use super::{RangeState, StoreState};
 use crate::cluster::Cluster;
 use crate::cluster::holdings::RangeId;
 use rustc_hash::{FxHashMap, FxHashSet};
-use sluice_catalog::cohort::{Batch, Placement, StoreId, Version};
-use sluice_protocol::{BasePart, BlobId};
-use std::sync::Arc;
+use sluice_catalog::cohort::{Layer, Placement, StoreId};
 
-/// Something that has one blob in each range.
-pub(super) enum Layer {
-    Batch(Arc<Batch>),
-    Version(Arc<Version>),
-}
-
-impl Layer {
-    pub fn blobs(&self) -> &[BasePart] {
-        match self {
-            Layer::Batch(batch) => &batch.blobs,
-            Layer::Version(version) => &version.summaries,
-        }
-    }
-
-    fn bytes(&self) -> u64 {
-        self.blobs().iter().map(|part| part.bytes).fold(0, u64::wrapping_add)
-    }
-
-    pub fn id(&self) -> BlobId {
-        self.blobs()[0].blob
-    }
-
-    /// A batch that is rewritten in some ranges may keep its id.
-    fn is(&self, other: &Layer) -> bool {
-        std::ptr::eq(self.blobs(), other.blobs()) || self.blobs() == other.blobs()
-    }
+/// A batch that is rewritten in some ranges may keep its id.
+fn are_one(one: &Layer, other: &Layer) -> bool {
+    std::ptr::eq(one.blobs(), other.blobs()) || one.blobs() == other.blobs()
 }
 
 impl Cluster {
@@ -72,11 +47,9 @@ impl Cluster {
         let (store, Some(state)) = (&meta.stores[&id], homes.stores.get_mut(&id)) else { return };
         let mut gone = FxHashMap::from_iter(state.layers.iter().map(|layer| (layer.id(), layer)));
         let mut seen = FxHashSet::default();
-        let batches = store.batches().iter().cloned().map(Layer::Batch);
-        let all = batches.chain(store.kept_versions().cloned().map(Layer::Version));
-        let mut new = Vec::from_iter(all.filter(|layer| seen.insert(layer.id())));
+        let mut new = Vec::from_iter(store.layers().filter(|layer| seen.insert(layer.id())));
         new.retain(|layer| {
-            let is_known = gone.get(&layer.id()).is_some_and(|old| old.is(layer));
+            let is_known = gone.get(&layer.id()).is_some_and(|old| are_one(old, layer));
             !is_known || gone.remove(&layer.id()).is_none()
         });
         let gone = FxHashSet::from_iter(gone.into_keys());

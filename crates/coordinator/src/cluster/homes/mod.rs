@@ -10,7 +10,7 @@
 //!
 //! | module | decides |
 //! |---|---|
-//! | `layers` | nothing: it follows the catalog's batches and versions |
+//! | `layers` | nothing: it follows the catalog's layers |
 //! | `jobs` | which members and blob ids a job on a store gets |
 //! | `choice` | which workers are a range's homes, and when it moves |
 //! | `review` | what a range needs next |
@@ -37,9 +37,8 @@ pub(crate) use status::StoreSurvey;
 use super::Cluster;
 use super::holdings::RangeId;
 use crate::tuning::KEEP_GUEST;
-use layers::Layer;
 use rustc_hash::FxHashMap;
-use sluice_catalog::cohort::StoreId;
+use sluice_catalog::cohort::{Layer, StoreId};
 use sluice_protocol::{BasePart, BlobId, MemberId, Partition, Program, Time};
 use sluice_slots::{Flow, NodeId};
 use std::collections::{BTreeMap, BTreeSet};

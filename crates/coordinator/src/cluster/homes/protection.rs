@@ -6,7 +6,7 @@
 use crate::cluster::Cluster;
 use crate::cluster::holdings::RangeId;
 use crate::tuning::MAX_PATIENCE;
-use sluice_catalog::cohort::{Batch, Store};
+use sluice_catalog::cohort::{Batch, Layer, Store};
 use sluice_protocol::{BasePart, BlobId, Members, Partition};
 use sluice_slots::NodeId;
 
@@ -21,6 +21,14 @@ impl Cluster {
         let needed = self.store_copies().confirmed_at().into();
         let short = self.blobs_with_fewer(store, needed);
         short.filter(|(batch, _)| batch.members.intersects(members)).map(|(_, part)| part)
+    }
+
+    /// The same among the blobs of another layer.
+    pub fn short_in(&self, layer: &Layer) -> Option<BasePart> {
+        let needed = self.store_copies().confirmed_at().into();
+        let copies =
+            |part: &BasePart| self.count_copies(self.replicas.holders(part.blob).iter().copied()).0;
+        layer.blobs().iter().copied().find(|part| copies(part) < needed)
     }
 
     /// Whether any of a store's blobs is being copied.

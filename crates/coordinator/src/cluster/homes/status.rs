@@ -28,6 +28,10 @@ impl StoreSurvey {
     ) -> (VersionStatus, Count) {
         let counts = self.of(cluster, store.id);
         let (mut fewest, mut shared_bytes) = (counts[&version.summaries[0].blob], 0);
+        for under in version.under.iter().filter_map(|id| store.sums(*id)) {
+            fewest = fewest.min(counts[&under.id()]);
+            shared_bytes += under.bytes();
+        }
         for batch in store.batches_of(&version.members) {
             fewest = fewest.min(counts[&batch.id().0]);
             shared_bytes += batch.bytes;

@@ -12,6 +12,7 @@
 //! | [`staying`] | whether it can leave a store that has failed it |
 //! | [`upkeep`] | the next step that nobody waits for: filling, moving the head, merging and erasing |
 //! | [`merging`] | which batches are merged |
+//! | [`stacking`] | which earlier summaries stay under a new version's |
 //! | [`steps`] | what each step is begun with |
 //!
 //! Only a step's commit is replicated, and the catalog checks that when it is applied. A new leader has the
@@ -23,6 +24,7 @@
 pub(super) mod choice;
 mod night;
 mod rewritten;
+mod stacking;
 mod staying;
 mod steps;
 mod upkeep;

@@ -1,13 +1,15 @@
 //! Begins each kind of step, and tells when one no longer fits its store.
 
-use super::choice;
+use super::{choice, stacking};
 use crate::cluster::Cluster;
 use crate::cluster::kept::Keeping;
 use crate::job::RunningJob;
 use crate::job::goal::{Append, Goal, NewSummaries, Sponsor, Step, Work};
 use crate::job::policy::sites;
 use crate::tuning::{MAX_BATCH_MEMBERS, MAX_ROUND_BYTES};
-use sluice_catalog::cohort::{Batch, BatchId, MemberKey, Source, Store, StoreId, Units, Version};
+use sluice_catalog::cohort::{
+    Batch, BatchId, Layer, MemberKey, Source, Store, StoreId, Units, Version,
+};
 use sluice_protocol::{
     BasePart, Baseline, BatchLabel, CohortUse, CopyOrder, DataFile, JobId, JobPlan, JobSpec,
     LEDGER, LabelRules, MemberId, Members, Partition, Program, Refusal, Reuse, ReviewOrder,
@@ -109,9 +111,12 @@ impl Order<'_> {
             baseline,
             excused,
         };
-        let night = self.night();
+        let stack = earlier.as_ref().map(|earlier| store.stack(earlier)).unwrap_or_default();
+        let kept = stacking::layers_to_keep(store, &stack, &order.members);
+        let (threads, night) = (threads_for_a_range(cluster, store), self.night());
         self.build(cluster, Vec::new(), |cluster, flow, store| {
-            let version = NewSummaries { order, cohort, earlier, review: None };
+            let version =
+                NewSummaries { order, cohort, earlier, stack, kept, threads, review: None };
             let members = &version.order.members;
             cluster.begin_version(flow, store, members, night, version.names_withdrawn());
             Work::Version(Box::new(version))
@@ -222,6 +227,14 @@ impl Order<'_> {
     }
 }
 
+/// A cluster that has more threads than a store has ranges gives each its share.
+fn threads_for_a_range(cluster: &Cluster, store: &Store) -> u32 {
+    let workers = cluster.workers().schedulable(cluster.now());
+    let threads = Vec::from_iter(workers.map(|(_, worker)| worker.threads));
+    let share = threads.iter().sum::<u32>() / store.range_count();
+    threads.into_iter().fold(share, u32::min).max(1)
+}
+
 fn copying(
     originals: &BTreeMap<MemberId, MemberKey>,
     first: MemberId,
@@ -269,12 +282,14 @@ fn is_missed(
     cluster: &Cluster,
     spec: &JobSpec,
     store: &Store,
-    earlier: &Version,
+    earlier: &Arc<Version>,
     members: &Members,
 ) -> bool {
     let is_there = |blob| sites::is_available(cluster, &spec.program, blob);
     let left = earlier.members.difference(members);
-    let further = store.batches_of(&left).map(|batch| &batch.blobs).chain([&earlier.summaries]);
+    let stack = store.stack(earlier);
+    let further =
+        store.batches_of(&left).map(|batch| &batch.blobs[..]).chain(stack.iter().map(Layer::blobs));
     further.flat_map(|blobs| blobs.iter().enumerate()).any(|(range, blob)| {
         !is_there(blob) && store.batches_of(members).all(|batch| is_there(&batch.blobs[range]))
     })
