@@ -12,6 +12,7 @@
 //! | [`staying`] | whether it can leave a store that has failed it |
 //! | [`upkeep`] | the next step that nobody waits for: filling, moving the head, merging and erasing |
 //! | [`merging`] | which batches are merged |
+//! | [`stacking`] | which earlier summaries stay under a new version's |
 //! | [`steps`] | what each step is begun with |
 //!
 //! Only a step's commit is replicated, and the catalog checks that when it is applied. A new leader has the
@@ -21,9 +22,9 @@
 //! A store has one append at a time, so that no file is shuffled twice.
 
 pub(super) mod choice;
-mod merging;
 mod night;
 mod rewritten;
+mod stacking;
 mod staying;
 mod steps;
 mod upkeep;
