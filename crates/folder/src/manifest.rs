@@ -62,6 +62,8 @@ pub struct Version {
     pub summary_key: u64,
     /// It has none if it is kept only so that changes can count from it.
     pub sums: Option<Layers>,
+    /// What its review has settled.
+    pub judged: sluice_protocol::Judged,
 }
 
 /// Who has opened a ticket. This only tells a sweep which tickets are worth leaving open.

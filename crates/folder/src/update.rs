@@ -170,6 +170,7 @@ impl<'a> Night<'a> {
             baseline,
             dropped: Vec::new(),
             excused: wanted.map(|entry| entry.member_id()).collect(),
+            judged: manifest.head().map(|(_, head)| head.judged.clone()).unwrap_or_default(),
         };
         let ledger =
             reader.join(LEDGER, manifest.layers_of(&order.members.union(&order.earlier)))?;
@@ -250,6 +251,7 @@ impl<'a> Night<'a> {
             unix_s: unix_s(),
             summary_key,
             sums: Some(self.write(&ticket, sum_range)?),
+            judged: findings.judged.clone(),
         };
         let id = head.unwrap_or(0) + 1;
         let is_committed = ticket.commit(|_, next| {

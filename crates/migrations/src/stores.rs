@@ -7,7 +7,7 @@ use crate::value::{Name, Result, Value};
 use serde::Serialize;
 use sluice_catalog::MetaState;
 use sluice_catalog::cohort::{StoreId, Summed, Sums, Units};
-use sluice_protocol::{BlobId, MemberId, Members};
+use sluice_protocol::{BlobId, Judged, MemberId, Members};
 use sluice_v7 as v7;
 use std::collections::BTreeMap;
 use v7::protocol::NamedBy;
@@ -22,10 +22,14 @@ struct MemberUnits {
 pub fn reshape(name: Name, new: &mut Value) -> Result<()> {
     match name {
         "Store" => {
+            new.set("judged", &Judged::default())?;
             new.set("sums", &Vec::<Sums>::new())?;
             new.set("units", &MemberUnits::default())
         }
-        "Version" => new.set("under", &Vec::<BlobId>::new()),
+        "Version" => {
+            new.set("judged", &Judged::default())?;
+            new.set("under", &Vec::<BlobId>::new())
+        }
         _ => Ok(()),
     }
 }

@@ -227,6 +227,20 @@ pub struct ReviewOrder {
     pub dropped: Vec<u64>,
     /// The members that are not to be called [doubtful](Review::Doubtful), since their files have been sought.
     pub excused: Members,
+    /// The [`Findings::judged`] of any earlier version of the store.
+    pub judged: Judged,
+}
+
+/// What a review has settled about some members, so that a later one need only look at the others. It stays true, since
+/// members never change. To forget it costs only time.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Judged {
+    /// Stands for the options that decide a file's labels.
+    pub labelling_key: ContentHash,
+    /// A job with those options reads these as they are, and no two of them are one sample only by their files' names.
+    pub fit: Members,
+    /// No two of these have the same reads.
+    pub distinct: Members,
 }
 
 impl ReviewOrder {
@@ -322,4 +336,6 @@ pub struct Findings {
     pub counters: BTreeMap<String, u64>,
     /// What the job's [cautions](crate::Cautions) have to say.
     pub warnings: Vec<String>,
+    /// What the next review need not do again.
+    pub judged: Judged,
 }

@@ -86,7 +86,7 @@ pub use members::{MemberId, Members};
 pub use memo::*;
 pub use profile::*;
 pub use quorum::*;
-pub use read_sample::{AnchorSampler, Anchors, ReadSketch, ReadSketcher, Suspects};
+pub use read_sample::{AnchorSampler, Anchors, KeyKind, ReadSketch, ReadSketcher};
 pub use read_sample::{ReadContent, ReadName, ReadPlace, ReadSample, ReadSampler};
 pub use refusal::*;
 pub use request::*;

@@ -409,6 +409,7 @@ impl MetaState {
             batches: Vec::new(),
             held: Members::default(),
             sums: Vec::new(),
+            judged: Default::default(),
             used: Members::default(),
             blank: Members::default(),
             next_member: 0,

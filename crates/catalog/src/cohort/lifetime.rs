@@ -46,6 +46,7 @@ impl Store {
     }
 
     pub(super) fn set_head(&mut self, last_job: u64, head: Option<Arc<Version>>) {
+        head.iter().for_each(|head| self.judged.clone_from(&head.judged));
         if let Some(old) = std::mem::replace(&mut self.head, head) {
             // No later erasure would look for a name among its changes.
             let why = if old.names_withdrawn { Departure::Removed } else { Departure::Expired };

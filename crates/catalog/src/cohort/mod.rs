@@ -31,7 +31,7 @@ pub use units::{Summed, Units};
 use crate::MetaState;
 use serde::{Deserialize, Serialize};
 use sluice_protocol::{
-    BasePart, BlobId, CohortSpec, CohortUse, ContentHash, DataFile, Input, JobId, JobSpec,
+    BasePart, BlobId, CohortSpec, CohortUse, ContentHash, DataFile, Input, JobId, JobSpec, Judged,
     MemberId, Members, Partition, PartitionBounds, Resource,
 };
 use std::collections::{BTreeMap, VecDeque};
@@ -95,6 +95,8 @@ pub struct Version {
     pub under: Vec<BlobId>,
     /// Whether its [changes](sluice_protocol::Changes) may name a label that was withdrawn.
     pub names_withdrawn: bool,
+    /// What its review has settled.
+    pub judged: Judged,
     /// The members of the labels that its changes call added or changed.
     pub fresh: Members,
 }
@@ -129,6 +131,8 @@ pub struct Store {
     held: Members,
     /// The summaries that lie under those of a kept version.
     sums: Vec<Arc<Sums>>,
+    /// That of its latest head, which may have been dropped.
+    judged: Judged,
     /// The members that have ever been in a batch.
     used: Members,
     next_member: MemberId,
@@ -149,6 +153,11 @@ pub struct Store {
 }
 
 impl Store {
+    /// What the next review need not do again.
+    pub fn judged(&self) -> &Judged {
+        &self.judged
+    }
+
     pub fn range_count(&self) -> u32 {
         self.ranges.partitions()
     }

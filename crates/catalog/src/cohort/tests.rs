@@ -99,6 +99,7 @@ impl World {
                 summaries,
                 under,
                 names_withdrawn,
+                judged: Default::default(),
                 fresh,
             }))
         };
@@ -369,7 +370,18 @@ fn a_job_over_a_million_files_learns_which_are_new() {
 fn empty_version(job: JobId, summaries: Vec<BasePart>) -> Version {
     let (members, summary_key, remarks, names_withdrawn, fresh, under) = Default::default();
     let (job, twin) = (Some(job), None);
-    Version { job, twin, members, summary_key, remarks, summaries, under, names_withdrawn, fresh }
+    Version {
+        job,
+        twin,
+        members,
+        summary_key,
+        remarks,
+        summaries,
+        under,
+        names_withdrawn,
+        judged: Default::default(),
+        fresh,
+    }
 }
 
 /// Job 1 has an output. Job 2 has begun blob 10 of the first file, as part of a version if it is the `night`.

@@ -58,6 +58,7 @@ pub fn version(job: Option<JobId>, members: Members, summaries: &[BasePart]) -> 
         summaries: summaries.to_vec(),
         under: Vec::new(),
         names_withdrawn: false,
+        judged: Default::default(),
         fresh: Members::default(),
     })
 }

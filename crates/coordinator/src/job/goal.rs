@@ -285,6 +285,10 @@ impl Step {
                         .map(|fresh| fresh.members.intersection(members))
                         .unwrap_or_default(),
                     names_withdrawn: version.names_withdrawn(),
+                    judged: version
+                        .findings()
+                        .map(|findings| findings.judged.clone())
+                        .unwrap_or_default(),
                 }))
             }
         }

@@ -9,6 +9,7 @@
 //! The index lets a reader skip to some keys, and the directories let it skip the values of members
 //! that it does not want. This is a stored format, which every later release must read.
 
+use super::ledger_index::IndexWriter;
 use super::trailer::{BODY, BlobWriter, Kind, Layer, Section, decode, encode};
 use super::{Members, Schema, Subset, malformed};
 use crate::block::{put_record, put_varint, take_record, take_varint};
@@ -65,17 +66,21 @@ pub struct BatchWriter<'a> {
     last_key: Vec<u8>,
     directory: Vec<u8>,
     values: Vec<u8>,
+    ledger_index: IndexWriter,
 }
 
 impl<'a> BatchWriter<'a> {
     pub fn new(schema: &'a dyn Schema, out: &'a mut dyn Write) -> Self {
         let (out, index) = (BlobWriter::new(out), Vec::new());
-        let (first_group, last_key, directory, values) = Default::default();
-        BatchWriter { schema, out, index, first_group, last_key, directory, values }
+        let (first_group, last_key, directory, values, ledger_index) = Default::default();
+        BatchWriter { schema, out, index, first_group, last_key, directory, values, ledger_index }
     }
 
     /// Adds a record, which must follow the last.
     pub fn push(&mut self, key: &[u8], member: MemberId, value: &[u8]) -> Result<()> {
+        if key.is_empty() {
+            self.ledger_index.add(member, value)?;
+        }
         if self.directory.is_empty() {
             self.first_group = self.schema.group(key).into();
         }
@@ -115,7 +120,10 @@ impl<'a> BatchWriter<'a> {
         let ids = Members::from_iter(members.iter().map(|member| member.id));
         let mut members = encode(&(ids, members));
         members.extend(label.iter().flat_map(encode));
-        self.out.finish(Kind::Batch, &[("index", &encode(&self.index)), ("members", &members)])
+        let mut sections = self.ledger_index.finish();
+        sections.extend([("index", encode(&self.index)), ("members", members)]);
+        let sections = Vec::from_iter(sections.iter().map(|(name, bytes)| (*name, &bytes[..])));
+        self.out.finish(Kind::Batch, &sections)
     }
 }
 
@@ -143,6 +151,7 @@ pub struct Batch<'a> {
     index: Section<'a>,
     members: Vec<u8>,
     pub ids: Members,
+    pub layer: Layer<'a>,
 }
 
 /// The blobs that some batches have for one range.
@@ -167,7 +176,7 @@ impl<'a> Batches<'a> {
             let members = layer.required("members")?.read_all()?;
             let ids = decode::<Members>(&members)?.difference(&seen);
             seen = seen.union(&ids);
-            batches.push(Batch { blocks, index, ids, members });
+            batches.push(Batch { blocks, index, ids, members, layer: layer.clone() });
         }
         Ok(Batches(batches))
     }

@@ -7,7 +7,7 @@
 //! none, and no job accepts it, so the next night reads the file.
 
 use super::batch::{BatchWriter, Batches, StoredMember};
-use super::ledger::Entry;
+use super::ledger::{Entry, for_each_record};
 use super::scan::Scan;
 use super::{FileCopy, FileFacts, Schema, Summarizes, malformed, summarizer};
 use crate::tasks::{catching_panics, write_part};
@@ -50,7 +50,11 @@ fn copy_ledger(
     out: &mut dyn Write,
 ) -> Result<Vec<KeptUnits>> {
     let originals = ledger.members(&order.members)?;
-    let records = super::ledger::read_records(job.schema(), ledger, &order.members)?;
+    let mut records = Vec::new();
+    for_each_record(job.schema(), ledger, &order.members, |_, record| {
+        records.push(record.to_vec());
+        Ok(())
+    })?;
     if order.files.len() != originals.len() {
         return Err(malformed());
     }

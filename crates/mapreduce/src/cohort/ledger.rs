@@ -1,6 +1,6 @@
 //! The ledger: what the maps of each member have learned besides records.
 //!
-//! A job is judged by all of its files, and a night reads only the new ones. So these facts are stored,
+//! A job is judged by all of its files, and a night maps only the new ones. So these facts are stored,
 //! as each member's one record in the first range. They reach it through the shuffle, and so are
 //! counted exactly once like any other. An [`Entry`] is a stored format.
 
@@ -10,6 +10,7 @@ use super::trailer::{decode, encode};
 use super::{Members, Schema, malformed};
 use crate::{Accumulators, ContentHash, FileReads, KeyRange, Result};
 use serde::{Deserialize, Serialize};
+use sluice_protocol::MemberId;
 use std::collections::BTreeSet;
 
 /// What some splits of one file have shown.
@@ -57,7 +58,7 @@ impl FileFacts {
     }
 }
 
-/// A member's record. Every night reads all of them, so each field is decoded only if it is needed.
+/// A member's record. Each field is decoded only if it is needed.
 #[derive(Serialize, Deserialize)]
 pub struct Entry<'a> {
     pub name: &'a str,
@@ -73,23 +74,18 @@ pub struct Entry<'a> {
     pub is_renamed: bool,
 }
 
-/// The one record that each of these members has, in their order.
-pub(super) fn read_records(
+/// Visits the one record that each of these members has, in their order.
+pub(super) fn for_each_record(
     schema: &dyn Schema,
     batches: &Batches<'_>,
     members: &Members,
-) -> Result<Vec<Vec<u8>>> {
+    mut visit: impl FnMut(MemberId, &[u8]) -> Result<()>,
+) -> Result<()> {
     let mut scan = Scan::new(schema, batches, members.clone(), &KeyRange::ALL)?;
-    let next = |member| {
+    members.iter().try_for_each(|member| {
         scan.peek().filter(|(_, found)| *found == member).ok_or_else(malformed)?;
-        let mut record = Vec::new();
-        scan.take(|value| {
-            record = value.into();
-            Ok(())
-        })?;
-        Ok(record)
-    };
-    members.iter().map(next).collect()
+        scan.take(|record| visit(member, record))
+    })
 }
 
 impl<'a> Entry<'a> {
@@ -102,6 +98,10 @@ impl<'a> Entry<'a> {
     pub fn as_renamed(mut record: Vec<u8>) -> Vec<u8> {
         record.extend(encode(&true));
         record
+    }
+
+    pub fn without_reads(&self) -> Entry<'a> {
+        Entry { reads: &[], ..*self }
     }
 
     pub fn was_labelled_by(&self, key: ContentHash) -> bool {

@@ -162,6 +162,7 @@ impl LocalStore {
             baseline,
             dropped: vec![],
             excused: Members::default(),
+            judged: earlier.map(|earlier| earlier.findings.judged.clone()).unwrap_or_default(),
         };
         let (ledger, others) = summaries.split_first_mut().ok_or_else(malformed)?;
         let findings = match review(job, &about(LEDGER), whole(&self.ranges[0]), &order, ledger)? {

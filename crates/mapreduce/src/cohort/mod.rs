@@ -11,7 +11,10 @@
 //! | `scan` | reading some members of several batches in order, and merging batches |
 //! | `carve` | copying a member without its withheld units, or under other labels |
 //! | `ledger` | the record about each member |
+//! | `ledger_index` | what a night reads in place of all those records |
+//! | `suspects`, `same_reads` | finding the members that new ones must be compared with, and comparing them |
 //! | `misfits` | finding the members that a job cannot read as they are |
+//! | `judgement` | whether the new members fit, and what a sample sheet asks |
 //! | `review` | judging a version as a whole, and comparing it with earlier ones |
 //! | `version` | summaries, and the parts of an output |
 //! | `trailer` | how each blob names its kind and its sections, so that several can be read as one file |
@@ -19,11 +22,17 @@
 mod append;
 mod batch;
 mod carve;
+mod judgement;
 mod ledger;
+mod ledger_index;
 mod local;
 mod misfits;
 mod review;
+mod same_reads;
+#[cfg(test)]
+mod same_reads_tests;
 mod scan;
+mod suspects;
 mod trailer;
 mod version;
 

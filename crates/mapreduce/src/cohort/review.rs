@@ -1,19 +1,20 @@
 //! Judges a version as a whole, as the leader judges any other job before its commit, and finds out
 //! which labels a night has to count again.
 //!
-//! This is the only task of a night that looks at every member, so it does little for each.
+//! This is the only task of a night that lists every member. Of the old ones it needs only the labels and [the index](super::ledger_index).
 
 use super::batch::{Batches, StoredMember, subset_of};
-use super::ledger::{Entry, read_records};
-use super::misfits::find_misfits;
+use super::judgement::{judge_cautions, judge_members};
+use super::ledger_index::{LedgerIndex, MissingIndexes};
 use super::version::write_summary;
 use super::{Changes, Members, Subset, Update, Version, malformed, summarizer};
 use crate::tasks::catching_panics;
-use crate::{Cautions, Failure, Job, PartBytes, PartitionContext, Result};
+use crate::{Job, PartBytes, PartitionContext, Result};
 use rustc_hash::{FxBuildHasher, FxHashMap};
-use sluice_protocol::{Baseline, Findings, Review, ReviewOrder, Suspects, compare_reads};
-use std::collections::{BTreeMap, BTreeSet, HashSet};
+use sluice_protocol::{Baseline, Findings, Review, ReviewOrder};
+use std::collections::BTreeSet;
 use std::io::Write;
+use std::ops::ControlFlow;
 
 /// Reviews a version by the ledger's blobs of its batches, and writes the ledger's summary. The
 /// [`ReviewOrder::baseline_blobs`] come before those.
@@ -27,18 +28,23 @@ pub fn review(
     catching_panics(|| {
         let before_batches = &mut ledger.into();
         let batches = Batches::pop(before_batches)?;
-        let records = read_records(summarizer(job)?.schema(), &batches, &order.members)?;
-        let entries = records.iter().map(|record| Entry::parse(record));
-        let entries = entries.collect::<Result<Vec<_>>>()?;
-        if let Some(misfits) = find_misfits(job, &batches, &entries, order)? {
-            return Ok(misfits);
-        }
+        let missing =
+            MissingIndexes::make(summarizer(job)?.schema(), &batches, partition.workspace)?;
+        let index = LedgerIndex::open(&batches, &missing)?;
+        let judged = match judge_members(job, &batches, &index, order)? {
+            ControlFlow::Continue(judged) => judged,
+            ControlFlow::Break(misfits) => return Ok(misfits),
+        };
 
         let baseline = Version::open(before_batches.as_part())?;
         let mut census = Census::take(&batches, order, baseline.as_ref())?;
         census.compare_remarks(job, baseline.as_ref())?;
         let (cautions, chosen) = (job.cautions(), summarizer(job)?.chosen());
-        refuse_confusions(job, &cautions, &entries)?;
+        let mut listed = BTreeSet::new();
+        if !cautions.rosters.is_empty() {
+            listed = census.present_labels().map(|(name, _)| name.into()).collect();
+            listed.retain(|label| chosen.is_none_or(|chosen| chosen.contains(label)));
+        }
         let is_settled = |(_, label): &(&str, &Label)| !label.is_touched;
         let mut findings = Findings {
             chosen: None,
@@ -49,11 +55,12 @@ pub fn review(
                 .map(|_| census.subset(census.present(), Label::is_fresh)),
             labels: census.present_labels().count() as u64,
             settled_labels: census.present_labels().filter(is_settled).count() as u64,
-            counters: sum_counters(&entries)?,
-            warnings: judge_cautions(&cautions, &census, &entries, chosen)?,
+            counters: index.counters(&order.members)?.0,
+            warnings: judge_cautions(job, &cautions, &index, order, &listed)?,
+            judged,
         };
         if let Some(chosen) = chosen {
-            findings = narrow(findings, chosen, &census, &entries)?;
+            findings = narrow(findings, chosen, &census, &index)?;
         }
         let Subset { members, except } =
             findings.chosen.clone().unwrap_or_else(|| order.members.clone().into());
@@ -69,77 +76,19 @@ fn narrow(
     all: Findings,
     chosen: &BTreeSet<String>,
     census: &Census<'_>,
-    entries: &[Entry<'_>],
+    index: &LedgerIndex<'_>,
 ) -> Result<Findings> {
     let subset = subset_of(census.present(), |label| chosen.contains(label));
-    let counted =
-        census.present().zip(entries).filter(|(member, _)| subset.members.contains(member.id));
     // A member's counters are those of all of its labels.
-    let counted = counted.map(|(_, entry)| entry).filter(|_| subset.except.is_empty());
+    let counted =
+        if subset.except.is_empty() { subset.members.clone() } else { Members::default() };
     Ok(Findings {
-        counters: sum_counters(counted)?,
+        counters: index.counters(&counted)?.0,
         labels: census.present_labels().filter(|(label, _)| chosen.contains(*label)).count() as u64,
         touched: subset.clone(),
         chosen: Some(subset),
         ..all
     })
-}
-
-/// Fails if two files have the same reads, or would be one label only by chance.
-fn refuse_confusions(job: &dyn Job, cautions: &Cautions, entries: &[Entry<'_>]) -> Result<()> {
-    let by_groups = job.reusable().filter(|_| !cautions.marks.is_empty());
-    let mut files = Vec::new();
-    for entry in entries {
-        if job.refuses_equal_inputs() || entry.is_named_after_file || by_groups.is_some() {
-            let mut reads = entry.reads()?;
-            reads.sketch.abridge();
-            if let Some((job, note)) = by_groups.zip(entry.notes()?.first()) {
-                reads.named_by_group = job.named_by_group(entry.name, note);
-            }
-            files.push((entry.name, reads));
-        }
-    }
-    if job.refuses_equal_inputs() {
-        let suspects = Suspects::among(files.iter().map(|(_, reads)| reads));
-        for ((_, reads), entry) in files.iter_mut().zip(entries) {
-            if suspects.include(reads) {
-                reads.sketch = entry.reads()?.sketch;
-            }
-        }
-    }
-    compare_reads(&files, job.refuses_equal_inputs()).map_err(Failure::Fatal)
-}
-
-fn sum_counters<'a>(
-    entries: impl IntoIterator<Item = &'a Entry<'a>>,
-) -> Result<BTreeMap<String, u64>> {
-    let mut sums = BTreeMap::<_, u64>::new();
-    for entry in entries {
-        for (name, count) in entry.counters()? {
-            let sum = sums.entry(name).or_default();
-            *sum = sum.saturating_add(count);
-        }
-    }
-    Ok(sums.into_iter().map(|(name, sum)| (String::from_utf8_lossy(name).into(), sum)).collect())
-}
-
-fn judge_cautions(
-    cautions: &Cautions,
-    census: &Census<'_>,
-    entries: &[Entry<'_>],
-    chosen: Option<&BTreeSet<String>>,
-) -> Result<Vec<String>> {
-    let (mut labels, mut marks) = (BTreeSet::new(), BTreeSet::new());
-    if !cautions.rosters.is_empty() {
-        labels = census.present_labels().map(|(name, _)| name.into()).collect();
-        labels.retain(|label| chosen.is_none_or(|chosen| chosen.contains(label)));
-    }
-    for entry in entries.iter().filter(|_| !cautions.marks.is_empty()) {
-        marks.extend(entry.marks()?);
-    }
-    let dropped = HashSet::from_iter(census.order.dropped.iter().copied());
-    let files = entries.iter().map(|entry| entry.name);
-    cautions.judge(&labels, &marks, files, &dropped).map_err(Failure::Fatal)
 }
 
 /// How one label stands in the new version, the earlier one and the baseline.

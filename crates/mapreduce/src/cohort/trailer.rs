@@ -76,6 +76,7 @@ impl Contents {
 }
 
 /// One blob of a store.
+#[derive(Clone)]
 pub struct Layer<'a> {
     pub kind: Kind,
     sections: Vec<(String, Section<'a>)>,

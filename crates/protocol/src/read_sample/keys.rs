@@ -7,7 +7,7 @@
 //! number of files, and not with that of their pairs, and needs no limit.
 
 use super::sketch::MarkedRead;
-use super::{ABSENT, SampledRead, name_key};
+use super::{ABSENT, ReadSample, SampledRead, name_key};
 use crate::FileReads;
 use std::collections::HashMap;
 use xxhash_rust::xxh3::xxh3_64;
@@ -16,132 +16,144 @@ use xxhash_rust::xxh3::xxh3_64;
 const MAX_INDEXED_MARKS: usize = 1 << 20;
 const MIN_MARKS_OF_FILE: usize = 16;
 
-/// How much it says that two files share a key.
-#[derive(Clone, Copy, PartialEq)]
-enum Strength {
+/// The kinds of key by which a file is sought among all others. A cohort store has an index of each.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub enum KeyKind {
+    /// One of its samples.
+    Sample,
+    /// A read's content with its qualities.
     Strong,
+    /// What trimming seldom changes about a read.
     Fair,
+    /// A read's content with a name that may be a mere number.
     Weak,
+    /// This and the next tell only of files that may be of one sample, as any is with one that has no sample's name.
+    FairBesideUnnamed,
+    /// A read's content alone.
+    WeakBesideUnnamed,
 }
 
-impl Strength {
-    const ALL: [Strength; 3] = [Strength::Strong, Strength::Fair, Strength::Weak];
+impl KeyKind {
+    /// All of them.
+    pub const ALL: [KeyKind; 6] = {
+        use KeyKind::*;
+        [Sample, Strong, Fair, Weak, FairBesideUnnamed, WeakBesideUnnamed]
+    };
 
     /// Two files are compared if they share so many such keys.
-    fn enough(self) -> usize {
+    pub fn enough(self) -> usize {
         match self {
-            Strength::Strong => 1,
-            Strength::Fair => 3,
-            Strength::Weak => 8,
+            KeyKind::Sample | KeyKind::Strong => 1,
+            KeyKind::Fair | KeyKind::FairBesideUnnamed => 3,
+            KeyKind::Weak | KeyKind::WeakBesideUnnamed => 8,
+        }
+    }
+
+    /// Whether files of different samples are paired by these keys, in a job that has an unnamed file or has none.
+    pub fn pairs_files(self, has_unnamed: bool) -> bool {
+        match self {
+            KeyKind::Sample => false,
+            KeyKind::Strong | KeyKind::Fair | KeyKind::Weak => true,
+            KeyKind::FairBesideUnnamed | KeyKind::WeakBesideUnnamed => has_unnamed,
         }
     }
 }
 
-/// Which of a job's files are suspects.
-pub struct Suspects {
-    files_by_owner: HashMap<u64, u32>,
-    /// Whether some file has nothing but its name to say whose it is, and so may be anybody's.
-    has_unnamed: bool,
-}
-
-impl Suspects {
-    /// Those among these files. Their sketches are not looked at.
-    pub fn among<'a>(files: impl IntoIterator<Item = &'a FileReads>) -> Suspects {
-        let mut suspects = Suspects { files_by_owner: HashMap::new(), has_unnamed: false };
-        for file in files {
-            suspects.has_unnamed |= file.named_after_file.is_some();
-            for (owner, _) in &file.sample.by_owner {
-                *suspects.files_by_owner.entry(*owner).or_default() += 1;
-            }
+impl FileReads {
+    /// Its keys of one kind, each once. They are stored, and so must stay as they are.
+    pub fn keys(&self, kind: KeyKind) -> Vec<u64> {
+        let mut keys = Vec::new();
+        if kind == KeyKind::Sample {
+            let names = self.lanes.keys().chain(&self.named_after_file);
+            keys.extend(names.map(|name| ReadSample::owner(name.as_bytes())));
+            keys.extend(self.sample.owners());
+        } else {
+            self.give_keys(kind, |_| None, |key| keys.push(key));
         }
-        suspects
+        keys.sort_unstable();
+        keys.dedup();
+        keys
     }
 
-    fn has_several_files(&self, owner: u64) -> bool {
-        self.files_by_owner.get(&owner).is_some_and(|files| *files > 1)
-    }
-
-    /// Whether this file is one. The sketch of any other may be [abridged](super::ReadSketch::abridge).
-    pub fn include(&self, file: &FileReads) -> bool {
-        file.sample.by_owner.iter().any(|(owner, _)| self.has_several_files(*owner))
-    }
-
-    /// Calls `give` with each of a file's keys of this strength.
-    fn keys(&self, file: &FileReads, strength: Strength, mut give: impl FnMut(u64)) {
-        let mut of_read = |owner: u64, is_suspect: bool, read: &SampledRead| {
-            self.keys_of_read(read, is_suspect.then_some(owner), strength, &mut give);
-        };
-        for (owner, reads) in &file.sample.by_owner {
-            let is_suspect = self.has_several_files(*owner);
-            reads.iter().for_each(|read| of_read(*owner, is_suspect, read));
-        }
-        if strength == Strength::Fair {
-            for (owner, read) in &file.sample.by_name {
-                of_read(*owner, self.has_several_files(*owner), read);
-            }
-            file.anchors.general_keys().for_each(&mut give);
-        }
-    }
-
-    /// `suspect` is the read's owner, if that has other files too.
-    fn keys_of_read(
+    /// `suspect` gives back an owner that has other files too. Its reads give more keys.
+    fn give_keys(
         &self,
-        read: &SampledRead,
-        suspect: Option<u64>,
-        strength: Strength,
-        give: &mut impl FnMut(u64),
+        kind: KeyKind,
+        suspect: impl Fn(u64) -> Option<u64>,
+        mut give: impl FnMut(u64),
     ) {
-        let mut key = |parts: [Option<u64>; 3]| {
-            if let [Some(first), Some(second), Some(third)] = parts {
-                give(xxh3_64([first, second, third].map(u64::to_le_bytes).as_flattened()));
-            }
-        };
-        let given = |mark: u32| (mark != ABSENT).then_some(u64::from(mark));
-        let (contig, stretch, _) = name_key(read.place, 0);
-        let stretch = Some(u64::from(contig) << 32 | u64::from(stretch));
-        let content = Some(read.rank);
-        let name = given(read.name);
-        let anybody = self.has_unnamed.then_some(0);
-        let any = Some(0);
-        match strength {
-            Strength::Strong => {
-                key([content, given(read.qualities), any]);
-                key([content, name, suspect]);
-            }
-            // Trimming changes the content, but seldom the stretch.
-            Strength::Fair if read.has_unique_name => key([any, name, any]),
-            Strength::Fair => {
-                key([stretch, name, given(read.core)]);
-                key([stretch, name, anybody.or(suspect)]);
-            }
-            Strength::Weak => {
-                key([content, name.filter(|_| !read.has_unique_name), any]);
-                key([content, any, suspect]);
-                key([content, any, anybody]);
+        for (owner, reads) in &self.sample.by_owner {
+            let suspect = suspect(*owner);
+            reads.iter().for_each(|read| keys_of_read(read, suspect, kind, &mut give));
+        }
+        if let KeyKind::Fair | KeyKind::FairBesideUnnamed = kind {
+            for (owner, read) in &self.sample.by_name {
+                keys_of_read(read, suspect(*owner), kind, &mut give);
             }
         }
+        if kind == KeyKind::Fair {
+            self.anchors.general_keys().for_each(give);
+        }
+    }
+}
+
+fn keys_of_read(
+    read: &SampledRead,
+    suspect: Option<u64>,
+    kind: KeyKind,
+    give: &mut impl FnMut(u64),
+) {
+    let mut key = |parts: [Option<u64>; 3]| {
+        if let [Some(first), Some(second), Some(third)] = parts {
+            give(xxh3_64([first, second, third].map(u64::to_le_bytes).as_flattened()));
+        }
+    };
+    let given = |mark: u32| (mark != ABSENT).then_some(u64::from(mark));
+    let (contig, stretch, _) = name_key(read.place, 0);
+    let stretch = Some(u64::from(contig) << 32 | u64::from(stretch));
+    let content = Some(read.rank);
+    let name = given(read.name);
+    let number = name.filter(|_| !read.has_unique_name);
+    let any = Some(0);
+    match kind {
+        KeyKind::Sample => {}
+        KeyKind::Strong => {
+            key([content, given(read.qualities), any]);
+            key([content, name, suspect]);
+        }
+        KeyKind::Fair if read.has_unique_name => key([any, name, any]),
+        // Trimming changes the content, but seldom the stretch.
+        KeyKind::Fair => {
+            key([stretch, name, given(read.core)]);
+            key([stretch, name, suspect]);
+        }
+        KeyKind::Weak => {
+            key([content, number, any]);
+            key([content, any, suspect]);
+        }
+        KeyKind::FairBesideUnnamed => key([stretch, number, any]),
+        KeyKind::WeakBesideUnnamed => key([content, any, any]),
     }
 }
 
 /// The numbers of the files to compare, in ascending order.
 pub fn pairs_to_compare(files: &[&FileReads]) -> Vec<[usize; 2]> {
-    let suspects = Suspects::among(files.iter().copied());
-    let mut pairs = Vec::new();
-    for strength in Strength::ALL {
-        let mut index = Index::for_files(files.len());
-        for (number, file) in files.iter().enumerate() {
-            suspects.keys(file, strength, |key| index.add(key, number));
-        }
-        pairs.extend(index.neighbours(|_| strength.enough()));
-    }
-    // The marks of a sketch are too many to be keys in the whole job's index, so each sample has an index of its own.
     let mut by_owner = HashMap::<u64, Vec<usize>>::new();
     for (number, file) in files.iter().enumerate() {
-        let owners = file.sample.by_owner.iter().map(|(owner, _)| *owner);
-        for owner in owners.filter(|owner| suspects.has_several_files(*owner)) {
-            by_owner.entry(owner).or_default().push(number);
-        }
+        file.sample.owners().for_each(|owner| by_owner.entry(owner).or_default().push(number));
     }
+    by_owner.retain(|_, files| files.len() > 1);
+    let suspect = |owner| by_owner.contains_key(&owner).then_some(owner);
+    let has_unnamed = files.iter().any(|file| file.named_after_file.is_some());
+    let mut pairs = Vec::new();
+    for kind in KeyKind::ALL.into_iter().filter(|kind| kind.pairs_files(has_unnamed)) {
+        let mut index = Index::for_files(files.len());
+        for (number, file) in files.iter().enumerate() {
+            file.give_keys(kind, suspect, |key| index.add(key, number));
+        }
+        pairs.extend(index.neighbours(|_| kind.enough()));
+    }
+    // The marks of a sketch are too many to be keys in the whole job's index, so each sample has an index of its own.
     let mut groups = Vec::from_iter(by_owner.into_values());
     groups.sort_unstable();
     groups.dedup();
@@ -158,7 +170,7 @@ fn pairs_by_sketches(files: &[&FileReads], group: &[usize]) -> Vec<[usize; 2]> {
     let mut needed = Vec::new();
     for (member, &file) in group.iter().enumerate() {
         let mut reads = files[file].sketch.marks.unpack();
-        let enough = Strength::Fair.enough();
+        let enough = KeyKind::Fair.enough();
         needed.push(if reads.is_empty() { enough } else { reads.len().min(enough) });
         if reads.len() > most {
             reads.select_nth_unstable_by_key(most, MarkedRead::priority);

@@ -29,7 +29,7 @@ mod tests;
 mod trimmed;
 
 pub use anchors::{AnchorSampler, Anchors};
-pub use keys::Suspects;
+pub use keys::KeyKind;
 pub use name::ReadName;
 pub(crate) use overlap::find_overlap;
 pub use sketch::{ReadSketch, ReadSketcher};
@@ -194,6 +194,16 @@ impl ReadSample {
         sampler.reads.extend(self.reads().flat_map(renamed));
         self.by_name.iter().copied().flat_map(renamed).for_each(|read| sampler.add_by_name(read));
         *self = sampler.finish();
+    }
+
+    /// The owners that it has reads of.
+    pub fn owners(&self) -> impl Iterator<Item = u64> {
+        self.by_owner.iter().map(|(owner, _)| *owner)
+    }
+
+    /// Drops its reads, but still tells that they were drawn.
+    pub(crate) fn keep_only_totals(&mut self) {
+        *self = ReadSample { totals: self.totals, ..ReadSample::default() };
     }
 
     fn reads(&self) -> impl Iterator<Item = Owned> {

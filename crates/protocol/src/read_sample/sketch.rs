@@ -247,11 +247,6 @@ impl ReadSketch {
             *self = both.finish();
         }
     }
-
-    /// Drops what only [suspects](super::Suspects) need, which is nearly all of it.
-    pub fn abridge(&mut self) {
-        self.marks = Marks::default();
-    }
 }
 
 /// Makes the [`ReadSketch`] of a split. The reads that it [wants](Self::wants) are [added](Self::add).

@@ -293,6 +293,7 @@ impl World {
             summaries,
             under: Vec::new(),
             names_withdrawn: false,
+            judged: Default::default(),
             fresh: Default::default(),
         }
         .into();

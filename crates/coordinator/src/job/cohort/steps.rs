@@ -110,6 +110,7 @@ impl Order<'_> {
             members,
             baseline,
             excused,
+            judged: store.judged().clone(),
         };
         let stack = earlier.as_ref().map(|earlier| store.stack(earlier)).unwrap_or_default();
         let kept = stacking::layers_to_keep(store, &stack, &order.members);

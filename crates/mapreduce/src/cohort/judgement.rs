@@ -1,0 +1,81 @@
+//! Says whether a job can make a version of some members. It looks only at those that no earlier review has [judged](Judged).
+
+use super::batch::Batches;
+use super::ledger_index::LedgerIndex;
+use super::misfits::{Misfits, find_misfits};
+use super::same_reads::Comparison;
+use super::{Members, summarizer};
+use crate::{Cautions, Failure, Job, Result};
+use sluice_protocol::{Judged, NamedGroups, Review, ReviewOrder};
+use std::collections::{BTreeSet, HashSet};
+use std::ops::ControlFlow;
+
+/// Goes on with what is then settled, or breaks with what must be done first. Fails if two files have the same reads, or would
+/// be one label only by their names.
+pub fn judge_members(
+    job: &dyn Job,
+    batches: &Batches<'_>,
+    index: &LedgerIndex<'_>,
+    ReviewOrder { members, earlier, excused, judged, .. }: &ReviewOrder,
+) -> Result<ControlFlow<Review, Judged>> {
+    let summarizer = summarizer(job)?;
+    let labelling_key = summarizer.labelling_key();
+    let unfitted = match labelling_key == judged.labelling_key {
+        true => members.difference(&judged.fit),
+        false => members.clone(),
+    };
+    let Misfits { unfit, renamed, mixed } = find_misfits(summarizer, batches, index, &unfitted)?;
+    if !unfit.is_empty() || !renamed.is_empty() {
+        return Ok(ControlFlow::Break(Review::Relabelled { unfit, renamed }));
+    }
+
+    let comparison = Comparison { schema: summarizer.schema(), batches, index, members };
+    let verdict = match job.refuses_equal_inputs() {
+        true => comparison.of_reads(&members.difference(&judged.distinct), earlier)?,
+        false => comparison.of_names(&unfitted)?,
+    };
+    let repeating = Members::from_iter(verdict.doubtful);
+    let doubtful = mixed.union(&repeating).difference(excused);
+    if !doubtful.is_empty() {
+        return Ok(ControlFlow::Break(Review::Doubtful(doubtful)));
+    }
+    if let Some(refusal) = verdict.refusal {
+        return Err(Failure::Fatal(refusal));
+    }
+    // An excuse holds only for this review.
+    let distinct = match job.refuses_equal_inputs() {
+        true => members.difference(&repeating),
+        false => judged.distinct.intersection(members),
+    };
+    Ok(ControlFlow::Continue(Judged { labelling_key, fit: members.difference(&mixed), distinct }))
+}
+
+/// The warnings for a version that has these labels, or why it must be refused. Only a sample sheet, which itself has a
+/// line for each file, makes this read the facts of every member.
+pub fn judge_cautions(
+    job: &dyn Job,
+    cautions: &Cautions,
+    index: &LedgerIndex<'_>,
+    order: &ReviewOrder,
+    labels: &BTreeSet<String>,
+) -> Result<Vec<String>> {
+    let mut files = Vec::new();
+    let mut marks = BTreeSet::new();
+    let mut groups = NamedGroups::default();
+    if !cautions.paths.is_empty() || !cautions.marks.is_empty() {
+        index.facts(&order.members, |_, entry| {
+            files.push(entry.name.to_owned());
+            if !cautions.marks.is_empty() {
+                marks.extend(entry.marks()?);
+                if let Some((job, note)) = job.reusable().zip(entry.notes()?.first()) {
+                    let named = job.named_by_group(entry.name, note);
+                    groups.add(entry.name, &named).map_err(Failure::Fatal)?;
+                }
+            }
+            Ok(())
+        })?;
+    }
+    let dropped = HashSet::from_iter(order.dropped.iter().copied());
+    let files = files.iter().map(String::as_str);
+    cautions.judge(labels, &marks, files, &dropped).map_err(Failure::Fatal)
+}
