@@ -29,3 +29,25 @@ Four further bugs had one cause: a job became the start of the next changes alth
 | Refuse, and ask for `--since`. | It was the first fix for whole outputs. It also refused a cohort that had only grown, and to allow that would have left the new samples out of every `changes.tsv`. |
 | Let `--since OLDER` also list what it undoes. | Its answer would no longer be the difference between the two jobs, and it would need the outputs between them. |
 | Count from the earlier changes, and treat the later job like any other that the user may have. | Taken. It needs no new comparison, and one bit in a job's record. |
+
+## No night asks because of a fault
+
+The rule above amended the earlier job's members so that a night also listed what it undid. That worked only within one store, with both outputs kept and the same
+remarks. Otherwise the night was refused, and so was every later one, until a person gave `--since`. A killed client and a corrected sex were enough.
+
+| Option | Why it was or was not taken |
+|---|---|
+| Amend the members in more cases. | A set of members cannot say that a label differs in its remark, or lies in another store. |
+| Keep the names that each unconfirmed delivery has listed, and list them again. | It needs no old version. But a whole output and `--since none` list nobody who has left, and the catalog would hold names for every night. |
+| Keep each label's digest in the catalog, as a delta for each night. | It would replace all kinds of baseline. But an upgrade cannot read the ledgers, so the old kinds would have to stay beside it. |
+| Give the review every cohort that the reader may have, and list whoever differs from any. | Taken. Applying changes sets a label to what it was in that job, so whatever the reader has applied, each label is as in one of those cohorts. |
+
+The rule is twenty lines in `mapreduce/src/cohort/changes.rs`. Its test plays all 6,561 histories of two labels over four nights, with each choice of applied deliveries.
+It also covers changes with other options and whole outputs, so those no longer ask either. The first night with new options still does, since the reader's cells would then mix two sets of
+filters. But the answer is now remembered, so that a client which is killed during that night does not make the next one ask again.
+
+A baseline whose output was removed or lost had to be made whole too. The table of persons has the names of a file that is still there, and the names of a dropped file are now noted as those of a withdrawn
+one were. **A wrong guess** was that a header gives a file's columns. Reads without a group get a column under the file's own name, and only reading shows whether there are any. So such a night
+also withdraws that name, which is harmless to a reader who lacks it. A pooled job's column is in no table at all, and counts as changed.
+
+What still asks is a removed output that was no version, or whose sheet is not on record, after a file has left. No fault leads there by itself.

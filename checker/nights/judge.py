@@ -104,9 +104,9 @@ class Case:
             new = {name: lanes for name, lanes in samples.items() if before.get(name) != now[name]}
             changes = {name: "changed" if name in before else "added" for name in new}
             changes |= {name: "withdrawn" for name in before if name not in samples}
-            # One who was otherwise in an unconfirmed delivery may be listed too.
+            # One who was otherwise in a later output that the user may have is listed too.
             for name, change in listed(delivery).items():
-                if since and self.may_have_had_otherwise(night, since, name, now.get(name)):
+                if self.may_have_had_otherwise(night, since, name, now.get(name)):
                     if (change == "withdrawn") == (name not in samples):
                         changes[name] = change
                 elif change == "changed" and name in samples and since and self.was_put_back(night, since, now[name]):
@@ -125,10 +125,14 @@ class Case:
         return any(held.files.get(file) and not hers & held.files[file].items() for file, hers in files for held in between)
 
     def may_have_had_otherwise(self, night: Night, since: int, sample: str, files: object) -> bool:
-        """Whether its user has tried to get changes after that job in which the sample had other files."""
-        tried = [one.job for one in self.own_deliveries(night) if one.of_changes and since < one.job < night.job]
+        """Whether its user has tried to get an output after that job in which the sample had other files.
+
+        Of an output that is removed, the cluster may be unable to show the contrary.
+        """
+        tried = [one.job for one in self.own_deliveries(night) if since < one.job < night.job and night.since is None]
         had = (files_of(held.files, self.nights[job].sheet) for job in tried for held in self.possible[job])
-        return night.since is None and any(then.get(sample) != files for then in had)
+        is_unknown = any(self.is_removed(job, night.end) and may_differ(self, night, job) for job in [since, *tried])
+        return is_unknown or any(then.get(sample) != files for then in had)
 
     def own_deliveries(self, night: Night) -> list[Delivery]:
         """Its user's tries to get all of an output of her own over its cohort, in the order of their jobs."""
@@ -439,16 +443,31 @@ def starts(case: Case, night: Night) -> set[int]:
     lasts, others = last_outputs(case, night), [one for one in tries_before(case, night) if one.of_changes]
     whole = max((job for of_changes, job in lasts if not of_changes), default=0)
     sure = max((one.job for one in others if settles(case, one, night)), default=0)
-    return {job for _, job in lasts} | {one.job for one in others if sure <= one.job < whole}
+    found = {job for _, job in lasts} | {one.job for one in others if sure <= one.job < whole}
+    return found | choices(case, night) if 0 in found else found
+
+
+def choices(case: Case, night: Night) -> set[int]:
+    """What its user has given as `--since` to earlier nights with its options. The last one holds until they settle."""
+    alike = [one for one in case.nights.values() if (one.cohort, one.user, one.options) == (night.cohort, night.user, night.options)]
+    return {one.since for one in alike if one.since is not None and one.job < (night.job or math.inf) and not case.is_lost(one.job, night.start)}
+
+
+def may_differ(case: Case, night: Night, job: int) -> bool:
+    other = case.nights[job]
+    is_edited = len(case.holdings(night.cohort, other.start, night.end)) > 1
+    return is_edited or bool(other.sheet or night.sheet)
 
 
 def has_cause_to_ask(case: Case, night: Night) -> bool:
-    """Whether it may start from nothing after changes, or from a job that is gone or lost, or may undo a later one."""
+    """No fault is a cause, except a restore that has lost a delivery. Its user's new options are one.
 
-    def may_differ(job: int) -> bool:
-        other = case.nights[job]
-        is_edited = len(case.holdings(night.cohort, other.start, night.end)) > 1
-        return is_edited or bool(other.sheet or night.sheet)
+    So is a removed output whose samples the catalog cannot name, since it was no version or had a sheet.
+    """
+
+    def is_unknown(job: int) -> bool:
+        is_named = case.nights[job].tells_changes and not case.nights[job].sheet
+        return not is_named and case.is_removed(job, night.end) and may_differ(case, night, job)
 
     tried = [one for one in case.own_deliveries(night) if one.of_changes and one.start < night.end]
     last = max((one.job for one in tried if one.status == 0 and one.end < night.start), default=0)
@@ -456,10 +475,9 @@ def has_cause_to_ask(case: Case, night: Night) -> bool:
         return True
     for start in starts(case, night):
         later = [one for one in tries_before(case, night) if one.job > start]
-        if start and case.nights[start].tells_changes:
-            later = [one for one in later if one.of_changes or case.nights[one.job].options == night.options]
-        is_gone = case.is_removed(start, night.end) and may_differ(start)
-        if is_gone or any(may_differ(one.job) or not start for one in later):
+        if not start and not choices(case, night) and any(one.of_changes and one.found for one in later):
+            return True
+        if any(is_unknown(job) for job in [start, *(one.job for one in later)] if job):
             return True
     return False
 

@@ -205,6 +205,8 @@ FORGERIES = {
             delivery(8, 74, changes("job-3", "")),
             night(9, 76, error="give --since 8"),
         ],
+        # Nor is a killed client, whatever has been undone since.
+        [WITH_DI, night(8, 72), delivery(8, 74, None, status=None), replace(WITHOUT_BO, start=75, end=76), night(9, 77, error="give --since 8")],
         [night(4, 50, subset=["bo"], error="the input lacks bo")],
         [night(None, 50, error="only its owner may")],
         [night(4, 50, error="the sample sheet lacks a file")],

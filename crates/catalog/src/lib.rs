@@ -598,7 +598,10 @@ impl MetaState {
             Change::Edit(edit) => self.edit(edit),
             Change::Adoption(step) => self.take_step(step),
             Change::Blobs(change) => self.change_blobs(change),
-            Change::Store(store, change) => self.change_store(*store, change),
+            Change::Store(store, change) => {
+                self.remember_retired_members(*store);
+                self.change_store(*store, change)
+            }
             Change::StandIns { added, dropped } => self.change_stand_ins(added, dropped),
             Change::StandInsServe { dataset, blobs } => self.note_use_of_stand_ins(dataset, blobs),
             Change::EndClaims(contents) => self.stand_in_blobs.end_claims(contents),

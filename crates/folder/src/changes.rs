@@ -8,7 +8,7 @@ use crate::manifest::{Manifest, Version, VersionId};
 use crate::register::Register;
 use crate::{Cohort, log};
 use sluice_mapreduce::{Failure, Result};
-use sluice_protocol::{Baseline, JobId, Members, name_hash};
+use sluice_protocol::{Baseline, FormerMember, JobId, Members, name_hash};
 use std::collections::{BTreeSet, HashMap};
 
 /// The version since which an update is to tell what has changed.
@@ -61,7 +61,9 @@ impl Cohort {
         former
             .extend(corrected(register, &told, oldest).into_iter().map(|name| (vec![name], None)));
         let members = earlier.members.intersection(&manifest.current);
-        Ok(Baseline::Remembered { job: JobId(id), members, former, remarks: None })
+        let recall = |(labels, again)| FormerMember { labels, presumed: Vec::new(), again };
+        let former = former.into_iter().map(recall).collect();
+        Ok(Baseline::Remembered { job: JobId(id), members, former, remarks: None, is_vague: false })
     }
 
     fn forgotten(&self, manifest: &Manifest) -> Failure {

@@ -167,7 +167,7 @@ impl<'a> Night<'a> {
         let order = ReviewOrder {
             members: manifest.current.clone(),
             earlier: earlier.map(|version| version.members.clone()).unwrap_or_default(),
-            baseline,
+            baselines: Vec::from_iter(baseline),
             dropped: Vec::new(),
             excused: wanted.map(|entry| entry.member_id()).collect(),
             judged: manifest.head().map(|(_, head)| head.judged.clone()).unwrap_or_default(),

@@ -29,6 +29,11 @@ pub fn reshape(name: Name, new: &mut Value) -> Result<()> {
             new.set("sketch", &sluice_protocol::ReadSketch::default())?;
             new.set("anchors", &sluice_protocol::Anchors::default())
         }
+        "DeliveredVersion" => {
+            let none = std::collections::BTreeMap::<(), ()>::new();
+            new.set("retired", &none)?;
+            new.set("dropped", &none)
+        }
         _ => Ok(()),
     }
 }

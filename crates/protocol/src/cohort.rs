@@ -124,16 +124,16 @@ impl From<Members> for Subset {
     }
 }
 
-/// How the labels of a version differ from those of an earlier job.
+/// How the labels of a version differ from those of an earlier job, and of any later one that the reader may have.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Changes {
     /// That job. Without one, every label is new.
     pub since: Option<JobId>,
-    /// The labels that it lacked, in ascending order.
+    /// The labels that the reader may lack, in ascending order.
     pub added: Vec<String>,
-    /// Those that it had from other files, or with other [`Remarks`].
+    /// Those that the reader may have from other files, or with other [`Remarks`].
     pub changed: Vec<String>,
-    /// Those that only it had.
+    /// Those that the reader may have, and the version has not.
     pub withdrawn: Vec<String>,
 }
 
@@ -149,17 +149,62 @@ pub enum Baseline {
     Output(JobId, Arc<BTreeMap<String, u64>>, Arc<Remarks>),
     /// This job's version of another store of the data set. These are the ledger's blobs of its batches, and then its summary.
     Wider(JobId, Vec<BasePart>),
-    /// A version of the same store, whose output has been removed.
+    /// A version whose output has been removed or lost.
     Remembered {
         /// Its job.
         job: JobId,
-        /// Those of its members that no withdrawal has taken.
+        /// Those of its members that the store can still read.
         members: Members,
-        /// The labels of each of the others, and the member that its file has again after a readmission.
-        former: Vec<(Vec<String>, Option<MemberId>)>,
+        /// What is known of each of the others.
+        former: Vec<FormerMember>,
         /// Its remarks, if they were others.
         remarks: Option<Arc<Remarks>>,
+        /// Whether too little is known of it to show that any label is unchanged.
+        is_vague: bool,
     },
+}
+
+impl Baseline {
+    /// Its job, if it has one.
+    pub fn job(&self) -> Option<JobId> {
+        match self {
+            Baseline::Empty => None,
+            Baseline::Version(job, ..)
+            | Baseline::Output(job, ..)
+            | Baseline::Wider(job, _)
+            | Baseline::Remembered { job, .. } => Some(*job),
+        }
+    }
+
+    /// The members that it has in the store of the new version.
+    pub fn members(&self) -> Option<&Members> {
+        match self {
+            Baseline::Version(_, members, _) | Baseline::Remembered { members, .. } => {
+                Some(members)
+            }
+            Baseline::Empty | Baseline::Output(..) | Baseline::Wider(..) => None,
+        }
+    }
+
+    /// The blobs that a review reads for it, besides the store's batches.
+    pub fn blobs(&self) -> &[BasePart] {
+        match self {
+            Baseline::Version(.., summary) => summary.as_slice(),
+            Baseline::Wider(_, blobs) => blobs,
+            Baseline::Empty | Baseline::Output(..) | Baseline::Remembered { .. } => &[],
+        }
+    }
+}
+
+/// A member of a [`Baseline::Remembered`] whose record in the ledger is erased or lost.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct FormerMember {
+    /// The labels that it had.
+    pub labels: Vec<String>,
+    /// Those that it may have had too. Only its reads would show.
+    pub presumed: Vec<String>,
+    /// The member that its file has now, if that is labelled by the same rules.
+    pub again: Option<MemberId>,
 }
 
 /// What a reduce does in a job that works on a store. Each makes one blob of one range.
@@ -221,8 +266,9 @@ pub struct ReviewOrder {
     pub members: Members,
     /// Those of the version whose summaries are to be brought up to date, if any are.
     pub earlier: Members,
-    /// Present if the job is to tell its changes.
-    pub baseline: Option<Baseline>,
+    /// Every cohort that the reader of the job's changes may have, or none if the job tells no changes. They are said
+    /// to count from the first.
+    pub baselines: Vec<Baseline>,
     /// The paths that the data set has dropped, as [`Cautions::judge`](crate::Cautions::judge) takes them.
     pub dropped: Vec<u64>,
     /// The members that are not to be called [doubtful](Review::Doubtful), since their files have been sought.
@@ -244,15 +290,15 @@ pub struct Judged {
 }
 
 impl ReviewOrder {
-    /// The baseline's blobs, which it reads before the batches. They are in the worker's store.
-    pub fn baseline_blobs(&self) -> &[BasePart] {
-        match &self.baseline {
-            Some(Baseline::Version(.., summary)) => summary.as_slice(),
-            Some(Baseline::Wider(_, blobs)) => blobs,
-            Some(Baseline::Empty | Baseline::Output(..) | Baseline::Remembered { .. }) | None => {
-                &[]
-            }
-        }
+    /// The baselines' blobs, which it reads before the batches. They are in the worker's store.
+    pub fn baseline_blobs(&self) -> Vec<BasePart> {
+        self.baselines.iter().flat_map(Baseline::blobs).copied().collect()
+    }
+
+    /// Every member that it reads.
+    pub fn members_read(&self) -> Members {
+        let of_baselines = self.baselines.iter().filter_map(Baseline::members);
+        of_baselines.fold(self.members.union(&self.earlier), |all, members| all.union(members))
     }
 }
 

@@ -403,6 +403,7 @@ impl MetaState {
         let paths = edit.edit.remove.iter().flat_map(|file| tails(file));
         dropped.extend(paths.map(name_hash));
         dropped.drain(..dropped.len().saturating_sub(MAX_REMEMBERED_DROPS));
+        self.remember_dropped_labels(name);
         self.change_persons(name, |persons, entry, numbering| {
             let removed = entry.latest_edit().map_or(&[][..], |(removed, _)| removed);
             let removed = removed.iter().map(|(_, file)| file.name.as_str());

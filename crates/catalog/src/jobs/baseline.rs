@@ -90,37 +90,53 @@ impl MetaState {
         })
     }
 
-    /// What an unfinished job's changes are counted from, if it tells them, and a warning if that is not
-    /// the job that its user expects. `members` and `keys` are those of its files.
-    pub fn baseline(
+    /// Every cohort that the reader of an unfinished job's changes may have, first the one that they count from. Also a
+    /// warning if that is not the job that its user expects. `members` and `keys` are those of its files.
+    pub fn baselines(
         &self,
         job: JobId,
         spec: &JobSpec,
         members: &Members,
-        keys: impl FnOnce() -> FileKeys,
-    ) -> Result<(Option<Baseline>, Option<String>), Refusal> {
-        let (since, amended) = match spec.changes {
-            None => return Ok((None, None)),
-            Some(Since::Start) => return Ok((Some(Baseline::Empty), None)),
-            Some(Since::Job(earlier)) => self.check_since(spec).map(|()| (Some(earlier), None))?,
+        keys: impl Fn() -> FileKeys,
+    ) -> Result<(Vec<Baseline>, Option<String>), Refusal> {
+        let (since, others) = match spec.changes {
+            None => return Ok((Vec::new(), None)),
+            Some(Since::Start) => return Ok((vec![Baseline::Empty], None)),
+            Some(Since::Job(earlier)) => {
+                self.check_since(spec).map(|()| (Some(earlier), vec![]))?
+            }
             Some(Since::LastDelivered) => self.default_since(job, spec, members)?,
         };
-        let Some(earlier) = since else {
-            return Ok((Some(Baseline::Empty), self.passed_over(job, spec)));
-        };
         let lineage = |job| self.jobs.get(&job).map(|record| record.lineage);
-        let unlike = (lineage(earlier) != lineage(job)).then(|| {
-            let had = self.had_other_options(earlier);
-            format!("{had}, so the cells of unchanged samples may differ from its own too")
-        });
-        let baseline = match self.known_of(earlier, spec) {
-            None => self.remembered_baseline(earlier, job, members)?,
+        let warning = match since {
+            None => self.passed_over(job, spec),
+            Some(earlier) => (lineage(earlier) != lineage(job)).then(|| {
+                let had = self.had_other_options(earlier);
+                format!("{had}, so the cells of unchanged samples may differ from its own too")
+            }),
+        };
+        let mut baselines = Vec::from_iter(since.is_none().then_some(Baseline::Empty));
+        for earlier in since.into_iter().chain(others) {
+            baselines.push(self.baseline(earlier, job, spec, members, &keys)?);
+        }
+        Ok((baselines, warning))
+    }
+
+    fn baseline(
+        &self,
+        earlier: JobId,
+        job: JobId,
+        spec: &JobSpec,
+        members: &Members,
+        keys: impl Fn() -> FileKeys,
+    ) -> Result<Baseline, Refusal> {
+        Ok(match self.known_of(earlier, spec) {
+            None => self.remembered_baseline(earlier, job, members, &Members::default())?,
             Some(Known::Version(version)) => {
                 let remarks = cohort_of(spec).map(|cohort| hash_of(&cohort.remarks));
                 let summary =
                     version.summaries.first().filter(|_| remarks != Some(version.remarks));
-                let members = amended.unwrap_or_else(|| version.members.clone());
-                Baseline::Version(earlier, members, summary.copied())
+                Baseline::Version(earlier, version.members.clone(), summary.copied())
             }
             Some(Known::Wider(blobs)) => Baseline::Wider(earlier, blobs),
             Some(Known::Provenance(provenance)) => {
@@ -142,8 +158,7 @@ impl MetaState {
                 let remarks = provenance.remarks.clone().ok_or_else(|| unknown_remarks(earlier))?;
                 Baseline::Output(earlier, digests.into(), remarks)
             }
-        };
-        Ok((Some(baseline), unlike))
+        })
     }
 
     /// The keys that a job's uploads had, if they were adopted at first.

@@ -4,20 +4,17 @@
 //! from the last changes that she has had with the same options. A job takes the place of earlier changes only if it
 //! hides nothing that has happened since: a whole output may, and so may changes `--since` an older job.
 //!
-//! She may also have something later: changes whose delivery began and was never confirmed, changes with other
-//! options, or a whole output. A night may *pass over* such a job only if it undoes nothing of it. Its changes are then
-//! right whether or not she has applied that one. If it does undo an unconfirmed delivery or an aside, it lists those labels too.
-//! Where it cannot, the night is refused, or the late delivery is.
+//! The user may also have something later: changes whose delivery began and was never confirmed, changes with other
+//! options, or a whole output. A night lists every label that differs from any of those too, so its changes are right
+//! in each case. It needs to know nothing of one that it provably undoes nothing of. A delivery that begins only after a
+//! later night has passed over it, and may have undone it, is refused.
 
-use crate::cohort::{MemberKey, Store, StoreId, cohort_of};
-use crate::persons::Columns;
+use super::remembered::DeliveredVersion;
+use crate::cohort::{MemberKey, Store, cohort_of};
 use crate::{JobRecord, MetaState, hash_of};
 use rustc_hash::FxHashSet;
 use serde::{Deserialize, Serialize};
-use sluice_protocol::{
-    Baseline, ContentHash, Fact, Input, JobId, JobSpec, MemberId, Members, NamedBy, Refusal,
-    Remarks, Since,
-};
+use sluice_protocol::{ContentHash, Fact, Input, JobId, JobSpec, Members, NamedBy, Refusal, Since};
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
@@ -25,23 +22,13 @@ use std::sync::Arc;
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Handover {
     /// A hash of the job's remarks, if they are known.
-    remarks: Option<ContentHash>,
+    pub(super) remarks: Option<ContentHash>,
     /// Whether its user has begun to have its changes delivered.
     pub has_begun: bool,
     /// Whether it was told to count from before her last changes, and may undo some of those unseen.
     is_aside: bool,
     /// Only the job that the next changes count from has this, and the later ones that its user may have.
-    version: Option<Arc<DeliveredVersion>>,
-}
-
-/// Enough of a version to tell the changes since, once its output is removed. It keeps nobody from being erased.
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-struct DeliveredVersion {
-    store: StoreId,
-    members: Members,
-    remarks: Option<Arc<Remarks>>,
-    /// The files and the labels of the members that withdrawals have taken since.
-    former: BTreeMap<MemberId, (MemberKey, Vec<String>)>,
+    pub(super) version: Option<Arc<DeliveredVersion>>,
 }
 
 impl JobRecord {
@@ -58,17 +45,17 @@ impl JobRecord {
         self.is_delivered && !self.handover.is_aside
     }
 
-    fn names(&self) -> NamedBy {
+    pub(super) fn names(&self) -> NamedBy {
         self.spec.program.labels.names
     }
 
     /// Whether the two give any one file the same labels.
-    fn names_like(&self, other: &JobRecord) -> bool {
+    pub(super) fn names_like(&self, other: &JobRecord) -> bool {
         self.names() == other.names() && self.names() != NamedBy::Unrecorded
     }
 
     /// Whether no label differs between the two.
-    fn has_cohort_of(&self, other: &JobRecord) -> bool {
+    pub(super) fn has_cohort_of(&self, other: &JobRecord) -> bool {
         self.names_like(other)
             && self.fingerprint.datasets.first() == other.fingerprint.datasets.first()
             && self.handover.remarks == other.handover.remarks
@@ -80,7 +67,8 @@ fn files_of(store: &Store, members: &Members) -> FxHashSet<MemberKey> {
     files.filter(|(member, _)| members.contains(*member)).map(|(_, key)| *key).collect()
 }
 
-const START_AGAIN: &str = "or give --since none, and replace what you have by its samples";
+pub(super) const START_AGAIN: &str =
+    "or give --since none, and replace what you have by its samples";
 
 impl MetaState {
     pub(crate) fn new_handover(&self, spec: &JobSpec) -> Handover {
@@ -113,6 +101,20 @@ impl MetaState {
         delivered.max_by_key(|(_, record)| record.tells_changes()).map(|(job, _)| *job)
     }
 
+    /// The `--since` that a user has last given with these options. It holds until such changes are known to have arrived.
+    fn last_choice(&self, user: &str, lineage: Option<ContentHash>, night: JobId) -> Option<Since> {
+        let earlier = self.jobs.range(..night).rev().map(|(_, record)| record);
+        let own = earlier.filter(|record| record.lineage == lineage && record.spec.user == user);
+        let mut choices = own.filter_map(|record| record.spec.changes);
+        // The right to read a colleague's job may have ended since.
+        let choice = choices.find(|since| *since != Since::LastDelivered);
+        choice.filter(|since| !matches!(since, Since::Job(named) if !self.is_job_of(user, *named)))
+    }
+
+    fn is_job_of(&self, user: &str, job: JobId) -> bool {
+        self.jobs.get(&job).is_some_and(|record| record.spec.user == user)
+    }
+
     /// The job from which those changes count. If a whole output has another cohort than the changes with other
     /// options before it, they count from those.
     fn start_of(
@@ -121,7 +123,10 @@ impl MetaState {
         lineage: Option<ContentHash>,
         night: JobId,
     ) -> Option<JobId> {
-        let last = self.last_delivered(user, lineage, night)?;
+        let Some(last) = self.last_delivered(user, lineage, night) else {
+            let Since::Job(named) = self.last_choice(user, lineage, night)? else { return None };
+            return Some(named);
+        };
         let (mut start, own) = (last, &self.jobs[&last]);
         let earlier = self.nights(user, dataset).rev().take_while(|_| !own.tells_changes());
         for (job, record) in earlier.filter(|(job, record)| *job < night && record.may_be_applied())
@@ -153,7 +158,10 @@ impl MetaState {
                 );
             }
         }
-        last.into_values()
+        let is_in_doubt =
+            |record: &JobRecord| record.handover.version.is_some() && !record.is_delivered;
+        let in_doubt = self.jobs.iter().filter(move |(_, record)| is_in_doubt(record));
+        last.into_values().chain(in_doubt.map(|(job, _)| *job))
     }
 
     /// Refuses a night that would start from nothing unasked, though its user has had changes, or whose user
@@ -172,16 +180,15 @@ impl MetaState {
                  or a rollback; give --since a job whose samples you have, {START_AGAIN}"
             )));
         }
-        if self.last_delivered(&spec.user, self.lineage(spec), job).is_some() {
+        let lineage = self.lineage(spec);
+        if self.last_delivered(&spec.user, lineage, job).is_some()
+            || self.last_choice(&spec.user, lineage, job).is_some()
+        {
             return Ok(());
         }
         let mut earlier = self.nights(&spec.user, name).filter(|(other, _)| *other < job);
         match earlier.rfind(|(_, record)| record.is_delivered && record.tells_changes()) {
             None => Ok(()),
-            Some((last, record)) if record.handover.is_aside => Err(Refusal::invalid(format!(
-                "your last changes, those of job {last}, went back behind some that were for other \
-                 options, and may hide a change; give --since a job whose samples you have, {START_AGAIN}"
-            ))),
             Some((last, _)) => Err(Refusal::invalid(format!(
                 "your last changes, those of job {last}, were for other options or an earlier \
                  data:{name}; give --since {last} to carry on from them, {START_AGAIN}"
@@ -193,16 +200,16 @@ impl MetaState {
         !self.jobs.get(&job).is_some_and(JobRecord::is_committed)
     }
 
-    /// The job that [`Since::LastDelivered`] means for an unfinished one, unless that has none. The night may
-    /// also have to count from other members than that job's.
+    /// The job that [`Since::LastDelivered`] means for an unfinished one, unless that has none, and the later
+    /// ones that its user may have and that it may undo.
     pub(crate) fn default_since(
         &self,
         job: JobId,
         spec: &JobSpec,
         members: &Members,
-    ) -> Result<(Option<JobId>, Option<Members>), Refusal> {
+    ) -> Result<(Option<JobId>, Vec<JobId>), Refusal> {
         self.check_start(spec, job)?;
-        let [Input::Dataset(name)] = &spec.inputs[..] else { return Ok((None, None)) };
+        let [Input::Dataset(name)] = &spec.inputs[..] else { return Ok((None, Vec::new())) };
         let lineage = self.lineage(spec);
         let since = self.start_of((&spec.user, name), lineage, job);
         // Her first changes may follow the last whole output with any options.
@@ -220,26 +227,8 @@ impl MetaState {
             .nights(&spec.user, name)
             .rev()
             .filter(|(other, record)| since < Some(*other) && *other < job && may_have(record));
-        let mut amended = None;
-        for (other, _) in
-            between.filter(|(other, _)| !self.is_harmless(since, *other, job, members))
-        {
-            amended = since.and_then(|since| self.amend([since, other, job], amended, members));
-            if amended.is_none() {
-                // To count from before her last changes would make an aside, and the next night would ask again.
-                let last = self.nights(&spec.user, name).rfind(|(later, record)| {
-                    *later < job && record.is_settled() && record.tells_changes()
-                });
-                let last = last.map_or(other, |(last, _)| last.max(other));
-                return Err(Refusal::invalid(format!(
-                    "it is not known whether you have applied the output of job {other}, and some of \
-                     its changes may have been undone since; give --since {last} if you have applied \
-                     job {last}, or else the last job that you have applied, such as --since {}",
-                    since.map_or("none".into(), |job| job.to_string())
-                )));
-            }
-        }
-        Ok((since, amended))
+        let undone = between.filter(|(other, _)| !self.is_harmless(since, *other, job, members));
+        Ok((since, undone.map(|(other, _)| other).collect()))
     }
 
     /// As [`MetaState::may_pass_over`], for a night whose members are known.
@@ -315,31 +304,6 @@ impl MetaState {
             let version = self.jobs.get(&job)?.handover.version.as_ref()?;
             Some((self.stores.get(&version.store)?, &version.members))
         })
-    }
-
-    /// Members to count from in the place of the first job's, so that a night with the members `now` also lists the
-    /// labels in which it undoes an unconfirmed delivery or an aside. They may have been amended `so_far` for another.
-    fn amend(&self, jobs: [JobId; 3], so_far: Option<Members>, now: &Members) -> Option<Members> {
-        let [first, middle, last] = jobs.map(|job| &self.jobs[&job]);
-        let ((store, old), (same, version)) =
-            (self.version_of(jobs[0])?, self.version_of(jobs[1])?);
-        let (gained, lost) =
-            (now.difference(&version.members), old.members.difference(&version.members));
-        // A file that is back as another member may have its old labels again, or any others.
-        let gained_files = files_of(store, &gained);
-        // One that was only read again is not undone, and is still new to whoever lacks that delivery.
-        let undone = version.members.difference(now).difference(&old.members);
-        let files = store.batches_of(&undone).flat_map(|batch| batch.files());
-        let read_again =
-            files.filter(|(member, key)| undone.contains(*member) && gained_files.contains(key));
-        let read_again =
-            Members::from_iter(BTreeSet::from_iter(read_again.map(|(member, _)| member)));
-        let is_plain = files_of(store, &lost.difference(now)).is_disjoint(&gained_files)
-            && (read_again.is_empty() || middle.names_like(last))
-            && [first, last].iter().any(|end| end.handover.remarks == middle.handover.remarks);
-        let members = so_far.as_ref().unwrap_or(&old.members).difference(&gained);
-        (is_plain && !middle.is_settled() && store.id == same.id && store.is_made_by(&last.spec))
-            .then(|| members.union(&undone.difference(&read_again)))
     }
 
     /// Refuses to begin or to repeat the first delivery of changes that a later night has passed over, and may undo.
@@ -436,54 +400,6 @@ impl MetaState {
         members.difference(store.held()).is_empty().then(|| files_of(store, members))
     }
 
-    /// What the changes of an unfinished job with these members count from, if the earlier one's output is gone.
-    pub(crate) fn remembered_baseline(
-        &self,
-        earlier: JobId,
-        job: JobId,
-        now_members: &Members,
-    ) -> Result<Baseline, Refusal> {
-        let found = || {
-            let (then, now) = (self.jobs.get(&earlier)?, self.jobs.get(&job)?);
-            if then.has_cohort_of(now) {
-                return Some(Baseline::Version(earlier, now_members.clone(), None));
-            }
-            let version = then.handover.version.as_ref()?;
-            let store = self.store_for(&now.spec).filter(|store| store.id == version.store)?;
-            // A night that was accepted before the withdrawal still has her member.
-            let erased =
-                Members::from_iter(version.former.keys().copied()).difference(store.held());
-            let members = version.members.difference(&erased);
-            let remarks = match then.handover.remarks == now.handover.remarks {
-                true => None,
-                false => Some(version.remarks.clone()?),
-            };
-            let files = store.batches().iter().flat_map(|batch| batch.files());
-            // Another sheet may give the same names to other read groups.
-            let may_be_back = !erased.is_empty() && then.names_like(now);
-            let present = files.filter(|(member, _)| may_be_back && now_members.contains(*member));
-            let present = BTreeMap::from_iter(present.map(|(member, key)| (key, member)));
-            let former = version.former.iter().filter(|(member, _)| erased.contains(**member));
-            let former = former
-                .map(|(_, (key, labels))| (labels.clone(), present.get(key).copied()))
-                .collect();
-            let is_whole = members.difference(store.held()).is_empty();
-            is_whole.then_some(Baseline::Remembered { job: earlier, members, former, remarks })
-        };
-        found().ok_or_else(|| {
-            Refusal::invalid(format!(
-                "the samples of job {earlier}, which was delivered last, are no longer known, so \
-                 nothing tells who has left since; give --since a job whose samples you have and \
-                 whose output is kept, {START_AGAIN}"
-            ))
-        })
-    }
-
-    /// Whether this job's samples may be known without its output.
-    pub(crate) fn remembers_version(&self, job: JobId) -> bool {
-        self.jobs.get(&job).is_some_and(|record| record.handover.version.is_some())
-    }
-
     pub(crate) fn begin_handover(&mut self, job: JobId) {
         let record = self.jobs.get(&job).filter(|record| !record.handover.has_begun);
         let fact = record.and_then(|record| {
@@ -518,60 +434,6 @@ impl MetaState {
                 Some(*other) < last && record.lineage == lineage && record.spec.user == spec.user;
             let kept = &mut record.handover.version;
             kept.take_if(|kept| is_replaced || !self.stores.contains_key(&kept.store));
-        }
-    }
-
-    /// Keeps enough of a job's version to tell the changes since.
-    pub fn remember_version(&mut self, job: JobId) {
-        let Some((store, version)) = self.version_of(job) else { return };
-        let remarks = cohort_of(&store.spec).map(|cohort| cohort.remarks.clone());
-        let version = Arc::new(DeliveredVersion {
-            store: store.id,
-            members: version.members.clone(),
-            remarks: remarks.filter(|remarks| hash_of(remarks) == version.remarks),
-            former: BTreeMap::new(),
-        });
-        if let Some(record) = self.jobs.get_mut(&job)
-            && !record.spec.program.labels.is_subset
-        {
-            record.handover.version.get_or_insert(version);
-        }
-    }
-
-    /// Keeps the labels of the files that a withdrawal takes from a data set, until the next changes are delivered.
-    /// Those that were `read` from an output hold for every version with the same member.
-    pub(crate) fn remember_former_labels(
-        &mut self,
-        name: &str,
-        files: &BTreeSet<String>,
-        read: &BTreeMap<JobId, BTreeMap<MemberId, Vec<String>>>,
-    ) {
-        let Some(entry) = self.datasets.get(name) else { return };
-        let files = entry.files_named(files).into_values();
-        let files =
-            BTreeMap::from_iter(files.filter_map(|file| Some((MemberKey::of(file)?, file))));
-        let mut known = BTreeMap::new();
-        for (job, members) in read {
-            let Some((store, _)) = self.version_of(*job) else { continue };
-            known.extend(members.iter().map(|(member, labels)| ((store.id, *member), labels)));
-        }
-        for record in self.jobs.values_mut() {
-            let columns = match record.names() {
-                NamedBy::Files => Some(Columns::Declared),
-                _ => record.reads.has_recorded_names.then_some(Columns::Recorded),
-            };
-            let Some(version) = &mut record.handover.version else { continue };
-            let store = self.stores.get(&version.store);
-            let store = store.filter(|store| store.is_attached() && store.dataset == name);
-            let batches = store.into_iter().flat_map(|store| store.batches());
-            for (member, key) in batches.flat_map(|batch| batch.files()) {
-                let file = files.get(key).filter(|_| version.members.contains(member));
-                let Some(file) = file else { continue };
-                let labels = known.get(&(version.store, member)).map(|labels| labels.to_vec());
-                if let Some(labels) = labels.or_else(|| entry.persons().columns(file, columns?)) {
-                    Arc::make_mut(version).former.entry(member).or_insert((*key, labels));
-                }
-            }
         }
     }
 }

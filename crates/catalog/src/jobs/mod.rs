@@ -5,5 +5,6 @@ pub mod bases;
 pub mod checkpoint;
 pub(crate) mod deliveries;
 pub(crate) mod profiles;
+mod remembered;
 pub(crate) mod rereads;
 pub(crate) mod topics;

@@ -33,12 +33,27 @@ impl Persons {
 
     /// The columns that a file gives a job now, if their names are known.
     pub fn columns(&self, file: &DataFile, columns: Columns) -> Option<Vec<String>> {
+        self.columns_with(file, columns, Presence::Certain)
+    }
+
+    /// Those that it may give as well. Only its reads would show.
+    pub fn presumed_columns(&self, file: &DataFile, columns: Columns) -> Option<Vec<String>> {
+        self.columns_with(file, columns, Presence::Presumed)
+    }
+
+    fn columns_with(
+        &self,
+        file: &DataFile,
+        columns: Columns,
+        reads: Presence,
+    ) -> Option<Vec<String>> {
         let record = self.record(self.place_of(file)?);
         let name = |lane: &Lane| match columns {
             Columns::Declared => self.spelling(lane.declared?, file),
             Columns::Recorded => self.spelling(lane.holder?, file),
         };
-        let counted = record.certain().filter(|lane| !self.is_withheld(lane));
+        let counted =
+            record.lanes.iter().filter(|lane| lane.reads == reads && !self.is_withheld(lane));
         let names: Option<BTreeSet<_>> = counted.map(name).collect();
         names.map(Vec::from_iter)
     }

@@ -125,7 +125,7 @@ impl Goal {
             Work::Carve(order) => step.blobs_of(meta, &order.members, range),
             Work::Version(version) if range == LEDGER => {
                 let batches = step.blobs_of(meta, &version.all_members(), range);
-                [&batches, version.order.baseline_blobs()].concat()
+                [batches, version.order.baseline_blobs()].concat()
             }
             Work::Version(version) => {
                 let mut blobs = step.blobs_of(meta, &version.summed_members(), range);
@@ -308,11 +308,11 @@ impl NewSummaries {
 
     /// Whether its changes may name a label that has been withdrawn since their baseline.
     pub fn names_withdrawn(&self) -> bool {
-        match &self.order.baseline {
-            Some(Baseline::Version(_, had, _)) => !had.difference(&self.order.members).is_empty(),
-            Some(Baseline::Empty) | None => false,
-            Some(_) => true,
-        }
+        self.order.baselines.iter().any(|baseline| match baseline {
+            Baseline::Version(_, had, _) => !had.difference(&self.order.members).is_empty(),
+            Baseline::Empty => false,
+            _ => true,
+        })
     }
 
     /// All that the version has, once it is reviewed.
@@ -328,13 +328,7 @@ impl NewSummaries {
 
     /// Every member that any of its tasks may read.
     pub fn all_members(&self) -> Members {
-        let all = self.summed_members();
-        match &self.order.baseline {
-            Some(Baseline::Version(_, members, _) | Baseline::Remembered { members, .. }) => {
-                all.union(members)
-            }
-            _ => all,
-        }
+        self.order.members_read()
     }
 
     /// The layers that will lie under its summaries.

@@ -159,7 +159,7 @@ impl LocalStore {
         let order = ReviewOrder {
             members: members.clone(),
             earlier: were,
-            baseline,
+            baselines: Vec::from_iter(baseline),
             dropped: vec![],
             excused: Members::default(),
             judged: earlier.map(|earlier| earlier.findings.judged.clone()).unwrap_or_default(),

@@ -22,6 +22,7 @@
 mod append;
 mod batch;
 mod carve;
+pub mod changes;
 mod judgement;
 mod ledger;
 mod ledger_index;
@@ -107,6 +108,11 @@ pub trait Summarizes: Sync {
     /// Stands for the options that decide a file's labels. While it stays the same, the members are not
     /// put to [`Summarizes::fit`] again.
     fn labelling_key(&self) -> ContentHash;
+
+    /// Whether all files give one label, whoever's reads they have.
+    fn pools(&self) -> bool {
+        false
+    }
 
     /// The [`CohortSpec::remarks`].
     fn remarks(&self) -> Remarks;

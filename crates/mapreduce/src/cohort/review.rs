@@ -4,14 +4,16 @@
 //! This is the only task of a night that lists every member. Of the old ones it needs only the labels and [the index](super::ledger_index).
 
 use super::batch::{Batches, StoredMember, subset_of};
+use super::changes::{Digests, ReaderChanges, add_file};
 use super::judgement::{judge_cautions, judge_members};
 use super::ledger_index::{LedgerIndex, MissingIndexes};
+use super::trailer::Section;
 use super::version::write_summary;
 use super::{Changes, Members, Subset, Update, Version, malformed, summarizer};
 use crate::tasks::catching_panics;
 use crate::{Job, PartBytes, PartitionContext, Result};
-use rustc_hash::{FxBuildHasher, FxHashMap};
-use sluice_protocol::{Baseline, Findings, Review, ReviewOrder};
+use rustc_hash::{FxBuildHasher, FxHashMap, FxHashSet};
+use sluice_protocol::{Baseline, Findings, FormerMember, Review, ReviewOrder};
 use std::collections::BTreeSet;
 use std::io::Write;
 use std::ops::ControlFlow;
@@ -36,9 +38,8 @@ pub fn review(
             ControlFlow::Break(misfits) => return Ok(misfits),
         };
 
-        let baseline = Version::open(before_batches.as_part())?;
-        let mut census = Census::take(&batches, order, baseline.as_ref())?;
-        census.compare_remarks(job, baseline.as_ref())?;
+        let census = Census::take(&batches, order)?;
+        let changes = census.changes(job, before_batches)?;
         let (cautions, chosen) = (job.cautions(), summarizer(job)?.chosen());
         let mut listed = BTreeSet::new();
         if !cautions.rosters.is_empty() {
@@ -49,10 +50,11 @@ pub fn review(
         let mut findings = Findings {
             chosen: None,
             touched: census.touched(),
-            fresh: order
-                .baseline
-                .as_ref()
-                .map(|_| census.subset(census.present(), Label::is_fresh)),
+            fresh: changes.as_ref().map(|changes| {
+                let fresh = changes.added.iter().chain(&changes.changed).map(String::as_str);
+                let fresh = FxHashSet::from_iter(fresh);
+                subset_of(census.present(), |name| fresh.contains(name))
+            }),
             labels: census.present_labels().count() as u64,
             settled_labels: census.present_labels().filter(is_settled).count() as u64,
             counters: index.counters(&order.members)?.0,
@@ -66,7 +68,7 @@ pub fn review(
             findings.chosen.clone().unwrap_or_else(|| order.members.clone().into());
         let (schema, fresh) = (summarizer(job)?.schema(), findings.fresh.as_ref());
         let update = Update::without_records(schema, &members, fresh);
-        write_summary(job, partition, &update, &except, census.changes(), out)?;
+        write_summary(job, partition, &update, &except, changes, out)?;
         Ok(Review::Sound(Box::new(findings)))
     })
 }
@@ -91,30 +93,16 @@ fn narrow(
     })
 }
 
-/// How one label stands in the new version, the earlier one and the baseline.
+/// How one label stands in the new version and the earlier one.
 #[derive(Default)]
 struct Label {
-    /// How many members of the new version have her.
+    /// How many members of the new version have it.
     files: u32,
     /// Whether those are others than in the earlier version.
     is_touched: bool,
-    digest: u64,
-    digest_in_baseline: Option<u64>,
-    has_new_remark: bool,
 }
 
-impl Label {
-    fn add_to_baseline(&mut self, identity: u64) {
-        let digest = self.digest_in_baseline.get_or_insert(0);
-        *digest = digest.wrapping_add(identity);
-    }
-
-    fn is_fresh(&self) -> bool {
-        self.digest_in_baseline != Some(self.digest) || self.has_new_remark
-    }
-}
-
-/// All members and labels of those three.
+/// All members of those two and of the baselines, and their labels.
 struct Census<'a> {
     order: &'a ReviewOrder,
     members: Vec<StoredMember<'a>>,
@@ -122,77 +110,19 @@ struct Census<'a> {
 }
 
 impl<'a> Census<'a> {
-    fn take(
-        batches: &'a Batches<'_>,
-        order: &'a ReviewOrder,
-        stored_baseline: Option<&'a Version<'_>>,
-    ) -> Result<Census<'a>> {
+    fn take(batches: &'a Batches<'_>, order: &'a ReviewOrder) -> Result<Census<'a>> {
         let mut labels =
             FxHashMap::<_, Label>::with_capacity_and_hasher(order.members.len(), FxBuildHasher);
-        let mut baseline = &Members::default();
-        match &order.baseline {
-            None | Some(Baseline::Empty) => {}
-            Some(Baseline::Version(_, members, _)) => baseline = members,
-            Some(Baseline::Remembered { members, .. }) => baseline = members,
-            Some(Baseline::Wider(..)) => {
-                for member in stored_baseline.ok_or_else(malformed)?.stored_members()? {
-                    for name in member.labels {
-                        labels.entry(name).or_default().add_to_baseline(member.identity);
-                    }
-                }
-            }
-            Some(Baseline::Output(_, digests, _)) => {
-                for (name, digest) in digests.iter() {
-                    labels.entry(name.as_str()).or_default().digest_in_baseline = Some(*digest);
-                }
-            }
-        }
-        let members = batches.members(&order.members.union(&order.earlier).union(baseline))?;
-        for StoredMember { id, identity, labels: names } in &members {
+        let members = batches.members(&order.members_read())?;
+        for StoredMember { id, labels: names, .. } in &members {
             let is_present = order.members.contains(*id);
             for name in names {
-                let label = labels.entry(name).or_default();
+                let label = labels.entry(*name).or_default();
                 label.is_touched |= is_present != order.earlier.contains(*id);
-                if is_present {
-                    label.files += 1;
-                    label.digest = label.digest.wrapping_add(*identity);
-                }
-                if baseline.contains(*id) {
-                    label.add_to_baseline(*identity);
-                }
-            }
-        }
-        if let Some(Baseline::Remembered { former, .. }) = &order.baseline {
-            for (names, again) in former {
-                let again = again.and_then(|id| members.iter().find(|member| member.id == id));
-                let same = again.filter(|member| {
-                    member.labels.len() == names.len()
-                        && names.iter().all(|name| member.labels.contains(&name.as_str()))
-                });
-                // Any number will do for a file that is gone, so long as it changes her digest.
-                let identity = same.map_or(1, |member| member.identity);
-                names.iter().for_each(|name| {
-                    labels.entry(name.as_str()).or_default().add_to_baseline(identity)
-                });
+                label.files += u32::from(is_present);
             }
         }
         Ok(Census { order, members, labels })
-    }
-
-    fn compare_remarks(&mut self, job: &dyn Job, baseline: Option<&Version<'_>>) -> Result<()> {
-        let job = summarizer(job)?;
-        let earlier = match &self.order.baseline {
-            Some(Baseline::Output(.., remarks)) => &**remarks,
-            Some(Baseline::Remembered { remarks: Some(remarks), .. }) => &**remarks,
-            Some(Baseline::Remembered { remarks: None, .. }) => return Ok(()),
-            Some(Baseline::Version(.., Some(_)) | Baseline::Wider(..)) => {
-                &job.remarks_in(baseline.ok_or_else(malformed)?.summary())?
-            }
-            Some(Baseline::Version(.., None) | Baseline::Empty) | None => return Ok(()),
-        };
-        let differs = earlier.differences(&job.remarks());
-        self.labels.iter_mut().for_each(|(name, label)| label.has_new_remark = differs(name));
-        Ok(())
     }
 
     /// The members of the new version.
@@ -223,26 +153,83 @@ impl<'a> Census<'a> {
         }
     }
 
-    fn changes(&self) -> Option<Changes> {
-        let since = match self.order.baseline.as_ref()? {
-            Baseline::Empty => None,
-            Baseline::Remembered { job, .. } => Some(*job),
-            Baseline::Version(job, ..) | Baseline::Output(job, ..) | Baseline::Wider(job, _) => {
-                Some(*job)
-            }
-        };
-        let mut changes = Changes { since, ..Changes::default() };
-        for (name, label) in &self.labels {
-            match (label.files, label.digest_in_baseline) {
-                (0, Some(_)) => changes.withdrawn.push(name.to_string()),
-                (1.., None) => changes.added.push(name.to_string()),
-                (1.., Some(_)) if label.is_fresh() => changes.changed.push(name.to_string()),
-                _ => {}
-            }
+    /// The changes for a reader who may have any of the baselines, whose `blobs` these are.
+    fn changes(&self, job: &dyn Job, blobs: &mut Section<'_>) -> Result<Option<Changes>> {
+        let Some(first) = self.order.baselines.first() else { return Ok(None) };
+        let job = summarizer(job)?;
+        let mut changes = ReaderChanges::new(digests_of(self.present()));
+        for baseline in self.order.baselines.iter().rev() {
+            let own_blobs =
+                blobs.pop_bytes(baseline.blobs().iter().map(|blob| blob.bytes).sum())?;
+            let stored = Version::open(own_blobs.as_part())?;
+            let remarks = match (baseline, &stored) {
+                (Baseline::Output(.., remarks), _) => Some(remarks.clone()),
+                (Baseline::Remembered { remarks, .. }, _) => remarks.clone(),
+                (_, Some(stored)) => Some(job.remarks_in(stored.summary())?.into()),
+                (_, None) if baseline.blobs().is_empty() => None,
+                (_, None) => return Err(malformed()),
+            };
+            let differs = remarks.map(|remarks| remarks.differences(&job.remarks()));
+            // The catalog remembers the names of persons, and not that of their pool.
+            let is_vague = matches!(baseline, Baseline::Remembered { is_vague, former, .. }
+                if *is_vague || job.pools() && !former.is_empty());
+            let is_otherwise =
+                |label: &str| is_vague || differs.as_ref().is_some_and(|differs| differs(label));
+            let had = self.digests_in(baseline, stored.as_ref(), job.pools())?;
+            changes.allow_for(&had, is_otherwise);
         }
-        for names in [&mut changes.added, &mut changes.changed, &mut changes.withdrawn] {
-            names.sort_unstable();
-        }
-        Some(changes)
+        Ok(Some(changes.since(first.job())))
     }
+
+    fn digests_in<'s>(
+        &'s self,
+        baseline: &'s Baseline,
+        stored: Option<&'s Version<'_>>,
+        is_pool: bool,
+    ) -> Result<Digests<'s>> {
+        let of_members = |had: &Members| {
+            digests_of(self.members.iter().filter(|member| had.contains(member.id)))
+        };
+        Ok(match baseline {
+            Baseline::Empty => Digests::default(),
+            Baseline::Version(_, had, _) => of_members(had),
+            Baseline::Wider(..) => digests_of(&stored.ok_or_else(malformed)?.stored_members()?),
+            Baseline::Output(_, digests, _) => {
+                digests.iter().map(|(name, digest)| (name.as_str(), *digest)).collect()
+            }
+            Baseline::Remembered { former, .. } if is_pool && !former.is_empty() => {
+                digests_of(self.present())
+            }
+            Baseline::Remembered { members: had, former, .. } => {
+                let mut digests = of_members(had);
+                let present = FxHashMap::from_iter(self.present().map(|one| (one.id, one)));
+                for former in former {
+                    let again = former.again.and_then(|id| present.get(&id));
+                    match again.filter(|again| has_labels_of(again, former)) {
+                        Some(same) => add_file(&mut digests, &same.labels, same.identity),
+                        None => {
+                            let names = former.labels.iter().chain(&former.presumed);
+                            // Any number will do for a file that is gone, so long as it changes the digest.
+                            add_file(&mut digests, &Vec::from_iter(names.map(String::as_str)), 1)
+                        }
+                    }
+                }
+                digests
+            }
+        })
+    }
+}
+
+fn digests_of<'s, 'a: 's>(members: impl IntoIterator<Item = &'s StoredMember<'a>>) -> Digests<'a> {
+    let mut digests = Digests::default();
+    for member in members {
+        add_file(&mut digests, &member.labels, member.identity);
+    }
+    digests
+}
+
+fn has_labels_of(member: &StoredMember<'_>, former: &FormerMember) -> bool {
+    let possible = || former.labels.iter().chain(&former.presumed);
+    former.labels.iter().all(|name| member.labels.contains(&name.as_str()))
+        && member.labels.iter().all(|label| possible().any(|name| name == label))
 }

@@ -139,6 +139,12 @@ impl<'a> Section<'a> {
         Ok(layers)
     }
 
+    /// Takes so many bytes off its end.
+    pub fn pop_bytes(&mut self, bytes: u64) -> Result<Section<'a>> {
+        self.bytes = self.bytes.checked_sub(bytes).ok_or_else(malformed)?;
+        Ok(Section { file: self.file, start: self.start + self.bytes, bytes })
+    }
+
     pub fn as_part(&self) -> PartBytes<'_> {
         PartBytes { file: self, bytes: self.bytes }
     }

@@ -250,7 +250,7 @@ impl World {
         self.check_confirmed(version.summaries.iter().map(|part| part.blob));
         let (stores, ledger) =
             (&self.checker.stores, &self.checker.parts[&version.summaries[0].blob]);
-        let Some(CohortStep::Review(ReviewOrder { baseline, earlier, .. })) =
+        let Some(CohortStep::Review(ReviewOrder { baselines, earlier, .. })) =
             ledger.cohort.as_ref().map(|task| &task.step)
         else {
             panic!("P1: a version was not reviewed")
@@ -261,22 +261,21 @@ impl World {
             None => totals(stores.files_in(store, version, 0).into_iter()),
         };
         let asks = job.is_some_and(|job| self.quorum.meta.jobs[&job].spec.changes.is_some());
+        let baseline = baselines.first();
         assert_eq!(baseline.is_some(), asks, "only a job that asks for its changes has them");
-        let fresh = baseline.as_ref().map(|baseline| {
-            let before = match baseline {
-                Baseline::Empty => BTreeMap::new(),
-                Baseline::Version(since, ..)
-                | Baseline::Output(since, ..)
-                | Baseline::Remembered { job: since, .. }
-                | Baseline::Wider(since, _) => {
-                    assert!(stores.delivered.contains(since), "job {since} was never delivered");
-                    totals(stores.expected[since].iter())
-                }
-            };
-            job.inspect(|job| self.check_adding_up(*job, before.keys().collect()));
-            BTreeSet::from_iter(
-                now.keys().filter(|label| before.get(*label) != now.get(*label)).cloned(),
-            )
+        let before = Vec::from_iter(baselines.iter().map(|baseline| match baseline.job() {
+            None => BTreeMap::new(),
+            Some(since) => {
+                assert!(stores.delivered.contains(&since), "job {since} was never delivered");
+                totals(stores.expected[&since].iter())
+            }
+        }));
+        let fresh = baseline.map(|_| {
+            let told = before.iter().flat_map(BTreeMap::keys);
+            job.inspect(|job| self.check_adding_up(*job, told.collect()));
+            let differs =
+                |label: &&String| before.iter().any(|had| had.get(*label) != now.get(*label));
+            BTreeSet::from_iter(now.keys().filter(differs).cloned())
         });
         let sum = sum_of(&now);
         for (range, BasePart { blob, .. }) in (0..).zip(&version.summaries) {

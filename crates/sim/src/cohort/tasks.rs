@@ -129,17 +129,22 @@ fn review(records: &Records, order: &ReviewOrder, options: &str) -> Review {
     };
     let both = order.members.union(&order.earlier);
     let touched = digests(&both.difference(&order.members.intersection(&order.earlier)));
-    let fresh = order.baseline.as_ref().map(|baseline| {
-        let before = match baseline {
-            Baseline::Empty => BTreeMap::new(),
-            Baseline::Version(_, members, _) | Baseline::Remembered { members, .. } => {
-                digests(members)
-            }
-            Baseline::Output(_, digests, _) => BTreeMap::clone(digests),
-            Baseline::Wider(..) => unreachable!("no simulated job has a wider store"),
-        };
+    let before = Vec::from_iter(order.baselines.iter().map(|baseline| match baseline {
+        Baseline::Empty => BTreeMap::new(),
+        Baseline::Version(_, members, _) => digests(members),
+        Baseline::Remembered { members, former, .. } => {
+            let again = BTreeSet::from_iter(former.iter().filter_map(|former| former.again));
+            let mut had = digests(&members.union(&again.into_iter().collect()));
+            let gone = former.iter().filter(|former| former.again.is_none());
+            had.extend(gone.flat_map(|former| &former.labels).map(|label| (label.clone(), 1)));
+            had
+        }
+        Baseline::Output(_, digests, _) => BTreeMap::clone(digests),
+        Baseline::Wider(..) => unreachable!("no simulated job has a wider store"),
+    }));
+    let fresh = (!before.is_empty()).then(|| {
         let mut now = digests(&order.members);
-        now.retain(|label, digest| before.get(label) != Some(digest));
+        now.retain(|label, digest| before.iter().any(|had| had.get(label) != Some(digest)));
         subset(&order.members, &now)
     });
     Review::Sound(

@@ -153,7 +153,7 @@ fn an_erasure_does_not_wait_for_a_batch_that_a_lost_history_has_erased() {
 }
 
 #[test]
-fn a_night_does_not_advise_the_removal_of_an_output_that_is_removed() {
+fn a_night_tells_its_changes_though_the_last_output_and_the_whole_store_are_lost() {
     let sandbox = with_an_archived_file();
     sandbox.ok("data rm job-1");
     stop_workers(&sandbox);
@@ -163,8 +163,12 @@ fn a_night_does_not_advise_the_removal_of_an_output_that_is_removed() {
     until("the store misses its files", || store(&sandbox).files == 0);
     sandbox.write("sheet", "file,sample\nAda.sam,Ann\nBea.sam,Bea\nCleo.sam,Cleo\n");
     let run = format!("run {VARIANTS} --sample-sheet sheet --deliver changes -o last data:cohort");
-    sandbox.fails(&run, "--since none");
-    sandbox.ok(&format!("{run} --since none"));
+    sandbox.ok(&run);
+    // Under another sheet, nothing shows that the other two are unchanged.
+    assert_eq!(
+        sandbox.shell("xargs < last/changes.tsv"),
+        "#since job-1 sample change Ada withdrawn Ann added Bea changed Cleo changed\n"
+    );
 }
 
 /// Each worker has two disks. The store has one batch, of Ada and her, and no version.

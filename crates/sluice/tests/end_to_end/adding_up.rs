@@ -54,14 +54,80 @@ fn a_withdrawal_is_told_though_every_output_went_with_her() {
 }
 
 #[test]
-fn a_night_that_cannot_tell_who_has_left_starts_from_nothing_only_if_asked() {
+fn a_night_tells_who_was_dropped_though_the_last_output_is_gone() {
     let (sandbox, night) = after_a_night();
     sandbox.ok("data drop cohort one.sam");
     sandbox.ok("data rm job-1");
     until_erased(&sandbox);
-    sandbox.fails(&format!("run {night}"), "no longer known");
-    assert_eq!(changes(&sandbox, &format!("run {night} --since none")), "none S2 added S3 added");
-    assert_eq!(changes(&sandbox, &format!("run {night}")), "job-3");
+    // Only its reads could show that the file gave no column under its own name.
+    assert_eq!(changes(&sandbox, &format!("run {night}")), "job-1 S1 withdrawn one withdrawn");
+    assert_eq!(changes(&sandbox, &format!("run {night}")), "job-2");
+}
+
+#[test]
+fn a_night_that_cannot_tell_who_has_left_starts_from_nothing_only_if_asked() {
+    let sandbox = three_files();
+    sandbox.ok("data put cohort cohort/*.sam");
+    sandbox.ok(&format!("run {VARIANTS} --reuse none -o whole data:cohort"));
+    sandbox.ok("data drop cohort one.sam");
+    sandbox.ok("data rm job-1");
+    let run = format!("run {VARIANTS} --deliver changes data:cohort");
+    sandbox.fails(&run, "no longer known");
+    assert_eq!(changes(&sandbox, &format!("{run} --since none")), "none S2 added S3 added");
+    assert_eq!(changes(&sandbox, &run), "job-3");
+}
+
+#[test]
+fn a_pool_has_changed_if_a_file_was_dropped_and_the_last_output_is_gone() {
+    let sandbox = three_files();
+    sandbox.ok("data put cohort cohort/*.sam");
+    let run = format!("run {VARIANTS} --pooled --deliver changes data:cohort");
+    assert_eq!(changes(&sandbox, &run), "none pooled added");
+    sandbox.ok("data drop cohort one.sam");
+    sandbox.ok("data rm job-1");
+    until_erased(&sandbox);
+    assert_eq!(changes(&sandbox, &run), "job-1 pooled changed");
+}
+
+#[test]
+fn no_night_asks_after_a_killed_client_whatever_becomes_of_its_output() {
+    for is_removed in [false, true] {
+        let sandbox = three_files();
+        sandbox.ok("data put cohort cohort/*.sam");
+        let night = format!("{VARIANTS} --genotypes --sexes sexes --deliver changes data:cohort");
+        let sexes = "S1\tF\nS2\tF\nS3\tM\n";
+        sandbox.write("sexes", sexes);
+        changes(&sandbox, &format!("run {night}"));
+        write_file(&sandbox, "S4", &["S4"]);
+        sandbox.ok("data add cohort cohort/S4.sam");
+        sandbox.write("sexes", "S1\tM\nS2\tF\nS3\tM\nS4\tM\n");
+        sandbox.ok(&format!("run {night}"));
+        sandbox.write("sexes", sexes);
+        begin_a_delivery(&sandbox, 2);
+        sandbox.ok("data drop cohort S4.sam");
+        if is_removed {
+            sandbox.ok("data rm job-2");
+            until_erased(&sandbox);
+        }
+        let told = changes(&sandbox, &format!("run {night}"));
+        assert_eq!(told, "job-1 S1 changed S4 withdrawn");
+        assert_eq!(changes(&sandbox, &format!("run {night}")), "job-3");
+    }
+}
+
+#[test]
+fn the_first_night_with_other_options_keeps_its_start_though_its_client_is_killed() {
+    for (since, told) in
+        [("1", "job-1 S4 withdrawn"), ("none", "none S1 added S2 added S3 added S4 withdrawn")]
+    {
+        let (sandbox, night) = after_a_night();
+        let strict = format!("run {night} --min-mapq 20");
+        sandbox.ok("data add cohort cohort/S4.sam");
+        sandbox.ok(&format!("{strict} --since {since}"));
+        begin_a_delivery(&sandbox, 2);
+        sandbox.ok("data drop cohort S4.sam");
+        assert_eq!(changes(&sandbox, &strict), told);
+    }
 }
 
 #[test]
@@ -73,8 +139,8 @@ fn a_withdrawal_is_not_lost_between_nights_with_other_filters() {
     sandbox.fails(&strict, "give --since 1");
     assert_eq!(changes(&sandbox, &format!("{strict} --since 1")), "job-1 S1 withdrawn S4 added");
     sandbox.ok("data withdraw cohort S4");
-    sandbox.fails(&format!("run {night}"), "give --since 2 if you have");
-    assert_eq!(changes(&sandbox, &format!("run {night} --since 2")), "job-2 S4 withdrawn");
+    let told = changes(&sandbox, &format!("run {night}"));
+    assert_eq!(told, "job-1 S1 withdrawn S4 withdrawn");
 }
 
 #[test]
@@ -153,13 +219,14 @@ fn a_whole_output_stops_no_night_that_undoes_nothing_of_it() {
 }
 
 #[test]
-fn a_night_can_count_from_the_removed_output_that_it_asks_about() {
-    let (sandbox, night) = after_a_night();
-    sandbox.ok("data add cohort cohort/S4.sam");
-    sandbox.ok(&format!("run {VARIANTS} -o whole data:cohort"));
-    sandbox.ok("data withdraw cohort S4 --outputs");
-    sandbox.fails(&format!("run {night}"), "give --since 2 if you have");
-    assert_eq!(changes(&sandbox, &format!("run {night} --since 2")), "job-2 S4 withdrawn");
+fn a_night_allows_for_a_removed_whole_output_and_can_count_from_it() {
+    for (since, told) in [("", "job-1 S4 withdrawn"), ("--since 2", "job-2 S4 withdrawn")] {
+        let (sandbox, night) = after_a_night();
+        sandbox.ok("data add cohort cohort/S4.sam");
+        sandbox.ok(&format!("run {VARIANTS} -o whole data:cohort"));
+        sandbox.ok("data withdraw cohort S4 --outputs");
+        assert_eq!(changes(&sandbox, &format!("run {night} {since}")), told);
+    }
 }
 
 #[test]
@@ -206,8 +273,7 @@ fn first_changes_hide_no_withdrawal_from_whoever_has_a_whole_output_with_other_o
     sandbox.ok(&format!("run {VARIANTS} -o whole data:cohort"));
     sandbox.ok("data withdraw cohort S1");
     let run = format!("run {VARIANTS} --min-alt-reads 2 --deliver changes data:cohort");
-    sandbox.fails(&run, "give --since 1 if you have");
-    assert_eq!(changes(&sandbox, &format!("{run} --since 1")), "job-1 S1 withdrawn");
+    assert_eq!(changes(&sandbox, &run), "none S1 withdrawn S2 added S3 added");
 }
 
 #[test]
@@ -335,18 +401,20 @@ fn nobody_has_changed_for_being_withdrawn_after_the_night_was_accepted() {
 
 #[test]
 fn a_recount_loses_no_sample_of_a_failed_delivery() {
-    let (sandbox, night) = after_a_night();
-    sandbox.ok("data add cohort cohort/S4.sam");
-    sandbox.ok(&format!("run {night}"));
-    begin_a_delivery(&sandbox, 2);
-    sandbox.ok("data drop cohort one.sam");
-    sandbox.write(
-        "sheet",
-        "sample,file,read_group\nS2,two.sam,\nS2,mixed.sam,0\nS3,mixed.sam,1\nS4,S4.sam,\n",
-    );
-    let recount = format!("run {night} --reuse none");
-    sandbox.fails(&format!("{recount} --sample-sheet sheet"), "give --since 2 if you have");
-    assert_eq!(changes(&sandbox, &recount), "job-1 S1 withdrawn S4 added");
+    // The sheet also gives S2 the reads of its file that have no group.
+    for (sheet, more) in [("", ""), ("--sample-sheet sheet", " S2 changed")] {
+        let (sandbox, night) = after_a_night();
+        sandbox.ok("data add cohort cohort/S4.sam");
+        sandbox.ok(&format!("run {night}"));
+        begin_a_delivery(&sandbox, 2);
+        sandbox.ok("data drop cohort one.sam");
+        sandbox.write(
+            "sheet",
+            "sample,file,read_group\nS2,two.sam,\nS2,mixed.sam,0\nS3,mixed.sam,1\nS4,S4.sam,\n",
+        );
+        let recount = format!("run {night} --reuse none {sheet}");
+        assert_eq!(changes(&sandbox, &recount), format!("job-1 S1 withdrawn{more} S4 added"));
+    }
 }
 
 #[test]
@@ -393,20 +461,18 @@ fn an_older_since_with_other_options_swallows_no_withdrawal() {
     sandbox.ok("data withdraw cohort S4");
     let strict = format!("run {night} --min-alt-reads 4");
     assert_eq!(changes(&sandbox, &format!("{strict} --since 1")), "job-1");
-    sandbox.fails(&strict, "may hide a change");
-    assert_eq!(changes(&sandbox, &format!("{strict} --since 2")), "job-2 S4 withdrawn");
+    assert_eq!(changes(&sandbox, &strict), "job-1 S4 withdrawn");
     assert_eq!(changes(&sandbox, &strict), "job-4");
 }
 
 #[test]
-fn a_night_that_asks_names_no_job_from_before_her_last_changes() {
+fn a_night_allows_for_all_changes_with_other_options_since_its_own() {
     let (sandbox, night) = after_a_night();
     let run = format!("run {night}");
     sandbox.ok("data add cohort cohort/S4.sam");
     changes(&sandbox, &format!("{run} --min-alt-reads 4 --since 1"));
     sandbox.ok("data drop cohort S4.sam");
     changes(&sandbox, &format!("{run} --min-alt-reads 5 --since 2"));
-    sandbox.fails(&run, "give --since 3 if you have");
-    assert_eq!(changes(&sandbox, &format!("{run} --since 3")), "job-3");
-    assert_eq!(changes(&sandbox, &run), "job-5");
+    assert_eq!(changes(&sandbox, &run), "job-1 S4 withdrawn");
+    assert_eq!(changes(&sandbox, &run), "job-4");
 }

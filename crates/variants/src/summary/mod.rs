@@ -106,6 +106,10 @@ impl Summarizes for Counting {
         })
     }
 
+    fn pools(&self) -> bool {
+        self.options.pileup.pooled
+    }
+
     fn remarks(&self) -> Remarks {
         sexes(&self.options.style.0)
     }

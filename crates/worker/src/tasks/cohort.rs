@@ -70,7 +70,7 @@ impl Runner<'_> {
     ) -> Result<Part> {
         let earlier = match &step {
             CohortStep::Summarize(SummaryOrder { earlier, .. }) => earlier.as_slice(),
-            CohortStep::Review(order) => order.baseline_blobs(),
+            CohortStep::Review(order) => &order.baseline_blobs(),
             CohortStep::Append(_) | CohortStep::Merge(..) | CohortStep::Carve(_) => &[],
         };
         let (blob, blobs) = (part.blob, [earlier, &batches].concat());

@@ -283,13 +283,15 @@ impl Night {
             if spec.refuses_equal_inputs && (entry.may_have_duplicates() || is_edited) {
                 refuse_equal_files(store, entry.files_for(Some(job)))?;
             }
-            let (baseline, warning) =
-                meta.baseline(job, spec, &coverage.members, || file_keys(cluster, job, spec))?;
+            let (mut baselines, warning) =
+                meta.baselines(job, spec, &coverage.members, || file_keys(cluster, job, spec))?;
             self.so_far.warnings = Vec::from_iter(warning);
             let members = coverage.members;
             let missed = cluster.missed_members(store);
-            let baseline = baseline.map(|it| meta.with_remade_members(it, job, &members, &missed));
-            if let Some(earlier) = steps::lost_baseline(cluster, store, &baseline) {
+            for baseline in &mut baselines {
+                *baseline = meta.with_remade_members(baseline.clone(), job, &members, &missed);
+                let lost = steps::lost_members_of(cluster, store, baseline);
+                let Some(earlier) = baseline.job().filter(|_| !lost.is_empty()) else { continue };
                 if meta.version_of(earlier).is_none() && store.head().is_some() {
                     cluster.propose(StoreChange::DropHead.of(id), None);
                     return Ok(Next::Wait);
@@ -297,18 +299,8 @@ impl Night {
                 if self.await_disks(cluster) {
                     return Ok(Next::Wait);
                 }
-                let remedy = match meta.version_of(earlier) {
-                    Some(_) => format!(
-                        "remove it with `sluice data rm job-{earlier}`, and submit the job again"
-                    ),
-                    None => {
-                        "give --since none, and replace what you have by that job's output".into()
-                    }
-                };
-                return Err(Refusal::failed(format!(
-                    "the output of job {earlier} is lost, and with it the list of its samples; bring \
-                     back a disk that has it, or else {remedy}"
-                )));
+                let unreadable = lost.union(&cluster.lost_members(store));
+                *baseline = meta.remembered_baseline(earlier, job, &members, &unreadable)?;
             }
             match self.rewritten.advance(cluster, job, Some((id, &members))) {
                 Ok(true) => self.rewritten.report_unchecked(cluster, job),
@@ -332,7 +324,7 @@ impl Night {
                 return self.next_step(cluster, running);
             }
             let excused = self.doubted.union(&cluster.meta().stores[&id].to_renew);
-            self.order(id).version(cluster, members, baseline, excused)
+            self.order(id).version(cluster, members, baselines, excused)
         } else if let Some(other) = append_to(running, id) {
             if other.core.goal.is_background() && !other.core.is_over() {
                 return Ok(Next::Displace(other.core.id));

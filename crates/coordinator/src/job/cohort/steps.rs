@@ -79,7 +79,7 @@ impl Order<'_> {
         self,
         cluster: &mut Cluster,
         members: Members,
-        baseline: Option<Baseline>,
+        baselines: Vec<Baseline>,
         excused: Members,
     ) -> RunningJob {
         let (meta, spec) = (cluster.meta(), self.spec);
@@ -108,7 +108,7 @@ impl Order<'_> {
             earlier: earlier.as_ref().map(|version| version.members.clone()).unwrap_or_default(),
             dropped: dropped.collect(),
             members,
-            baseline,
+            baselines,
             excused,
             judged: store.judged().clone(),
         };
@@ -296,24 +296,18 @@ fn is_missed(
     })
 }
 
-/// The job since which a version is to tell its changes, if the list of that job's samples is lost.
-pub(super) fn lost_baseline(
-    cluster: &Cluster,
-    store: &Store,
-    baseline: &Option<Baseline>,
-) -> Option<JobId> {
-    let earlier = match baseline {
-        Some(Baseline::Version(job, members, _) | Baseline::Remembered { job, members, .. }) => {
-            Some((job, store, members))
+/// The members of a baseline whose records in the ledger are lost.
+pub(super) fn lost_members_of(cluster: &Cluster, store: &Store, baseline: &Baseline) -> Members {
+    let stored = match baseline {
+        Baseline::Wider(job, _) => {
+            cluster.meta().version_of(*job).map(|(wider, version)| (wider, &version.members))
         }
-        Some(Baseline::Wider(job, _)) => {
-            cluster.meta().version_of(*job).map(|(wider, version)| (job, wider, &version.members))
-        }
-        Some(Baseline::Empty | Baseline::Output(..)) | None => None,
+        _ => baseline.members().map(|members| (store, members)),
     };
-    let (job, store, members) = earlier?;
-    let mut batches = store.batches_of(members);
-    batches.any(|batch| cluster.is_surely_lost(batch.blobs[LEDGER as usize].blob)).then_some(*job)
+    let Some((store, members)) = stored else { return Members::default() };
+    let batches = store.batches_of(members);
+    let lost = batches.filter(|batch| cluster.is_surely_lost(batch.blobs[LEDGER as usize].blob));
+    lost.fold(Members::default(), |all, batch| all.union(&batch.members)).intersection(members)
 }
 
 /// Whether something that a step was begun with is gone.
@@ -344,10 +338,12 @@ pub(super) fn is_outdated(cluster: &Cluster, step: &Step, job: &RunningJob) -> b
             !store.is_attached()
                 || !version.all_members().difference(store.held()).is_empty()
                 || version.earlier.as_ref().is_some_and(is_gone)
-                || matches!(&version.order.baseline, Some(Baseline::Wider(job, blobs))
-                    if cluster.meta().ledger_of(*job).as_ref() != Some(blobs))
                 || cluster.lost_members(store).intersects(&version.order.members)
-                || lost_baseline(cluster, store, &version.order.baseline).is_some()
+                || version.order.baselines.iter().any(|baseline| {
+                    let is_merged = matches!(baseline, Baseline::Wider(job, blobs)
+                        if cluster.meta().ledger_of(*job).as_ref() != Some(blobs));
+                    is_merged || !lost_members_of(cluster, store, baseline).is_empty()
+                })
         }
     }
 }

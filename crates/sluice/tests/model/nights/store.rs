@@ -96,7 +96,7 @@ impl Source {
     }
 }
 
-/// How each sample differs from one night to another, if she does.
+/// How each sample differs from one night to another, if it does.
 fn changes([before, now]: [&BTreeSet<Source>; 2]) -> Vec<(&str, &'static str)> {
     let mut samples = BTreeMap::<&str, [BTreeSet<&Source>; 2]>::new();
     for (night, sources) in [before, now].into_iter().enumerate() {
@@ -331,11 +331,11 @@ impl Study<'_> {
         self.look_up(&night.kept(), &options, &Vec::from_iter(kept));
         if let Some(texts) = &night.changes {
             self.tally.add("named baselines", since.is_some());
-            let (since, before) = match since {
-                Some(since) => (Some(since), since.sources.clone()),
+            let (since, others) = match since {
+                Some(since) => (Some(since), Vec::new()),
                 None => self.default_start(&night, earlier, question),
             };
-            self.check_changes(texts, &night, (since, &before), &options);
+            self.check_changes(texts, &night, (since, &others), &options);
         }
         night
     }
@@ -380,43 +380,35 @@ impl Study<'_> {
         }
     }
 
-    /// The job since which a night that names none tells its changes, and the files that it counts from. It must ask
-    /// if its changes would not add up, and must not if the kept versions show that they do.
+    /// The job since which a night that names none tells its changes, and the later ones that its user may have. It may
+    /// ask only if its options are new to that user, or if an output that the user may have is removed.
     fn default_start<'n>(
         &self,
         night: &Night,
         earlier: &'n [Night],
         question: Option<String>,
-    ) -> (Option<&'n Night>, BTreeSet<Source>) {
+    ) -> (Option<&'n Night>, Vec<&'n Night>) {
         self.tally.add("nights that had to ask", question.is_some());
         let (mut starts, story) = (starts(night, earlier).into_iter(), &self.story);
         let has_had_changes = earlier.iter().any(|other| other.changes.is_some());
         if let Some(question) = question {
-            let is_known = |night: &Night| night.is_kept && night.is_version;
             let has_cause = |since: Option<&Night>| {
-                let is_plain = |other: &Night| {
-                    since.into_iter().chain([other]).all(is_known)
-                        && !(other.has_sheet || night.has_sheet || undoes(since, other, night))
-                        && other.sources.is_subset(&night.sources)
-                };
                 since.map_or(has_had_changes, |since| !since.is_kept)
-                    || !passed_over(since, night, earlier).into_iter().all(is_plain)
+                    || passed_over(since, night, earlier).iter().any(|other| !other.is_kept)
             };
             assert!(starts.any(has_cause), "{story}: {question}");
             return Default::default();
         }
         let list = &night.changes.as_ref().unwrap()[0];
+        // The start that was last chosen for these options holds until their changes are known to hide nothing.
+        let mut own = earlier.iter().filter(|other| other.has_the_options_of(night));
+        let chosen = own.rfind(|other| other.named.is_some()).and_then(|other| other.named);
+        let chosen = earlier.iter().find(|other| Some(other.job) == chosen);
+        let mut starts = starts.map(|since| since.or(chosen));
         let since = starts.find(|since| list.starts_with(&first_line(*since)));
         let since = since.unwrap_or_else(|| panic!("{story}: the wrong start in {list}"));
         assert!(since.is_some() || !has_had_changes, "{story}: it has started from nothing");
-        let mut before = since.map(|since| since.sources.clone()).unwrap_or_default();
-        let others = passed_over(since, night, earlier).into_iter().rev();
-        for other in others.filter(|other| undoes(since, other, night)) {
-            assert!(other.named.is_some(), "{story}: it has undone job {} unseen", other.job);
-            before = &(&before - &(&night.sources - &other.sources))
-                | &(&other.sources - &night.sources);
-        }
-        (since, before)
+        (since, passed_over(since, night, earlier))
     }
 
     fn read_changes(&self, folder: &str) -> [String; 3] {
@@ -427,11 +419,33 @@ impl Study<'_> {
         &self,
         [list, sites, new_samples]: &[String; 3],
         night: &Night,
-        (since, before): (Option<&Night>, &BTreeSet<Source>),
+        (since, others): (Option<&Night>, &[&Night]),
         options: &Options,
     ) {
         let (story, contigs) = (&self.story, &self.genome.contigs);
-        let changes = changes([before, &night.sources]);
+        let before = since.map(|since| since.sources.clone()).unwrap_or_default();
+        let mut changes = BTreeMap::from_iter(self::changes([&before, &night.sources]));
+        for other in others {
+            for (sample, change) in self::changes([&other.sources, &night.sources]) {
+                // Either word is right for a sample that its user may lack, or have otherwise.
+                if !changes.contains_key(sample)
+                    || list.contains(&format!("\n{sample}\t{change}\n"))
+                {
+                    changes.insert(sample, change);
+                }
+            }
+        }
+        // Without an output, the cluster cannot always show that a sample is unchanged, or was never there.
+        if since.iter().chain(others).any(|other| !other.is_kept) {
+            let nobody = BTreeSet::new();
+            let present = BTreeMap::from_iter(self::changes([&nobody, &night.sources]));
+            for (sample, change) in list.lines().skip(2).filter_map(|line| line.split_once('\t')) {
+                let is_present = present.keys().any(|name| *name == sample);
+                let words: &[_] = if is_present { &["added", "changed"] } else { &["withdrawn"] };
+                let word = words.iter().find(|word| **word == change);
+                changes.insert(sample, word.unwrap_or_else(|| panic!("{story}: {list}")));
+            }
+        }
         let lines = changes.iter().map(|(sample, change)| format!("{sample}\t{change}\n"));
         let expected = first_line(since) + "sample\tchange\n" + &String::from_iter(lines);
         assert_eq!(*list, expected, "{story}");
@@ -439,7 +453,7 @@ impl Study<'_> {
         self.tally.add("nights without a change", changes.is_empty());
         assert!(*sites == cut(&night.vcf, |_| true, &Vec::from_iter(0..8)), "{story}: sites");
 
-        let fresh = changes.iter().filter(|(_, change)| *change != "withdrawn");
+        let fresh = changes.iter().filter(|(_, change)| **change != "withdrawn");
         let fresh = Vec::from_iter(fresh.map(|(sample, _)| *sample));
         let expected = rules::count_only(&fresh, contigs, &self.files(), options);
         let found = output::parse_vcf(new_samples.clone(), contigs).table;

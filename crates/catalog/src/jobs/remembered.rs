@@ -1,0 +1,245 @@
+//! What the catalog remembers of a delivered version, so that a night can tell who has changed since even when the
+//! version's output is removed or its ledger is lost.
+//!
+//! The ledger has each member's labels. For a member that is erased or lost, the table of persons has them while its
+//! file is in the data set, and they are noted here when it leaves. They go when the next changes are delivered.
+
+use super::deliveries::START_AGAIN;
+use crate::cohort::{MemberKey, Store, StoreId, cohort_of};
+use crate::persons::{Columns, Persons};
+use crate::{JobRecord, MetaState, hash_of};
+use rustc_hash::FxHashMap;
+use serde::{Deserialize, Serialize};
+use sluice_protocol::{
+    Baseline, DataFile, FormerMember, JobId, MemberId, Members, NamedBy, Refusal, Remarks,
+};
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+
+/// Enough of a version to tell the changes since. It keeps nobody from being erased.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub(super) struct DeliveredVersion {
+    pub store: StoreId,
+    pub members: Members,
+    remarks: Option<Arc<Remarks>>,
+    /// The files and the labels of the members that withdrawals have taken since.
+    former: BTreeMap<MemberId, (MemberKey, Vec<String>)>,
+    /// The files of the members that have ceased to be current, and so may be erased.
+    retired: BTreeMap<MemberId, MemberKey>,
+    /// The labels of the files that have been dropped since.
+    dropped: BTreeMap<MemberKey, FormerMember>,
+}
+
+impl DeliveredVersion {
+    /// The files of as many of these members as are known.
+    fn keys(&self, store: Option<&Store>, members: &Members) -> BTreeMap<MemberId, MemberKey> {
+        let withdrawn = self.former.iter().map(|(member, (key, _))| (member, key));
+        let noted = withdrawn.chain(&self.retired).map(|(member, key)| (*member, *key));
+        let mut keys = store.map(|store| store.keys(members)).unwrap_or_default();
+        keys.extend(noted.filter(|(member, _)| members.contains(*member)));
+        keys
+    }
+}
+
+impl JobRecord {
+    /// Which of the table's names it has given its files, if that is known.
+    fn columns(&self) -> Option<Columns> {
+        match self.names() {
+            NamedBy::Files => Some(Columns::Declared),
+            _ => self.reads.has_recorded_names.then_some(Columns::Recorded),
+        }
+    }
+}
+
+fn labels_of(persons: &Persons, file: &DataFile, columns: Columns) -> Option<FormerMember> {
+    let labels = persons.columns(file, columns)?;
+    let mut presumed = persons.presumed_columns(file, columns)?;
+    presumed.retain(|name| !labels.contains(name));
+    Some(FormerMember { labels, presumed, again: None })
+}
+
+impl MetaState {
+    /// What the changes of an unfinished job with the members `now` count from, if the earlier one's output is gone,
+    /// or the `lost` ones of its members cannot be read.
+    pub fn remembered_baseline(
+        &self,
+        earlier: JobId,
+        job: JobId,
+        now: &Members,
+        lost: &Members,
+    ) -> Result<Baseline, Refusal> {
+        self.recall_baseline(earlier, job, now, lost).ok_or_else(|| {
+            Refusal::invalid(format!(
+                "the samples of job {earlier}, which you may have, are no longer known, so nothing \
+                 tells who has left since; give --since a job whose samples you have and whose output \
+                 is kept, {START_AGAIN}"
+            ))
+        })
+    }
+
+    fn recall_baseline(
+        &self,
+        earlier: JobId,
+        job: JobId,
+        now: &Members,
+        lost: &Members,
+    ) -> Option<Baseline> {
+        let (then, night) = (self.jobs.get(&earlier)?, self.jobs.get(&job)?);
+        if then.has_cohort_of(night) {
+            return Some(Baseline::Version(earlier, now.clone(), None));
+        }
+        let version =
+            then.handover.version.clone().or_else(|| self.version_to_remember(earlier))?;
+        let store = self.store_for(&night.spec)?;
+        // A night that was accepted before a withdrawal still has the member.
+        let members = match store.id == version.store {
+            true => version.members.intersection(store.held()).difference(lost),
+            false => Members::default(),
+        };
+        let unreadable = version.members.difference(&members);
+        let former = match unreadable.is_empty() {
+            true => Vec::new(),
+            false => {
+                // Another sheet may give the same names to other read groups.
+                let present = store.keys(now).into_iter().filter(|_| then.names_like(night));
+                let present = present.map(|(member, key)| (key, member)).collect();
+                self.former_members(then, &version, &unreadable, &present)?
+            }
+        };
+        let has_other_remarks = then.handover.remarks != night.handover.remarks;
+        let remarks = version.remarks.clone().filter(|_| has_other_remarks);
+        let is_vague = has_other_remarks && remarks.is_none();
+        Some(Baseline::Remembered { job: earlier, members, former, remarks, is_vague })
+    }
+
+    /// These members of a job's version, if the labels of all are known. `present` has each file's member now.
+    fn former_members(
+        &self,
+        then: &JobRecord,
+        version: &DeliveredVersion,
+        members: &Members,
+        present: &FxHashMap<MemberKey, MemberId>,
+    ) -> Option<Vec<FormerMember>> {
+        let entry = self.datasets.get(&then.counted.as_ref()?.name);
+        let files = entry.iter().flat_map(|entry| &entry.dataset.files);
+        let files =
+            FxHashMap::from_iter(files.filter_map(|file| Some((MemberKey::of(file)?, file))));
+        let keys = version.keys(self.stores.get(&version.store), members);
+        let recall = |member| {
+            let key = keys.get(&member)?;
+            let known = match (version.former.get(&member), version.dropped.get(key)) {
+                (Some((_, labels)), _) => {
+                    FormerMember { labels: labels.clone(), ..Default::default() }
+                }
+                (None, Some(dropped)) => dropped.clone(),
+                (None, None) => labels_of(entry?.persons(), files.get(key)?, then.columns()?)?,
+            };
+            Some(FormerMember { again: present.get(key).copied(), ..known })
+        };
+        members.iter().map(recall).collect()
+    }
+
+    /// Whether this job's samples may be known without its output.
+    pub(crate) fn remembers_version(&self, job: JobId) -> bool {
+        self.jobs.get(&job).is_some_and(|record| record.handover.version.is_some())
+    }
+
+    fn version_to_remember(&self, job: JobId) -> Option<Arc<DeliveredVersion>> {
+        let (store, version) = self.version_of(job)?;
+        let remarks = cohort_of(&store.spec).map(|cohort| cohort.remarks.clone());
+        Some(Arc::new(DeliveredVersion {
+            store: store.id,
+            members: version.members.clone(),
+            remarks: remarks.filter(|remarks| hash_of(remarks) == version.remarks),
+            former: BTreeMap::new(),
+            retired: BTreeMap::new(),
+            dropped: BTreeMap::new(),
+        }))
+    }
+
+    /// Keeps enough of a job's version to tell the changes since.
+    pub fn remember_version(&mut self, job: JobId) {
+        let Some(version) = self.version_to_remember(job) else { return };
+        if let Some(record) = self.jobs.get_mut(&job)
+            && !record.spec.program.labels.is_subset
+        {
+            record.handover.version.get_or_insert(version);
+        }
+    }
+
+    /// Comes before any change of a store, which may erase the members that are no longer current.
+    pub(crate) fn remember_retired_members(&mut self, store: StoreId) {
+        let Some(store) = self.stores.get(&store) else { return };
+        let versions = self.jobs.values_mut().filter_map(|record| record.handover.version.as_mut());
+        for version in versions.filter(|version| version.store == store.id) {
+            let noted = Members::from_iter(version.retired.keys().copied());
+            let retired = version.members.difference(store.current()).difference(&noted);
+            let keys = store.keys(&retired);
+            if !keys.is_empty() {
+                Arc::make_mut(version).retired.extend(keys);
+            }
+        }
+    }
+
+    /// Keeps the labels of the files that the latest edit has taken from a data set, before the table forgets them.
+    pub(crate) fn remember_dropped_labels(&mut self, name: &str) {
+        let Some(entry) = self.datasets.get(name) else { return };
+        let Some((removed, _)) = entry.latest_edit().filter(|(removed, _)| !removed.is_empty())
+        else {
+            return;
+        };
+        let files = removed.iter().filter_map(|(_, file)| Some((MemberKey::of(file)?, file)));
+        let files = FxHashMap::from_iter(files);
+        for record in self.jobs.values_mut() {
+            let Some(columns) = record.columns() else { continue };
+            let Some(version) = &mut record.handover.version else { continue };
+            let store = self.stores.get(&version.store);
+            let Some(store) = store.filter(|store| store.is_attached() && store.dataset == name)
+            else {
+                continue;
+            };
+            for (member, key) in version.keys(Some(store), &version.members) {
+                let file = files.get(&key).filter(|_| !version.former.contains_key(&member));
+                if let Some(labels) =
+                    file.and_then(|file| labels_of(entry.persons(), file, columns))
+                {
+                    Arc::make_mut(version).dropped.entry(key).or_insert(labels);
+                }
+            }
+        }
+    }
+
+    /// Keeps the labels of the files that a withdrawal takes from a data set, until the next changes are delivered.
+    /// Those that were `read` from an output hold for every version with the same member.
+    pub(crate) fn remember_former_labels(
+        &mut self,
+        name: &str,
+        files: &BTreeSet<String>,
+        read: &BTreeMap<JobId, BTreeMap<MemberId, Vec<String>>>,
+    ) {
+        let Some(entry) = self.datasets.get(name) else { return };
+        let files = entry.files_named(files).into_values();
+        let files =
+            BTreeMap::from_iter(files.filter_map(|file| Some((MemberKey::of(file)?, file))));
+        let mut known = BTreeMap::new();
+        for (job, members) in read {
+            let Some((store, _)) = self.version_of(*job) else { continue };
+            known.extend(members.iter().map(|(member, labels)| ((store.id, *member), labels)));
+        }
+        for record in self.jobs.values_mut() {
+            let columns = record.columns();
+            let Some(version) = &mut record.handover.version else { continue };
+            let store = self.stores.get(&version.store);
+            let store = store.filter(|store| store.is_attached() && store.dataset == name);
+            let batches = store.into_iter().flat_map(|store| store.batches());
+            for (member, key) in batches.flat_map(|batch| batch.files()) {
+                let file = files.get(key).filter(|_| version.members.contains(member));
+                let Some(file) = file else { continue };
+                let labels = known.get(&(version.store, member)).map(|labels| labels.to_vec());
+                if let Some(labels) = labels.or_else(|| entry.persons().columns(file, columns?)) {
+                    Arc::make_mut(version).former.entry(member).or_insert((*key, labels));
+                }
+            }
+        }
+    }
+}
