@@ -4,7 +4,7 @@ use crate::error::{Error, Result};
 use crate::input::attachments::{detach_options, uploaded_first};
 use crate::session::call::Deadline;
 use crate::session::requests::expect_reply;
-use crate::{Client, Command, EarlyUpload, Notice};
+use crate::{Client, Command, EarlyDelivery, Notice};
 use sluice_protocol::{JobId, JobSpec, JobStatus, RefusalCode, Reply, Request};
 use std::time::{Duration, Instant};
 
@@ -63,18 +63,19 @@ impl Client {
     /// till then. Meanwhile this uploads the job's on-demand files, if a worker lacks them.
     ///
     /// If the [name](sluice_mapreduce::OutputFormat::name) of the job's output format is given, its
-    /// parts are rendered as they are made, for a fetch that will follow. With `upload`, they are
-    /// also uploaded.
+    /// parts are rendered as they are made, for a fetch that will follow. With `ahead`, they are
+    /// also written.
     pub async fn wait(
         &mut self,
         job: JobId,
         format: Option<&str>,
-        mut upload: Option<&mut EarlyUpload<'_>>,
+        mut ahead: Option<&mut EarlyDelivery<'_>>,
         mut progress: impl FnMut(&JobStatus),
     ) -> Result<JobStatus> {
         let (mut reports, mut upload_at, mut pause) =
             (0, Instant::now(), Duration::from_millis(500));
         let mut last_error = String::new();
+        let mut timeout = REPORT_EVERY;
         loop {
             if let Some(format) = format.filter(|_| reports % REPORTS_PER_HINT == 0) {
                 let hint = Request::RenderAhead { job, format: format.into() };
@@ -82,15 +83,15 @@ impl Client {
                 let _ = self.call(hint, Deadline::Never).await;
             }
             reports += 1;
-            let status = self
-                .ask_of_job(Request::Status { job, timeout: REPORT_EVERY }, Deadline::Never)
-                .await?;
+            let status = self.ask_of_job(Request::Status { job, timeout }, Deadline::Never).await?;
             if status.state.is_final() {
                 return Ok(status);
             }
             progress(&status);
-            if let Some(upload) = &mut upload {
-                upload.advance(self, &status).await;
+            if let Some(ahead) = &mut ahead {
+                // More parts have been made during a round.
+                let has_written = ahead.advance(self, &status).await;
+                timeout = if has_written { Duration::ZERO } else { REPORT_EVERY };
             }
             // The job may be able to end without the file, so a failure does not end the wait.
             if let Some(file) = status.wanted.first().filter(|_| Instant::now() >= upload_at)

@@ -484,6 +484,24 @@ pub const SLOW_EXPORT_FACTOR: u32 = 3;
 /// Until then nothing says how long a task should take, and second tries would double the load on
 /// the storage. So a try gets this long, and the time that its part takes at [`MIN_EXPORT_RATE`].
 pub const FIRST_SLOW_EXPORT: Duration = Duration::from_secs(30);
+/// A step of a look-up is given to another holder too once it has made no progress for this long. That is three of its
+/// worker's reports, or one retransmission. See journal/questions-beside-faults.md.
+pub const LATE_STEP: Duration = Duration::from_millis(300);
+/// The same once its answer has been on its way for this long, if no more than so many bytes are. More would be
+/// slow on any route, and costly to send twice.
+pub const LATE_ANSWER: Duration = Duration::from_millis(500);
+pub const MAX_HEDGED_BYTES: u64 = 1 << 20;
+/// All look-ups go round a worker for this long after it was late. Then one of them tries it again.
+pub const SHUN_LATE_WORKER: Duration = Duration::from_secs(20);
+/// The answers that take no slot may have one part in so many of the core's rate, and at most so many bytes a second,
+/// since they pass through the leader.
+pub const ANSWER_SHARE: u64 = 100;
+pub const MAX_ANSWER_RATE: u64 = 64 << 20;
+/// One request gets no more than this of them, since its client's heartbeats wait behind them.
+pub const MAX_ANSWER_BYTES_OF_REQUEST: u64 = 1 << 20;
+/// The workers are overloaded if so many look-ups have waited this long for any holder to get on with a step.
+pub const OVERLOADING_LOOK_UPS: usize = 32;
+pub const HELD_UP_LOOK_UP: Duration = Duration::from_secs(1);
 /// A try has hung if it outlasts the input timeout by the time that its part takes at this rate, in
 /// bytes a second.
 pub const MIN_EXPORT_RATE: u64 = 1 << 20;

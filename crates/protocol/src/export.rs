@@ -11,6 +11,7 @@ use serde::{Deserialize, Serialize};
 use std::fmt;
 use std::path::{Component, Path};
 use std::sync::Arc;
+use std::time::Duration;
 
 /// How the name of a folder or prefix for unpublished output begins.
 pub const STAGING_PREFIX: &str = ".sluice-";
@@ -44,6 +45,22 @@ impl Export {
     /// The longest [`ExportSetup::context`], which goes to every holder on the control port.
     pub const MAX_CONTEXT_BYTES: usize = 1 << 20;
     const MAX_TASKS_BYTES: usize = 8 << 20;
+    /// The longest [`Exported::Answer`].
+    pub const MAX_ANSWER_BYTES: u32 = 16_000;
+    /// How often a worker says that a step of a look-up [advances](crate::ToLeader::StepAdvanced).
+    pub const PROGRESS_INTERVAL: Duration = Duration::from_millis(100);
+    /// A client stops writing ahead once so many rounds have failed.
+    pub const MAX_FAILED_ROUNDS: u32 = 4;
+
+    /// How many new parts of a running job are worth a round of writing ahead. Each round makes entries in the audit log.
+    pub fn parts_of_a_round(partitions: u32) -> u32 {
+        partitions.div_ceil(32).max(1)
+    }
+
+    /// Whether it has no task but to plan a selection, as the first request of a look-up.
+    pub fn only_plans(&self) -> bool {
+        self.tasks.iter().all(|task| matches!(task.step, ExportStep::PlanSelection(_)))
+    }
 
     /// Whether one request can hold these tasks.
     pub fn has_room_for(tasks: &[ExportTask]) -> bool {
@@ -133,10 +150,14 @@ pub enum ExportStep {
 }
 
 impl ExportStep {
-    /// Whether it lets nobody read a row, and so may be taken before the job's commit.
-    pub fn may_precede_commit(&self) -> bool {
+    /// Whether it may be taken before the job's commit. It then shows no row, except in a hidden folder of the job's owner.
+    pub fn may_precede_commit(&self, is_for_owner: bool) -> bool {
         use ExportStep::*;
-        matches!(self, ReadHeader | Render | Write { target: Target::Upload(..), .. })
+        match self {
+            ReadHeader | Render | Write { target: Target::Upload(..), .. } => true,
+            Write { target: Target::File(_), .. } | Check { .. } => is_for_owner,
+            ReadPrologue | PlanSelection(_) | Select => false,
+        }
     }
 
     /// Whether it is one of the two steps of a look-up.
@@ -270,6 +291,8 @@ pub struct ExportOrder {
     pub batches: Option<Vec<BasePart>>,
     /// Who waits for it. That is nobody, if a part is rendered ahead.
     pub user: String,
+    /// A selection of up to so many bytes is reported as an [`Exported::Answer`].
+    pub answer_room: u32,
 }
 
 /// What came of a task.
@@ -287,6 +310,8 @@ pub enum Exported {
     Written(Written),
     /// The range has been read back. It is `None` if it differs from what was expected.
     Checked(Option<ReadBack>),
+    /// What a look-up has selected, if it is small enough to take no slot.
+    Answer(Vec<u8>),
 }
 
 /// A part as the user gets it.

@@ -84,6 +84,11 @@ impl Refusal {
         Refusal::new(RefusalCode::Overloaded, reason, Some(retry_after))
     }
 
+    /// An overload that the client is not to wait out.
+    pub fn shed(reason: impl Into<String>) -> Refusal {
+        Refusal::new(RefusalCode::Overloaded, reason, None)
+    }
+
     /// See [`RefusalCode::Unavailable`].
     pub fn unavailable(reason: impl Into<String>, retry_after: Duration) -> Refusal {
         Refusal::new(RefusalCode::Unavailable, reason, Some(retry_after))

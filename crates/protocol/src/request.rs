@@ -462,6 +462,9 @@ pub struct ClusterStatus {
     pub transfers: u64,
     /// Their bytes.
     pub bytes: BTreeMap<Purpose, u64>,
+    /// The bytes of the small answers to look-ups in this term, which took no slot.
+    #[serde(default)]
+    pub answer_bytes: u64,
     /// How long transfers took, and how long slots stood idle.
     pub slot_times: Box<SlotTimes>,
     /// Every worker that is up or holds data.

@@ -128,6 +128,8 @@ pub enum ToLeader {
     Checked(JobId, Vec<(u32, Failure)>),
     /// The result of the [`ExportOrder`] with this number.
     Exported(u64, Result<Exported, Failure>),
+    /// The step of a look-up that has this number is running, and has made progress since it last said so.
+    StepAdvanced(u64),
     /// A worker asks for a slot, to use shared storage that lies behind the switch. It is answered
     /// like a [`Borrow`].
     BorrowForStorage {
@@ -329,6 +331,7 @@ impl ToLeader {
             | ToLeader::Transfer(..)
             | ToLeader::Kept(_)
             | ToLeader::Progress(_)
+            | ToLeader::StepAdvanced(_)
             | ToLeader::KeptFiles { .. }
             | ToLeader::BorrowForStorage { .. } => Subject::Nobody,
             ToLeader::Mapped(job, _)

@@ -158,6 +158,7 @@ impl ToLeader {
             | ToLeader::Syncing(_)
             | ToLeader::Kept(_)
             | ToLeader::Progress(_)
+            | ToLeader::StepAdvanced(_)
             | ToLeader::Hashed(..)
             | ToLeader::BorrowForStorage { .. }
             | ToLeader::SlowSync(_)

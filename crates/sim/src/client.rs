@@ -1,7 +1,7 @@
 //! A client that works through a list of requests, repeating each until it is answered.
 
 use crate::check::blobs;
-use crate::export::{AHEAD, Delivery};
+use crate::export::Delivery;
 use crate::world::{World, ms};
 use sluice_coordinator::Change;
 use sluice_protocol::*;
@@ -171,6 +171,11 @@ impl World {
             Err(Refusal { retry_after: Some(_), .. }) => {
                 return self.on(node, ms(1000), move |world| world.disconnect(node));
             }
+            Err(_) if client.delivery.gives_up_round(client.script.front()) => {
+                client.script.pop_front();
+                self.marks.note("a round of writing ahead was refused");
+                return self.ask(node);
+            }
             Err(refusal) if self.checker.was_removed(client) => {
                 self.marks.note("download lost its data set");
                 client.refusal = Some(refusal);
@@ -209,20 +214,22 @@ impl World {
                         is_done: true,
                     });
                 }
-                if let Some(output) = status.output.filter(|_| client.fetches) {
+                if let Some(output) = status.output.clone().filter(|_| client.fetches) {
                     client.script.push_front(Request::Dataset(output));
                 } else if !status.state.is_final() {
                     if let Some(timeout) = client.cancels_after.take() {
                         client.script.push_front(Request::Cancel(job));
                         client.script.push_front(Request::Status { job, timeout });
                     } else if client.script.front() != Some(&Request::Cancel(job)) {
-                        client.script.push_front(Request::Status { job, timeout: ms(10_000) });
-                        if client.delivery.renders {
-                            client
-                                .script
-                                .push_front(Request::RenderAhead { job, format: AHEAD.into() });
+                        for request in client.delivery.while_running(&status).into_iter().rev() {
+                            client.script.push_front(request);
                         }
                     }
+                }
+            }
+            (Some(Request::FinishedParts { .. }), Reply::Dataset(finished, _)) => {
+                if let Some(round) = self.write_ahead(node, &finished) {
+                    self.client_mut(node).script.push_front(round);
                 }
             }
             (_, Reply::Dataset(dataset, Some(program))) if client.delivery.uses_workers => {
@@ -230,8 +237,9 @@ impl World {
                 self.client_mut(node).script.push_front(export);
             }
             (Some(Request::Export(export)), _) => {
-                let download = self.end_export(node, export);
-                self.client_mut(node).script.push_front(download);
+                if let Some(next) = self.end_export(node, export) {
+                    self.client_mut(node).script.push_front(next);
+                }
             }
             (_, Reply::Dataset(dataset, _)) => {
                 client.wanted = blobs(&dataset.files).collect();

@@ -1,5 +1,7 @@
-//! Exports: a client that has its output written by the holders, or selects from it, and the
-//! workers that do so. Storage is modelled as the set of tasks whose bytes are on it.
+//! Exports: a client that has its output written by the holders, or selects from it, and the workers that do so.
+//!
+//! As the real one does, the client has the finished parts rendered and written in rounds while its job runs, the rest
+//! after the commit, and at last all read once more. Storage is modelled as the part that lies at each place.
 
 use crate::shared_storage::RENDERED_PER_PART_BYTE;
 use crate::worker::Lanes;
@@ -7,6 +9,7 @@ use crate::world::World;
 use rand::Rng;
 use sluice_protocol::*;
 use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Range;
 use std::time::Duration;
 
 /// The format in which clients have parts rendered ahead, by which those orders are recognised.
@@ -21,63 +24,191 @@ const RENDERED_BLOCK_BYTES: f64 = 256e3;
 const READ_BACK_BYTES: f64 = 8e6;
 const READ_BACK_THREADS: f64 = 8.0;
 
+/// How often a client that writes ahead asks how its job stands, and after how many answers it repeats its hint.
+const REPORT_EVERY: Duration = Duration::from_millis(400);
+const REPORTS_PER_HINT: u32 = 8;
+
 /// How a client gets its output.
 #[derive(Clone, Default)]
 pub(crate) struct Delivery {
     /// Whether it has the workers write or select the parts, or else just downloads them.
     pub uses_workers: bool,
-    /// Whether it has them rendered first, both while its job runs and after the commit.
+    /// Whether it has them rendered before they are written, and begins both while its job runs.
     pub renders: bool,
-    /// Whether its export is the one that renders.
-    is_rendering: bool,
+    reports: u32,
+    staging: Staging,
+    /// What its export does, and to which parts.
+    phase: Phase,
+    round: Range<u32>,
     /// The parts of the tasks that have not ended.
     parts: BTreeMap<u32, BlobId>,
     /// The tasks that one request had no room for.
     later: Vec<ExportTask>,
-    /// The tasks whose parts some worker has written.
-    on_storage: BTreeSet<u32>,
-    /// Those for which the storage has lost a write.
-    lost: BTreeSet<u32>,
     /// The selections that have been announced in this session, and their tasks.
     selections: BTreeMap<BlobId, u32>,
     /// The parts that no worker could handle.
     left_over: Vec<BlobId>,
+    is_look_up: bool,
+}
+
+#[derive(Clone, Copy, Default, PartialEq)]
+enum Phase {
+    #[default]
+    Render,
+    Write,
+    Select,
+    LastCheck,
+}
+
+/// A hidden folder.
+#[derive(Clone, Default)]
+struct Staging {
+    /// Tells it from the client's earlier ones.
+    number: u32,
+    /// The output's name and the kind of its job.
+    dataset: String,
+    kind: String,
+    /// The part that each place is for.
+    places: Vec<Block>,
+    is_committed: bool,
+    /// How many places the rounds before the commit have filled, and how many of those rounds have failed.
+    written_ahead: u32,
+    failed_rounds: u32,
+    /// What lies at each place.
+    on_storage: BTreeMap<u32, ContentHash>,
+    /// The places at which the storage has lost a write.
+    lost: BTreeSet<u32>,
+}
+
+impl Staging {
+    fn has(&self, place: u32) -> bool {
+        self.on_storage.get(&place) == Some(&self.places[place as usize].hash)
+    }
+
+    /// Takes another folder.
+    fn begin_afresh(&mut self, dataset: &str, kind: &str) {
+        let (dataset, kind) = (dataset.into(), kind.into());
+        *self = Staging { number: self.number + 1, dataset, kind, ..Staging::default() };
+    }
+}
+
+fn blocks_of(dataset: &Dataset) -> Vec<Block> {
+    let blocks = |file: &DataFile| match &file.location {
+        Location::Blocks(blocks) => blocks.clone(),
+        _ => Vec::new(),
+    };
+    dataset.files.iter().flat_map(blocks).collect()
+}
+
+impl Delivery {
+    /// What to ask next about a job that has not ended, in order.
+    pub fn while_running(&mut self, status: &JobStatus) -> Vec<Request> {
+        let (job, report) = (status.job, &status.report);
+        if !self.renders {
+            return vec![Request::Status { job, timeout: Duration::from_secs(10) }];
+        }
+        let output = format!("job-{job}");
+        if self.staging.dataset != output {
+            self.staging.begin_afresh(&output, &status.kind);
+        }
+        let from = self.staging.places.len() as u32;
+        let has_enough = self.staging.failed_rounds < Export::MAX_FAILED_ROUNDS
+            && report.reduced >= from + Export::parts_of_a_round(report.partitions);
+        let finished = has_enough.then_some(Request::FinishedParts { job, from });
+        let hint = self.reports.is_multiple_of(REPORTS_PER_HINT);
+        let hint = hint.then(|| Request::RenderAhead { job, format: AHEAD.into() });
+        self.reports += 1;
+        [finished, hint, Some(Request::Status { job, timeout: REPORT_EVERY })]
+            .into_iter()
+            .flatten()
+            .collect()
+    }
+
+    /// Takes the refusal of a request. Returns whether it has only failed a round before the commit.
+    pub fn gives_up_round(&mut self, request: Option<&Request>) -> bool {
+        let is_early = matches!(request, Some(Request::Export(_) | Request::FinishedParts { .. }))
+            && self.renders
+            && !self.staging.is_committed;
+        self.staging.failed_rounds += u32::from(is_early);
+        is_early
+    }
 }
 
 impl World {
-    /// The request for all parts of an output. The storage is named after the client.
+    /// The round that these further parts of a running job begin, if they are enough.
+    pub fn write_ahead(&mut self, node: usize, finished: &Dataset) -> Option<Request> {
+        let client = self.client_mut(node);
+        let partitions = client.status.as_ref()?.report.partitions;
+        if (finished.files.len() as u32) < Export::parts_of_a_round(partitions) {
+            return None;
+        }
+        let staging = &mut client.delivery.staging;
+        staging.places.extend(blocks_of(finished));
+        let round = staging.written_ahead..staging.places.len() as u32;
+        client.delivery.left_over.clear();
+        Some(self.begin_phase(node, Phase::Render, round))
+    }
+
+    /// The first request about a committed output.
     pub fn begin_export(&mut self, node: usize, dataset: &Dataset, program: &Program) -> Request {
         let selects = self.workload.rendering_work.is_none() && self.rng.random();
-        let Delivery { renders, is_rendering: has_rendered, .. } = self.client(node).delivery;
-        let is_rendering = renders && !has_rendered;
-        let parts = BTreeMap::from_iter((0..).zip(crate::check::blobs(&dataset.files)));
-        let task = |&id: &u32| {
-            let target = Target::File(Secret(format!("/{STAGING_PREFIX}{node}")));
-            let write =
-                ExportStep::Write { target, offset: id.into(), ends_file: true, expected: None };
-            let step = if selects { ExportStep::Select } else { write };
-            ExportTask {
-                id,
-                part: id,
-                hash: None,
-                step: if is_rendering { ExportStep::Render } else { step },
-            }
+        let (places, delivery) = (blocks_of(dataset), &mut self.client_mut(node).delivery);
+        let staging = &mut delivery.staging;
+        let hashes = |places: &[Block]| Vec::from_iter(places.iter().map(|block| block.hash));
+        let is_its_own = staging.dataset == dataset.name && !staging.is_committed;
+        let is_stale = is_its_own && !hashes(&places).starts_with(&hashes(&staging.places));
+        if !is_its_own || is_stale || selects {
+            staging.begin_afresh(&dataset.name, &program.kind);
+        }
+        (staging.places, staging.is_committed) = (places, true);
+        let round = staging.written_ahead..staging.places.len() as u32;
+        delivery.left_over.clear();
+        let phase = match (selects, delivery.renders) {
+            (true, _) => Phase::Select,
+            (false, true) => Phase::Render,
+            (false, false) => Phase::Write,
         };
-        let mut all = parts.keys().map(task);
-        let (tasks, later) = (all.by_ref().take(Export::MAX_TASKS).collect(), all.collect());
-        self.client_mut(node).delivery = Delivery {
-            uses_workers: true,
-            renders,
-            is_rendering,
-            parts,
-            later,
-            ..Delivery::default()
+        if is_stale {
+            self.marks.note("parts that were written ahead had gone stale");
+        } else if round.start > 0 {
+            self.marks.note("parts that were written ahead were used");
+        }
+        self.begin_phase(node, phase, round)
+    }
+
+    /// The request for some parts. The storage is named after the client.
+    fn begin_phase(&mut self, node: usize, phase: Phase, round: Range<u32>) -> Request {
+        let delivery = &mut self.client_mut(node).delivery;
+        let Staging { number, dataset, kind, places, .. } = &delivery.staging;
+        let file = Secret(format!("/{STAGING_PREFIX}{node}-{number}"));
+        let task = |id: u32| {
+            let Block { hash, range, .. } = &places[id as usize];
+            let (file, offset) = (file.clone(), id.into());
+            let step = match phase {
+                Phase::Render => ExportStep::Render,
+                Phase::Select => ExportStep::Select,
+                Phase::Write => {
+                    let target = Target::File(file);
+                    ExportStep::Write { target, offset, ends_file: true, expected: None }
+                }
+                Phase::LastCheck => {
+                    let expected = Rendering { bytes: range.end - range.start, hash: *hash };
+                    ExportStep::Check { file, offset, expected }
+                }
+            };
+            ExportTask { id, part: id, hash: Some(*hash), step }
         };
-        let look_up = (selects && !is_rendering && node.is_multiple_of(2)).then_some(Reach::Rows);
-        let setup =
-            ExportSetup { kind: program.kind.clone(), look_up, ..ExportSetup::default() }.into();
+        let mut all = round.clone().map(task);
+        let tasks = all.by_ref().take(Export::MAX_TASKS).collect();
+        delivery.later = all.collect();
+        delivery.selections.clear();
+        delivery.parts = round.clone().map(|id| (id, places[id as usize].blob)).collect();
+        delivery.is_look_up = phase == Phase::Select && node.is_multiple_of(2);
+        (delivery.phase, delivery.round) = (phase, round);
+        let look_up = delivery.is_look_up.then_some(Reach::Rows);
+        let setup = ExportSetup { kind: kind.clone(), look_up, ..ExportSetup::default() }.into();
         let destination = Some(format!("/{node}"));
-        Request::Export(Export { dataset: dataset.name.clone(), destination, setup, tasks })
+        Request::Export(Export { dataset: dataset.clone(), destination, setup, tasks })
     }
 
     /// Leaves out of a repeated request the tasks that have ended.
@@ -100,56 +231,97 @@ impl World {
 
     pub fn hear_of_task(&mut self, node: usize, task: u32, result: Result<Exported, Failure>) {
         let client = self.client_mut(node);
+        if let Ok(Exported::Selected(Some((blob, ..)))) = result {
+            let is_again = client.delivery.selections.values().any(|other| *other == task);
+            client.wanted.insert(blob);
+            client.delivery.selections.insert(blob, task);
+            return self.marks.note(match is_again {
+                true => "a selection was sent from a second holder",
+                false => "worker selected from a part",
+            });
+        }
+        let Delivery { staging, phase, parts, left_over, is_look_up, .. } = &mut client.delivery;
+        let part = parts.remove(&task);
         let mark = match result {
-            Ok(Exported::Selected(Some((blob, ..)))) => {
-                client.wanted.insert(blob);
-                client.delivery.selections.insert(blob, task);
-                return self.marks.note("worker selected from a part");
-            }
-            Ok(Exported::Written(Written { read_back: Some(_), .. })) => {
-                assert!(client.delivery.on_storage.contains(&task), "a part was never written");
-                client.delivery.parts.remove(&task);
+            Ok(
+                Exported::Written(Written { read_back: Some(_), .. }) | Exported::Checked(Some(_)),
+            ) => {
+                assert!(staging.has(task), "a place that was read back has not its part");
                 "worker delivered a part"
             }
             Ok(Exported::Written(_)) => {
-                let Delivery { on_storage, lost, parts, left_over, .. } = &mut client.delivery;
-                let is_there = on_storage.contains(&task);
-                assert!(is_there || lost.contains(&task), "a part was never written");
-                left_over.extend(parts.remove(&task).filter(|_| !is_there));
+                assert!(
+                    staging.has(task) || staging.lost.contains(&task),
+                    "a part was never written"
+                );
                 "client had to read a part back"
             }
-            Ok(Exported::Rendered(_)) => {
-                client.delivery.parts.remove(&task);
-                "worker rendered a part for an export"
+            _ if *phase == Phase::LastCheck => {
+                left_over
+                    .extend(part.filter(|part| !staging.has(task) && !left_over.contains(part)));
+                "client had to read a part back"
             }
-            Ok(_) => {
-                client.delivery.parts.remove(&task);
-                "selection was empty"
+            Ok(Exported::Rendered(_)) => "worker rendered a part for an export",
+            Ok(Exported::Answer(_)) => {
+                assert!(*is_look_up, "P4: a job's data has crossed the switch without a slot");
+                "a small answer took no slot"
+            }
+            Ok(_) => "selection was empty",
+            Err(_) if *phase == Phase::Render && staging.is_committed => {
+                "no worker could render a part"
             }
             Err(_) => {
-                client.delivery.left_over.extend(client.delivery.parts.remove(&task));
+                left_over.extend(part);
                 "client had to download a part"
             }
         };
         self.marks.note(mark);
     }
 
-    /// The leader says that the export is done. Returns the download of what is left over, or after
-    /// rendering, the request that leads to the next export.
-    pub fn end_export(&mut self, node: usize, export: Export) -> Request {
+    /// The leader says that the export is done. Returns the request that follows it, unless that was a round's last.
+    pub fn end_export(&mut self, node: usize, export: Export) -> Option<Request> {
         self.note_selections(node);
+        let is_damaged = self.workload.rendering_work.is_none() && self.rng.random_bool(0.3);
         let client = self.client_mut(node);
-        let Delivery { parts, later, .. } = &mut client.delivery;
+        let Delivery { staging, phase, round, parts, later, left_over, .. } = &mut client.delivery;
         assert_eq!(parts.len(), later.len(), "an export was called done and is not");
         if !later.is_empty() {
             let tasks = later.drain(..later.len().min(Export::MAX_TASKS)).collect();
-            return Request::Export(Export { tasks, ..export });
+            return Some(Request::Export(Export { tasks, ..export }));
         }
-        if client.delivery.is_rendering {
-            return Request::Dataset(export.dataset);
+        let (round, all) = (round.clone(), 0..staging.places.len() as u32);
+        match *phase {
+            _ if !staging.is_committed && !left_over.is_empty() => staging.failed_rounds += 1,
+            Phase::Render => return Some(self.begin_phase(node, Phase::Write, round)),
+            Phase::Write if !staging.is_committed => {
+                staging.written_ahead = round.end;
+                // More parts have been made meanwhile.
+                for request in client.script.iter_mut().take(2) {
+                    if let Request::Status { timeout, .. } = request {
+                        *timeout = Duration::ZERO;
+                    }
+                }
+            }
+            Phase::Write => {
+                if is_damaged && staging.written_ahead > 0 {
+                    staging.on_storage.remove(&0);
+                    self.marks.note("a part was damaged while it waited for the commit");
+                }
+                return Some(self.begin_phase(node, Phase::LastCheck, all));
+            }
+            Phase::Select | Phase::LastCheck => {
+                let is_right = |place: u32| {
+                    staging.has(place) || left_over.contains(&staging.places[place as usize].blob)
+                };
+                assert!(
+                    *phase == Phase::Select || all.into_iter().all(is_right),
+                    "P2: a wrong part was published"
+                );
+                client.wanted = left_over.drain(..).collect();
+                return Some(Request::Fetch(client.wanted.iter().copied().collect()));
+            }
         }
-        client.wanted = client.delivery.left_over.drain(..).collect();
-        Request::Fetch(client.wanted.iter().copied().collect())
+        None
     }
 
     /// How long a worker takes over a step, if rendering a byte is so much work. It keeps what it has
@@ -171,9 +343,24 @@ impl World {
         self.queue_shared(node, Lanes::Threads, work, pieces).max(reading).max(writing)
     }
 
-    fn delivery_to(&mut self, Secret(path): &Secret) -> &mut Delivery {
-        let client = path[1 + STAGING_PREFIX.len()..].parse().expect("it names a client");
-        &mut self.client_mut(client).delivery
+    /// The hidden folder that has this file, unless it has been discarded.
+    fn staging_of(&mut self, Secret(path): &Secret) -> Option<&mut Staging> {
+        let (client, number) = path[1 + STAGING_PREFIX.len()..].split_once('-')?;
+        let staging = &mut self.client_mut(client.parse().ok()?).delivery.staging;
+        (number.parse() == Ok(staging.number)).then_some(staging)
+    }
+
+    /// Has a worker say that a step of a look-up advances, for as long as it does.
+    fn report_step(&mut self, node: usize, number: u64, left: Duration) {
+        let (session, pause) = (self.nodes[node].session, Export::PROGRESS_INTERVAL);
+        let Some(left) = left.checked_sub(pause) else { return };
+        self.on(node, pause, move |world| {
+            if world.nodes[node].session == session {
+                world.marks.note("a step of a look-up said that it advances");
+                world.report(node, ToLeader::StepAdvanced(number));
+                world.report_step(node, number, left);
+            }
+        });
     }
 
     /// A worker runs a step. Unless the workload says what that costs, it is now and then slow, or
@@ -190,30 +377,45 @@ impl World {
             Some(work) => self.step_time(node, &order, work),
             None => self.between(1, longest_ms),
         };
+        let may_answer = order.setup.look_up.is_some() && order.step == ExportStep::Select;
+        let most_room = if may_answer { Export::MAX_ANSWER_BYTES } else { 0 };
+        assert!(order.answer_room <= most_room, "P4: too much may cross without a slot");
+        if order.setup.look_up.is_some() {
+            let advances_for = if self.rng.random() { took } else { took / 8 };
+            self.report_step(node, order.number, advances_for);
+        }
+        let answer_bytes = if work.is_none() { 10 << self.rng.random_range(0..12) } else { 0 };
         self.on(node, took, move |world| {
             let selected = BlobId(order.number);
             let result = match order.step {
                 _ if work.is_none() && world.rng.random_bool(0.2) => {
                     Err(Failure::Fatal("not mounted".into()))
                 }
-                ExportStep::Check { file, offset, .. } => {
-                    let is_there = world.delivery_to(&file).on_storage.contains(&(offset as u32));
-                    Ok(Exported::Checked(is_there.then(ReadBack::default)))
+                ExportStep::Check { file, offset, expected } => {
+                    let found =
+                        world.staging_of(&file).and_then(|to| to.on_storage.get(&(offset as u32)));
+                    Ok(Exported::Checked((found == Some(&expected.hash)).then(ReadBack::default)))
                 }
                 _ if !world.worker(node).disk.blobs.contains(&order.blob) => {
                     Err(Failure::LostBlob(order.blob))
                 }
                 ExportStep::Write { target: Target::File(file), offset, .. } => {
-                    if work.is_none() && world.rng.random_bool(0.1) {
-                        world.marks.note("storage lost a write");
-                        world.delivery_to(&file).lost.insert(offset as u32);
-                    } else {
-                        world.delivery_to(&file).on_storage.insert(offset as u32);
+                    let is_lost = work.is_none() && world.rng.random_bool(0.1);
+                    match world.staging_of(&file) {
+                        Some(staging) if is_lost => {
+                            staging.lost.insert(offset as u32);
+                            world.marks.note("storage lost a write");
+                        }
+                        Some(staging) => _ = staging.on_storage.insert(offset as u32, order.hash),
+                        None => {}
                     }
                     Ok(Exported::Written(Written::default()))
                 }
                 ExportStep::Render => Ok(Exported::Rendered(Rendering::default())),
                 _ if world.rng.random() => Ok(Exported::Selected(None)),
+                _ if (1..=order.answer_room).contains(&answer_bytes) => {
+                    Ok(Exported::Answer(vec![0; answer_bytes as usize]))
+                }
                 _ => {
                     world.store(node, selected);
                     Ok(Exported::Selected(Some((selected, 20_000, ContentHash::default()))))

@@ -8,7 +8,7 @@ use crate::progress::Progress;
 use crate::show;
 use anyhow::{Result, anyhow};
 use serde_json::json;
-use sluice_client::{Client, Command, Deliver, Destination, EarlyUpload};
+use sluice_client::{Client, Command, Deliver, Destination, EarlyDelivery};
 use sluice_mapreduce::Registry;
 use sluice_protocol::{JobId, JobSpec, JobState, JobStatus, NewAdoption, Proviso};
 use std::time::Duration;
@@ -122,13 +122,13 @@ async fn follow(
 ) -> Result<Outcome> {
     let progress = Progress::new();
     progress.follow(client);
-    let mut upload = EarlyUpload::new(destination.as_ref(), registry);
+    let mut ahead = EarlyDelivery::new(destination.as_ref(), registry);
     let status = client
-        .wait(job, format.as_deref(), Some(&mut upload), |status| progress.job(status))
+        .wait(job, format.as_deref(), Some(&mut ahead), |status| progress.job(status))
         .await?;
     client.timeout = Duration::MAX;
     let outcome = match (&status.output, destination) {
-        (Some(name), Some(destination)) if upload.finish(client, name).await => {
+        (Some(name), Some(destination)) if ahead.finish(client, name).await => {
             as_recorded(client, &status, &destination).await
         }
         (_, destination) => deliver(client, &status, destination, registry).await,

@@ -256,6 +256,7 @@ fn misfit() -> Failure {
 }
 
 /// Cuts the parts of one file into chunks of one length, and says how their fragments are gathered.
+#[derive(Clone)]
 pub struct UploadPlan {
     chunk_bytes: u64,
     /// Where the next part begins.

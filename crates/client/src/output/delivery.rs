@@ -63,12 +63,25 @@ impl Delivery {
         !(self.log.results.is_empty() && self.log.uploads.is_empty())
     }
 
+    /// How many parts have been written in every format.
+    pub fn written_parts(&self) -> usize {
+        self.formats.iter().map(|files| files.written.len()).min().unwrap_or(0)
+    }
+
     /// Writes the output's parts that have not been written. About `more_parts` will follow them, and
     /// none if that is 0.
     pub async fn write(&mut self, client: &mut Client, more_parts: u32) -> Result<()> {
         self.log.note(&Entry::Intends(intent_of(&self.output, self.settings)));
         for files in &mut self.formats {
             files.write(client, &self.output, (&mut self.staging, &self.log), more_parts).await?;
+        }
+        Ok(())
+    }
+
+    /// Does what the last round has left for the next, since that is not due yet.
+    pub async fn catch_up(&mut self, client: &mut Client) -> Result<()> {
+        for files in &mut self.formats {
+            files.gather(client, &self.output, (&mut self.staging, &self.log)).await?;
         }
         Ok(())
     }

@@ -3,6 +3,8 @@
 //! Unless the parts are the user's files as they are, their holders first render them, so that each one's
 //! length and place are known. No step is repeated that a killed client has [logged](super::takeover), if
 //! what it wrote is still found on the storage.
+//!
+//! A round that fails can be repeated, with or without further parts. Each part keeps the place that it was given.
 
 use crate::error::{Error, Result};
 use crate::output::export::{Output, Watcher};
@@ -32,6 +34,14 @@ pub(crate) struct Files {
     targets: BTreeMap<String, Target>,
     /// On S3, how each file is cut into chunks.
     plans: BTreeMap<String, UploadPlan>,
+    /// What the first part says to all others.
+    header: Option<Vec<u8>>,
+    /// The places that follow the written ones, with the steps that fill them.
+    planned: Vec<(Placement, ExportStep)>,
+    /// On S3, the steps that make the chunks which lie across written parts, each with its file's name.
+    gatherings: Vec<(String, (u32, ExportStep))>,
+    /// The steps that read the written parts once more.
+    last_checks: Steps,
 }
 
 /// What the steps of one round have in common.
@@ -46,8 +56,18 @@ struct Round<'a> {
 impl Files {
     pub fn new(format: Arc<dyn OutputFormat>, shard_bytes: Option<u64>) -> Files {
         let shard_bytes = shard_bytes.filter(|_| format.can_be_sharded());
-        let (written, renderings, targets, plans) = Default::default();
-        Files { format, written, shard_bytes, renderings, targets, plans }
+        Files {
+            format,
+            written: Vec::new(),
+            shard_bytes,
+            renderings: Vec::new(),
+            targets: BTreeMap::new(),
+            plans: BTreeMap::new(),
+            header: None,
+            planned: Vec::new(),
+            gatherings: Vec::new(),
+            last_checks: Vec::new(),
+        }
     }
 
     /// Returns all that has been written, and begins anew.
@@ -64,10 +84,10 @@ impl Files {
         more_parts: u32,
     ) -> Result<()> {
         let output = output.in_format(self.format.clone());
-        let header = match self.format.needs_header() {
-            true => client.context(&output, ExportStep::ReadHeader).await?,
-            false => Vec::new(),
-        };
+        if self.header.is_none() && self.format.needs_header() {
+            self.header = Some(client.context(&output, ExportStep::ReadHeader).await?);
+        }
+        let header = self.header.clone().unwrap_or_default();
         let mut shards = None;
         if let Some(max_bytes) = self.shard_bytes {
             let prologue = client.context(&output, ExportStep::ReadPrologue).await?;
@@ -77,71 +97,114 @@ impl Files {
         self.renderings.extend(round.render(self.renderings.len(), shards.is_some()).await?);
         let places = self.place(shards.as_ref(), more_parts);
         let steps = self.begin_files(round, &places)?;
+        self.planned.extend(places.into_iter().zip(steps));
 
         let (mut of_parts, mut of_prologues) = (Vec::new(), Vec::new());
-        for (place, step) in places.iter().zip(steps) {
+        for (place, step) in self.planned.iter().cloned() {
             match (place.part, step) {
                 (Some(part), step) => of_parts.push((part as u32, step)),
                 (None, ExportStep::Write { target, .. }) => of_prologues.push(target),
                 (None, _) => {}
             }
         }
-        let mut of_parts = round.write(of_parts).await?.into_iter();
+        let mut of_parts = self.write_and_gather(round, of_parts).await?.into_iter();
         let shards = shards.unwrap_or_default();
         let prologue = Rendering::of(&shards.prologue);
         let mut of_prologues = write_prologues(shards, of_prologues).await?.into_iter();
-
-        // On S3 the chunks that lie across parts are made next, from the fragments of those.
-        let (mut names, mut gatherings, mut checks) = (Vec::new(), Vec::new(), Vec::new());
-        let trailer = Piece::from(Rendering::of(self.format.layout().trailer()));
-        for place in places {
-            let results = if place.part.is_some() { &mut of_parts } else { &mut of_prologues };
-            // The last place may be that of the parts which are yet to come.
-            let Some(written) = results.next() else { break };
-            if written.bytes != place.bytes {
-                return Err(Error::InvalidReply(format!(
-                    "a part of {} changed its length",
-                    place.name
-                )));
-            }
-            if let (Target::Upload(upload, _), Some(plan)) =
-                (&self.targets[&place.name], self.plans.get_mut(&place.name))
-                && let (Some(role), Some(part)) =
-                    (plan.gather(&written, place.ends_file), place.part)
-            {
-                let target = Target::Upload(upload.clone(), role);
-                let step =
-                    ExportStep::Write { target, offset: 0, ends_file: false, expected: None };
-                names.push(place.name.clone());
-                gatherings.push((part as u32, step));
-            }
-            let expected = place.part.map_or(prologue, |part| self.renderings[part]);
-            let piece = Piece { expected, read_back: written.read_back };
-            if let (Target::File(file), Some(part), Some(_)) =
-                (&self.targets[&place.name], place.part, piece.read_back)
-            {
-                let (file, offset) = (file.clone(), place.offset);
-                checks.push((part as u32, ExportStep::Check { file, offset, expected }));
-            }
-            let pieces: &[_] = if place.ends_file { &[piece, trailer] } else { &[piece] };
-            round.staging.record(&place.name, pieces, written.chunks);
-            self.written.push((place, written.index));
+        let mut results = Vec::new();
+        for (place, _) in &self.planned {
+            let written = if place.part.is_some() { of_parts.next() } else { of_prologues.next() };
+            let changed =
+                || Error::InvalidReply(format!("a part of {} changed its length", place.name));
+            results
+                .push(written.filter(|written| written.bytes == place.bytes).ok_or_else(changed)?);
         }
-        round.staging.check_at_last(LastCheck { output: round.output.clone(), steps: checks });
-        round.header.clear();
-        for (name, gathered) in names.into_iter().zip(round.write(gatherings).await?) {
-            round.staging.record(&name, &[], gathered.chunks);
+        for ((place, _), written) in std::mem::take(&mut self.planned).into_iter().zip(results) {
+            let expected = place.part.map_or(prologue, |part| self.renderings[part]);
+            self.note_written(round.staging, place, expected, written);
+        }
+
+        if more_parts == 0 {
+            self.gather(round.client, &round.output, (round.staging, log)).await?;
+            let steps = std::mem::take(&mut self.last_checks);
+            round.staging.check_at_last(LastCheck { output: round.output.clone(), steps });
         }
         Ok(())
     }
 
-    /// The places that have yet to be written. If `more_parts` will follow, the last stands for all of those.
+    /// Makes the chunks that would otherwise wait for the next round.
+    pub async fn gather(
+        &mut self,
+        client: &mut Client,
+        output: &Output,
+        (staging, log): (&mut StagingFolder, &DeliveryLog),
+    ) -> Result<()> {
+        if self.gatherings.is_empty() {
+            return Ok(());
+        }
+        let output = output.in_format(self.format.clone());
+        let round = &mut Round { client, output, header: Vec::new(), staging, log };
+        self.write_and_gather(round, Vec::new()).await.map(drop)
+    }
+
+    /// Runs these steps, and beside them the gatherings that are due.
+    async fn write_and_gather(
+        &mut self,
+        round: &mut Round<'_>,
+        mut steps: Steps,
+    ) -> Result<Vec<Written>> {
+        let count = steps.len();
+        steps.extend(self.gatherings.iter().map(|(_, step)| step.clone()));
+        let mut results = round.write(steps).await?;
+        let gathered = results.split_off(count.min(results.len()));
+        for ((name, _), gathered) in self.gatherings.drain(..).zip(gathered) {
+            round.staging.record(&name, &[], gathered.chunks);
+        }
+        Ok(results)
+    }
+
+    /// Takes the result of the next place, and notes the steps that must follow it.
+    fn note_written(
+        &mut self,
+        staging: &mut StagingFolder,
+        place: Placement,
+        expected: Rendering,
+        written: Written,
+    ) {
+        let piece = Piece { expected, read_back: written.read_back };
+        let part = place.part.map(|part| part as u32);
+        match &self.targets[&place.name] {
+            Target::Upload(upload, _) => {
+                let plan = self.plans.get_mut(&place.name);
+                let role = plan.and_then(|plan| plan.gather(&written, place.ends_file));
+                if let Some((part, role)) = part.zip(role) {
+                    let target = Target::Upload(upload.clone(), role);
+                    let step =
+                        ExportStep::Write { target, offset: 0, ends_file: false, expected: None };
+                    self.gatherings.push((place.name.clone(), (part, step)));
+                }
+            }
+            Target::File(file) => {
+                let step = ExportStep::Check { file: file.clone(), offset: place.offset, expected };
+                self.last_checks.extend(part.filter(|_| piece.read_back.is_some()).zip(Some(step)));
+            }
+        }
+        let trailer = Piece::from(Rendering::of(self.format.layout().trailer()));
+        let pieces: &[_] = if place.ends_file { &[piece, trailer] } else { &[piece] };
+        staging.record(&place.name, pieces, written.chunks);
+        self.written.push((place, written.index));
+    }
+
+    /// The places that have yet to be planned. If `more_parts` will follow, the last stands for all of those.
     fn place(&self, shards: Option<&Shards>, more_parts: u32) -> Vec<Placement> {
         let mut lengths = Vec::from_iter(self.renderings.iter().map(|rendering| rendering.bytes));
         let mean_bytes =
             lengths.iter().copied().fold(0, u64::saturating_add) / lengths.len() as u64;
         lengths.extend((more_parts > 0).then(|| mean_bytes.saturating_mul(more_parts.into())));
-        self.format.layout().place(&lengths, shards).split_off(self.written.len())
+        self.format
+            .layout()
+            .place(&lengths, shards)
+            .split_off(self.written.len() + self.planned.len())
     }
 
     /// Begins the files that are new, and returns the step that fills each place whose content is known.
@@ -172,8 +235,10 @@ impl Files {
             }
             self.targets.insert(name, target);
         }
+        // A plan must not keep the cuts of a round that has failed half-way.
+        let mut plans = self.plans.clone();
         let step = |&Placement { part, ref name, offset, bytes, ends_file, .. }: &Placement| {
-            let target = match (&self.targets[name], self.plans.get_mut(name)) {
+            let target = match (&self.targets[name], plans.get_mut(name)) {
                 (Target::Upload(upload, _), Some(plan)) => {
                     Target::Upload(upload.clone(), plan.cut(bytes, ends_file)?)
                 }
@@ -183,7 +248,9 @@ impl Files {
                 part.filter(|_| !self.format.is_verbatim()).map(|part| self.renderings[part]);
             Ok(ExportStep::Write { target, offset, ends_file, expected })
         };
-        known.iter().map(step).collect()
+        let steps = known.iter().map(step).collect::<Result<_>>()?;
+        self.plans = plans;
+        Ok(steps)
     }
 }
 
@@ -251,8 +318,9 @@ impl Round<'_> {
                 *result = Some(Exported::Written(Written { read_back, ..written }));
             }
         }
-        let (kept, all) = (results.iter().flatten().count(), steps.len());
-        if kept > 0 && !steps[0].1.only_gathers() {
+        let all = steps.iter().filter(|(_, step)| !step.only_gathers()).count();
+        let kept = results[..all].iter().flatten().count();
+        if kept > 0 {
             let notice =
                 format!("{kept} of {all} parts are taken over from an interrupted delivery");
             (self.client.observer)(Notice::Detour(notice));

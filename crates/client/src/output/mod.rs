@@ -1,5 +1,6 @@
 //! Bringing an output to its destination, where it appears whole or not at all.
 
+pub(crate) mod ahead;
 pub(crate) mod delivery;
 pub(crate) mod destination;
 pub(crate) mod export;

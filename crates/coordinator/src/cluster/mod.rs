@@ -26,6 +26,7 @@
 //! | `drains` | when a draining worker may be wiped |
 //! | `proofs` | which copies of blobs have been read for a drain or a repeated upload |
 //! | `memos` | which memos the workers have been sent |
+//! | `answers` | which answers to look-ups take no slot, and which workers have been late |
 //! | `expiry` | how old the outputs are |
 //! | [`kept`] | which workers have kept runs of which files |
 //! | `spare_runs` | when and where kept runs get spare copies |
@@ -33,6 +34,7 @@
 //! | [`quota`] | how much of the leader each analyst has used |
 
 mod adopted;
+mod answers;
 mod bookings;
 mod changes;
 mod copies;
@@ -172,6 +174,7 @@ pub(crate) struct Cluster {
     examinations: examinations::Examinations,
     proofs: proofs::Proofs,
     ages: expiry::Ages,
+    answers: answers::Answers,
     kept: KeptFiles,
     spare_runs: spare_runs::SpareRuns,
     missing_files: MissingFiles,
@@ -245,6 +248,7 @@ impl Cluster {
             examinations: Default::default(),
             proofs: Default::default(),
             ages: expiry::Ages::new(now),
+            answers: Default::default(),
             kept,
             spare_runs: Default::default(),
             missing_files: MissingFiles::new(),

@@ -184,6 +184,7 @@ impl Cluster {
         if self.workers.is_worker(node) {
             tracing::warn!(worker = self.workers[node].name, "worker left");
             self.workers.leave(self.now, node);
+            self.forget_answers_of(node);
             self.stand_ins.wake();
             self.survey_for(node);
             self.repair.review_soon(self.now);

@@ -75,7 +75,7 @@ impl Operation {
     /// reach the workers.
     pub fn moved(
         &mut self,
-        cluster: &Cluster,
+        cluster: &mut Cluster,
         request_id: RequestId,
         route: Route,
         items: &[Item],
@@ -100,7 +100,7 @@ impl Operation {
                     download.moved(*blob, outcome)
                 }
                 (Operation::Export(export), Item::Blob { blob, .. }) => {
-                    export.moved(*blob, outcome)
+                    export.moved(cluster, *blob, outcome)
                 }
                 (Operation::Probe(probe), Item::Filler { .. }) => {
                     probe.moved(route.from.node, outcome)?

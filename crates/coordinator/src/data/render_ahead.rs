@@ -104,7 +104,9 @@ fn start(
     let holders = cluster.replicas().holders(blob).iter().copied();
     let Some(worker) = holders.filter(has_room).min_by_key(load) else { return false };
     let (number, setup, step) = (cluster.fresh_id(), setup.clone(), ExportStep::Render);
-    let order = ExportOrder { number, setup, step, blob, hash, batches: None, user: String::new() };
+    let user = String::new();
+    let order =
+        ExportOrder { number, setup, step, blob, hash, batches: None, user, answer_room: 0 };
     cluster.send(worker, FromLeader::Export(Box::new(order)));
     cluster.set_renderer(blob, Some(Renderer { worker, took: None }));
     tries.entry(worker).or_default().insert(number, Try { blob, began: now });

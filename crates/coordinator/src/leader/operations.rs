@@ -4,11 +4,13 @@
 use super::Leader;
 use crate::cluster::RequestId;
 use crate::cluster::quota::cost_of_items;
-use crate::data::{Operation, OperationResult, Success};
+use crate::data::{Operation, OperationResult, RunningExport, Success};
+use crate::tuning::OVERLOADING_LOOK_UPS;
 use sluice_catalog::blocks;
 use sluice_catalog::limits::size_of;
-use sluice_protocol::{Dataset, Exported, Failure, Item, Refusal, Reply};
+use sluice_protocol::{Dataset, Export, Exported, Failure, Item, Refusal, Reply};
 use sluice_slots::{NodeId, Outcome, Route};
+use std::collections::BTreeMap;
 
 impl Leader {
     pub(super) fn start_operation(
@@ -33,7 +35,7 @@ impl Leader {
         outcome: &Outcome,
     ) {
         let Some(operation) = self.operations.get_mut(&request_id) else { return };
-        match operation.moved(&self.cluster, request_id, route, items, outcome) {
+        match operation.moved(&mut self.cluster, request_id, route, items, outcome) {
             Err(refusal) => self.finish_operation(request_id, Err(refusal)),
             Ok(()) if *outcome == Outcome::Stored => self.advance_operation(request_id),
             // After a failure the operation waits for the next tick, so that it does not spin.
@@ -46,8 +48,13 @@ impl Leader {
         &mut self,
         worker: NodeId,
         number: u64,
-        result: Result<Exported, Failure>,
+        mut result: Result<Exported, Failure>,
     ) {
+        let answer_bytes =
+            if let Ok(Exported::Answer(answer)) = &result { answer.len() } else { 0 };
+        if !self.cluster.settle_answer(worker, number, answer_bytes as u64) {
+            result = Err(Failure::Fatal("it sent more without a slot than it may".into()));
+        }
         // Other failures are the storage's, and say nothing about the worker's own disk.
         if let Err(lost @ Failure::LostBlob(_)) = &result {
             self.handle_worker_failure(worker, lost);
@@ -55,14 +62,31 @@ impl Leader {
         if self.render_ahead.reported(&mut self.cluster, worker, number, &result) {
             return;
         }
-        let waiting = self.operations.iter_mut().find_map(|(id, operation)| match operation {
-            Operation::Export(export) if export.awaits(worker, number) => Some((*id, export)),
-            _ => None,
-        });
-        if let Some((request_id, export)) = waiting {
+        if let Some((request_id, export)) = awaiting(&mut self.operations, worker, number) {
             export.reported(&mut self.cluster, request_id, number, result);
             self.advance_operation(request_id);
         }
+    }
+
+    pub(super) fn step_advanced(&mut self, worker: NodeId, number: u64) {
+        if let Some((_, export)) = awaiting(&mut self.operations, worker, number) {
+            export.note_progress(&mut self.cluster, number);
+        }
+    }
+
+    /// Refuses a user's next look-up if that user's earlier ones are among many that wait for the workers.
+    pub(super) fn shed_look_up(&self, user: &str, export: &Export) -> Result<(), Refusal> {
+        if export.setup.look_up.is_none() || !export.only_plans() {
+            return Ok(());
+        }
+        let is_held_up = |operation: &Operation| matches!(operation, Operation::Export(other) if other.is_held_up(self.cluster.now()));
+        let count = self.operations.values().filter(|operation| is_held_up(operation)).count();
+        if count < OVERLOADING_LOOK_UPS || !self.operations_of(user).any(is_held_up) {
+            return Ok(());
+        }
+        Err(Refusal::shed(format!(
+            "the workers are behind with {count} questions, some of them yours; ask again when those are answered"
+        )))
     }
 
     pub(super) fn advance_operations(&mut self) {
@@ -164,4 +188,16 @@ impl Leader {
         cluster.close_flow(request_id.flow());
         cluster.reply(request_id, reply);
     }
+}
+
+/// The export that has given this try to this worker.
+fn awaiting(
+    operations: &mut BTreeMap<RequestId, Operation>,
+    worker: NodeId,
+    number: u64,
+) -> Option<(RequestId, &mut RunningExport)> {
+    operations.iter_mut().find_map(|(id, operation)| match operation {
+        Operation::Export(export) if export.awaits(worker, number) => Some((*id, export)),
+        _ => None,
+    })
 }

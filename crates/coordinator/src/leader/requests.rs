@@ -251,7 +251,7 @@ impl Leader {
             }
             Request::Export(export) => {
                 let finished = |job| self.jobs.finished_parts(&self.cluster, job, 0);
-                let export = RunningExport::new(&self.cluster, export, finished)?;
+                let export = RunningExport::new(&self.cluster, caller, export, finished)?;
                 let planned = self.planned.remove(&request_id.0).filter(|_| !export.only_plans);
                 if planned.is_some() && planned == export.looks_up() {
                     self.cluster.discard_audit();
@@ -432,6 +432,9 @@ impl Leader {
     /// distinct.
     fn check_backlog(&self, request_id: RequestId, request: &Request) -> Result<(), Refusal> {
         let Caller { user, is_operator } = self.cluster.caller(request_id);
+        if let Request::Export(export) = request {
+            self.shed_look_up(&user, export)?;
+        }
         let proposers = self.cluster.proposers();
         let watchers = self.watchers.iter().map(|(request_id, ..)| *request_id);
         let waiting = proposers.chain(self.operations.keys().copied()).chain(watchers);
@@ -461,7 +464,7 @@ impl Leader {
         self.cluster.session(request_id.0).is_some_and(|state| state.name == user)
     }
 
-    fn operations_of(&self, user: &str) -> impl Iterator<Item = &Operation> {
+    pub(super) fn operations_of(&self, user: &str) -> impl Iterator<Item = &Operation> {
         self.operations.iter().filter(|(id, _)| self.is_of_user(**id, user)).map(|(_, it)| it)
     }
 
@@ -748,6 +751,7 @@ impl Leader {
             waiting_transfers: cluster.table().waiting_pairs() as u64,
             transfers: self.transfers,
             bytes: self.transferred_bytes.clone(),
+            answer_bytes: cluster.answer_bytes(),
             slot_times: Box::new(cluster.table().times().clone()),
             workers,
             schedulers: Vec::new(),

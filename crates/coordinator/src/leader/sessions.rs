@@ -128,6 +128,7 @@ impl Leader {
                 self.jobs.with(cluster, job, |job, _| job.warn(&warning))
             }
             ToLeader::Exported(number, result) if is_worker => self.exported(node, number, result),
+            ToLeader::StepAdvanced(number) if is_worker => self.step_advanced(node, number),
             ToLeader::BorrowForStorage { number, access, bytes } if is_worker => {
                 self.loans.borrow_for_storage(cluster, node, number, access, bytes)
             }

@@ -5,6 +5,7 @@
 mod divisions;
 mod extremes;
 mod last_copy;
+mod late_look_ups;
 mod namesakes;
 mod outsider;
 mod privacy;

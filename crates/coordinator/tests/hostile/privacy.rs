@@ -10,7 +10,7 @@ use std::time::Duration;
 pub const OPERATOR: SessionId = SessionId(9);
 pub const GENOME: BlobId = BlobId(500);
 const OPTIONS: BlobId = BlobId(501);
-const PART: BlobId = BlobId(502);
+pub const PART: BlobId = BlobId(502);
 const ATTACHMENT: &str = ".attachment-of-ada";
 
 fn file(blob: BlobId) -> DataFile {
@@ -457,15 +457,20 @@ fn an_export_reads_only_its_own_jobs_parts_each_once_and_few_run_together() {
 }
 
 #[test]
-fn no_row_of_a_running_job_can_be_selected_or_written_to_a_file() {
+fn no_row_of_a_running_job_can_be_selected_or_written_to_anothers_file() {
     let mut scenario = scenario();
     scenario.ok(ADA, Request::Submit(JobSpec { token: "second".into(), ..reading("genome") }));
+    scenario.ok(ADA, Request::Share(sharing(Resource::Job(JobId(2)), "bob")));
     let Request::Export(to_file) = delivery(Some("/data/out"), "/data/.sluice-x/part") else {
         panic!()
     };
-    for export in [to_file, export(None, vec![ExportStep::Select])] {
-        let early = Request::Export(Export { dataset: "job-2".into(), ..export });
-        assert_eq!(scenario.code(ADA, early), Some(Conflict));
+    let select = export(None, vec![ExportStep::Select]);
+    // Its owner is only told that the part is yet to be made.
+    for (user, export, code) in
+        [(BOB, &to_file, Conflict), (ADA, &select, Conflict), (ADA, &to_file, Invalid)]
+    {
+        let early = Request::Export(Export { dataset: "job-2".into(), ..export.clone() });
+        assert_eq!(scenario.code(user, early), Some(code));
     }
 }
 

@@ -396,7 +396,8 @@ fn a_piece_is_what_bcftools_cuts_from_the_whole_and_little_else_moves() {
     let fetch = format!("sluice fetch 1 --regions {regions} --samples S003,S001");
     assert_eq!(rows(&fetch), expected);
     let whole_bytes = sandbox.path("all/variants.vcf.gz").metadata().unwrap().len();
-    assert!((1..whole_bytes / 10).contains(&sandbox.moved(Purpose::Download)));
+    assert!((1..whole_bytes / 10).contains(&sandbox.downloaded()));
+    assert_eq!(sandbox.moved(Purpose::Download), 0, "so small an answer takes no slot");
     let by_index = format!("bcftools view -r {regions} piece/variants.vcf.gz");
     assert_eq!(rows(&format!("{fetch} -o piece >&2; {by_index}")), expected);
 
@@ -406,13 +407,13 @@ fn a_piece_is_what_bcftools_cuts_from_the_whole_and_little_else_moves() {
     sandbox.write("regions.bed", bed);
     assert_eq!(rows("sluice fetch 1 --regions regions.bed --samples S003,S001"), expected);
 
-    let moved = sandbox.moved(Purpose::Download);
+    let moved = sandbox.downloaded();
     sandbox.fails("fetch 1 --regions /dev/null -o none", "has no regions");
     sandbox.write(first, format!("{last} 999 1500\n"));
     sandbox.fails(&format!("fetch 1 --regions {first} -o none"), "both a file and a region");
     sandbox.fails("fetch 1 --regions chrNone:1-5 -o none", "chrNone");
     sandbox.fails("fetch 1 --samples S001,nobody -o none", "`nobody` is not a sample");
-    assert_eq!((sandbox.moved(Purpose::Download), hidden_names(&sandbox)), (moved, vec![]));
+    assert_eq!((sandbox.downloaded(), hidden_names(&sandbox)), (moved, vec![]));
 }
 
 #[test]

@@ -73,3 +73,4 @@ mod unread_losses;
 mod verdicts;
 mod whose_files;
 mod withdrawn_histories;
+mod writing_ahead;

@@ -2,7 +2,6 @@
 
 use crate::sandbox::{Sandbox, VARIANTS};
 use sluice::local_cluster::Signal;
-use sluice_protocol::Purpose;
 
 const EVE: &str = "--credential cluster/credentials/client-eve.pem";
 /// Functions for the scripts below.
@@ -94,9 +93,9 @@ fn every_answer_is_what_bcftools_finds_in_the_whole_of_an_ordinary_output_or_of_
             bcftools isec -C -w1 night-3/variants.vcf.gz night-1/variants.vcf.gz | cut -f1-7,9- > due
             cut -f1-7,9- found > cut; same cut due"
         );
-        let before = sandbox.moved(Purpose::Download);
+        let before = sandbox.downloaded();
         script(&sandbox, &lines);
-        sandbox.moved(Purpose::Download) - before
+        sandbox.downloaded() - before
     };
     assert!(new_since(2) < new_since(1), "two versions of a store are compared by their holders");
 

@@ -183,7 +183,7 @@ fn what_is_uploaded_before_the_commit_is_used_after_it_or_else_discarded() {
 
     let mut run = uploading_before_its_commit(&sandbox, &variants, "variants.vcf.gz");
     sandbox.ok("admin undrain worker-3");
-    run.until_it_says("parts were uploaded before the commit");
+    run.until_it_says("parts were written before the commit");
     run.ends_with(0);
     compare(&sandbox, "out");
     s3(&sandbox, "for f in _SUCCESS variants.vcf.gz{,.csi,.tbi}; do s3 /out/$f -X DELETE; done");

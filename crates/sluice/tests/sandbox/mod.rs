@@ -65,6 +65,11 @@ impl Sandbox {
         self.nodes().bytes.get(&purpose).copied().unwrap_or(0)
     }
 
+    /// The bytes that clients have had from workers, in slots or as small answers.
+    pub fn downloaded(&self) -> u64 {
+        self.moved(Purpose::Download) + self.nodes().answer_bytes
+    }
+
     /// The files of all blobs on the first three workers.
     pub fn blobs(&self) -> Vec<PathBuf> {
         let of_worker = |worker| {

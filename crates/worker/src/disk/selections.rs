@@ -76,6 +76,12 @@ impl<'a> Selection<'a> {
         writer.append(&self.buffer).map(|()| writer)
     }
 
+    /// All of it, if that is something, and no more than `room` bytes.
+    pub fn take_if_within(&mut self, room: u32) -> Option<Vec<u8>> {
+        let is_small = self.writer.is_none() && (1..=room as usize).contains(&self.buffer.len());
+        is_small.then(|| std::mem::take(&mut self.buffer))
+    }
+
     /// Returns its id, its length and its hash, unless it is empty.
     pub fn finish(self, held: &HeldSelections) -> Result<Option<(BlobId, u64, ContentHash)>> {
         let (bytes, hash) = match self.writer {

@@ -23,6 +23,11 @@ impl CancelToken {
         state.executor.into_iter().for_each(kill_tree);
     }
 
+    /// The executor in which the step's code is running now.
+    pub fn executor(&self) -> Option<Pid> {
+        lock(&self.0).executor
+    }
+
     /// Fails once the step is cancelled.
     pub fn check(&self) -> Result<(), Failure> {
         if lock(&self.0).is_cancelled {

@@ -4,11 +4,15 @@
 //! That is a user's due only while she asks for little. Once her steps have taken much of this worker's time,
 //! they wait for each other and for those of users like her, and get only the processor time that is left over.
 
+use crate::export::cancel::CancelToken;
 use crate::lock;
 use crate::pool::NICENESS;
+use crate::pool::progress::{ProgressMeter, Usage};
 use crate::pool::run_queues::LONG_TASK;
-use sluice_wire::PerUser;
+use sluice_protocol::{Export, ToLeader};
+use sluice_wire::{PerUser, Uplink};
 use std::collections::HashMap;
+use std::convert::Infallible;
 use std::sync::{Arc, Mutex};
 use std::time::{Duration, Instant};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
@@ -79,6 +83,23 @@ pub async fn permit_or_spare(
     tokio::select! {
         permit = shared.acquire_many_owned(count) => permit.ok(),
         permit = async { tokio::time::sleep(LONG_TASK).await; spare.acquire_owned().await } => permit.ok(),
+    }
+}
+
+/// Tells the leader for as long as a step advances, so that it is not repeated on another holder.
+pub async fn report_progress(
+    step: Option<CancelToken>,
+    number: u64,
+    uplink: &Uplink,
+) -> Infallible {
+    let Some(step) = step else { return std::future::pending().await };
+    let mut meter = ProgressMeter::default();
+    loop {
+        tokio::time::sleep(Export::PROGRESS_INTERVAL).await;
+        let usage = step.executor().map(Usage::of);
+        if usage.is_some_and(|usage| meter.has_advanced(usage, Instant::now())) {
+            uplink.send(ToLeader::StepAdvanced(number));
+        }
     }
 }
 

@@ -208,6 +208,7 @@ async fn the_scrub_leaves_the_disk_to_a_delivery_and_then_finds_the_damage() {
         hash,
         batches: None,
         user: "ada".into(),
+        answer_room: 0,
     })));
     // The delivery lasts for as long as it gets no slot.
     let heard = leader.hear().await;

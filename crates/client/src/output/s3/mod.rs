@@ -24,7 +24,6 @@
 
 pub(crate) mod claim;
 pub(crate) mod deletion;
-pub(crate) mod early_upload;
 pub(crate) mod object_size;
 pub(crate) mod success;
 
