@@ -1,4 +1,4 @@
-//! The benchmarks `growing-cohort` and `look-ups`, in small. They mostly wait, so they run beside the other benchmarks.
+//! The benchmarks `growing-cohort`, `look-ups` and `failures`, in small. They mostly wait, so they run beside the other benchmarks.
 
 use serde_json::Value;
 use sluice_testing::printed_by;
@@ -28,5 +28,20 @@ fn look_ups_are_right_while_nights_run_and_a_worker_is_killed() {
     assert_eq!(figures["correct"], true, "{figures}");
     for name in ["p95_s", "p99_s", "p99_with_loss_s", "frequencies_times_bcftools"] {
         assert!(figures[name].is_number(), "there is no `{name}` in {figures}");
+    }
+}
+
+#[test]
+fn a_night_and_its_questions_are_right_beside_a_worker_that_no_client_reaches() {
+    let flags = "--workers 6 --samples 12 --new-samples 3 --genome-size 3kB --untimed \
+                 --scene worker-from-clients --map-time 1s --hold 2s";
+    let mut lab = Command::new(env!("CARGO_BIN_EXE_sluice-lab"));
+    lab.args(["bench", "failures", "--json", "--timeout=5m"]).args(flags.split(' '));
+    let figures: Value = serde_json::from_str(&printed_by(&mut lab)).unwrap();
+    let scene = &figures["scenes"]["worker-from-clients"];
+    assert!(figures["correct"] == true && scene["failed"] == 0, "{figures}");
+    assert!(figures["answer_bytes"].as_u64() > Some(0), "{figures}");
+    for name in ["night_over_undisturbed", "p99_s", "slowest_s"] {
+        assert!(scene[name].is_number(), "there is no `{name}` in {figures}");
     }
 }

@@ -13,6 +13,7 @@ mod cost;
 mod cram;
 mod disturbed;
 mod exchange;
+mod failures;
 mod fast_port;
 mod forecast;
 mod growing_cohort;
@@ -83,8 +84,10 @@ impl Figures {
         }
         ensure!(self.number("crashes")? == 0.0, "a node crashed: run again with --logs DIR");
         ensure!(
-            matches!(options.name, Name::GrowingCohort | Name::AgeingCohort | Name::LookUps)
-                || self.number("wall_s")? >= self.number("bound_s")?,
+            matches!(
+                options.name,
+                Name::GrowingCohort | Name::AgeingCohort | Name::LookUps | Name::Failures
+            ) || self.number("wall_s")? >= self.number("bound_s")?,
             "the job beat its lower bound, so the bound or the lab's limits are wrong"
         );
         Ok(())
@@ -139,6 +142,7 @@ impl Options {
             Name::SecondNight => second_night::run(&self, scratch),
             Name::GrowingCohort => growing_cohort::run(&self, scratch),
             Name::LookUps => look_ups::run(&self, scratch),
+            Name::Failures => failures::run(&self, scratch),
             Name::AgeingCohort => ageing_cohort::run(&self, scratch),
             Name::BigMachines => big_machines::run(&self, scratch),
             Name::Night => night::run(&self, scratch),

@@ -62,6 +62,8 @@ pub enum Name {
     GrowingCohort,
     /// 50 analysts' look-ups in the large one of those cohorts, while nights run, and against bcftools.
     LookUps,
+    /// What each of many failures costs a night, and eight questions a second beside it: 12 workers in 3 racks.
+    Failures,
     /// 365 nights of 10 new samples on a cohort of 1,000, with a top-up lane and a withdrawal in every fifth:
     /// the cluster of `growing-cohort`.
     AgeingCohort,
@@ -330,6 +332,12 @@ pub struct Options {
     /// Which pairs of jobs `forecast` runs [default: all].
     #[arg(long = "pair", help_heading = "Shape", value_name = "NAME,...", value_delimiter = ',')]
     pub(super) pairs: Vec<Pair>,
+    /// Which scenes `failures` plays, besides the calm one [default: all].
+    #[arg(long = "scene", help_heading = "Shape", value_name = "NAME,...", value_delimiter = ',')]
+    pub(super) scenes: Vec<super::failures::Scene>,
+    /// How long each of those failures lasts.
+    #[arg(long, help_heading = "Shape", default_value = "25s", value_parser = parse_duration)]
+    pub(super) hold: Duration,
     /// Have the workers of `plans` stall and slow down at random, as on a busy host.
     // Tests the planner's choice under stalls, and once showed regrets of 1.53 and 1.32, whose
     // cause was mended. It is off since it makes the times vary. Turn it on after a change to how

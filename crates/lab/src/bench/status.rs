@@ -91,6 +91,8 @@ impl StoreStatus {
 #[derive(Deserialize)]
 pub struct ClusterStatus {
     pub bytes: BTreeMap<String, u64>,
+    #[serde(default)]
+    pub answer_bytes: u64,
     pub waiting_transfers: u64,
     pub workers: Vec<WorkerStatus>,
 }

@@ -15,7 +15,7 @@ use super::trial::INPUT;
 use super::{Figures, Options, is_right, percentile};
 use crate::{Fault, Lab, Node};
 use anyhow::{Context, Result};
-use questions::{Question, Table, printed_by};
+pub use questions::{Question, Table, printed_by};
 use rand::distr::{Distribution, weighted::WeightedIndex};
 use rand::{Rng, SeedableRng, rngs::StdRng};
 use serde_json::json;
@@ -48,7 +48,7 @@ pub fn run(options: &Options, scratch: &Path) -> Result<Figures> {
     let sites = scratch.join("second/sites.vcf.gz");
     let has_right_sites = is_right(growth.truth(*samples)?.check_sites(&sites));
 
-    let morning = &Morning { client: Client { loud: false, ..client }, scratch };
+    let morning = &Morning::new(&lab, options, scratch);
     [format!("data:{INPUT}"), format!("job-{first}"), format!("job-{second}")]
         .iter()
         .try_for_each(|what| morning.share(what))?;
@@ -79,6 +79,7 @@ pub fn run(options: &Options, scratch: &Path) -> Result<Figures> {
         },
     )?;
     let peak_transfers = lab.meter()?.peak_transfers;
+    let answer_bytes = client.cluster()?.answer_bytes;
     lab.fault(Fault::Restart(busiest))
         .and_then(|_| lab.await_workers(lab.shape().workers.len()))?;
 
@@ -100,7 +101,7 @@ pub fn run(options: &Options, scratch: &Path) -> Result<Figures> {
         "p50_s": percentile(50, usual.clone()), "p95_s": percentile(95, usual.clone()),
         "p99_s": percentile(99, usual), "p95_with_greed_s": percentile(95, with_greed),
         "p99_with_loss_s": percentile(99, with_loss.clone()), "worst_with_loss_s": percentile(100, with_loss),
-        "look_ups": count, "nights": nights, "samples": samples, "rows": table.rows(),
+        "answer_bytes": answer_bytes, "look_ups": count, "nights": nights, "samples": samples, "rows": table.rows(),
         "peak_transfers": peak_transfers, "slots": lab.shape().slots,
         "tls": lab.shape().tls, "crashes": lab.exits()?.len(),
     })))
@@ -123,26 +124,30 @@ fn repeating<T>(
     })
 }
 
-fn joined<T>(thread: ScopedJoinHandle<'_, Result<T>>) -> Result<T> {
+pub fn joined<T>(thread: ScopedJoinHandle<'_, Result<T>>) -> Result<T> {
     thread.join().expect("it does not panic")
 }
 
 /// The cluster, as its analysts and its operator use it.
-struct Morning<'a> {
+pub struct Morning<'a> {
     client: Client<'a>,
     scratch: &'a Path,
 }
 
-impl Morning<'_> {
+impl<'a> Morning<'a> {
+    pub fn new(lab: &'a Lab, options: &Options, scratch: &'a Path) -> Morning<'a> {
+        Morning { client: Client { lab, timeout: options.timeout, loud: false }, scratch }
+    }
+
     fn lab(&self) -> &Lab {
         self.client.lab
     }
 
-    fn share(&self, what: &str) -> Result<()> {
+    pub fn share(&self, what: &str) -> Result<()> {
         printed_by(self.lab().sluice()?.args(["share", what, "group:everyone"])).map(drop)
     }
 
-    fn admit(&self, analyst: usize) -> Result<()> {
+    pub fn admit(&self, analyst: usize) -> Result<()> {
         let mut issue = self.lab().sluice()?;
         issue.args(["credentials", "issue", &format!("--user=analyst-{analyst}")]);
         printed_by(issue.arg(self.lab().cluster_dir())).map(drop)
@@ -156,7 +161,7 @@ impl Morning<'_> {
     }
 
     /// Asks a question, and returns the seconds since it was `due`.
-    fn time(&self, analyst: usize, question: &Question, due: Instant) -> Result<f64> {
+    pub fn time(&self, analyst: usize, question: &Question, due: Instant) -> Result<f64> {
         let answer = self.ask(analyst, &question.options)?;
         let seconds = due.elapsed().as_secs_f64();
         if seconds > 1.0 {
