@@ -12,6 +12,8 @@ pub enum Fault {
     Kill(Node),
     /// Kills the node if it is alive, and starts it again on the same disk.
     Restart(Node),
+    /// Tells the node to stop, by SIGTERM, and waits until it has.
+    Stop(Node),
     /// Freezes every process on the node. Its kernel goes on.
     Pause(Node),
     /// Wakes it.
@@ -76,7 +78,7 @@ impl Fault {
             Kill(node) | Restart(node) | Pause(node) | Resume(node) | Wipe(node) => Some(node),
             Destroy(node) | Snapshot(node) | RollBack(node) | Corrupt { node, .. } => Some(node),
             DiskFull(node, _) | SlowSync(node, _) | ReadRate(node, _) => Some(node),
-            SlowLink(node, _) | Clock(node, _) => Some(node),
+            SlowLink(node, _) | Clock(node, _) | Stop(node) => Some(node),
         }
     }
 }
@@ -91,6 +93,7 @@ impl fmt::Display for Fault {
         match self {
             Fault::Kill(node) => write!(out, "killed {node}"),
             Fault::Restart(node) => write!(out, "restarted {node}"),
+            Fault::Stop(node) => write!(out, "stopped {node}"),
             Fault::Pause(node) => write!(out, "paused {node}"),
             Fault::Resume(node) => write!(out, "resumed {node}"),
             Fault::Partition { side, other, one_way: true } => {

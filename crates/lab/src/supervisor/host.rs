@@ -133,6 +133,7 @@ impl Host {
                 self.kill()?;
                 self.start()?;
             }
+            Fault::Stop(_) => self.end(Signal::SIGTERM)?,
             Fault::Pause(_) => self.set_paused(true)?,
             Fault::Resume(_) => self.set_paused(false)?,
             Fault::SlowLink(_, rate) => self.set_link(rate)?,
@@ -177,9 +178,15 @@ impl Host {
     }
 
     fn kill(&mut self) -> Result<()> {
+        self.end(Signal::SIGKILL)
+    }
+
+    fn end(&mut self, signal: Signal) -> Result<()> {
         self.exits()?;
-        processes::signal(self.netns.inode()?, Signal::SIGKILL)?;
-        self.paused = false;
+        processes::signal(self.netns.inode()?, signal)?;
+        if std::mem::take(&mut self.paused) {
+            self.set_paused(false)?;
+        }
         // Only when the last thread has gone are its ports and locks free.
         self.engine.take().map(|mut engine| engine.wait()).transpose()?;
         Ok(())

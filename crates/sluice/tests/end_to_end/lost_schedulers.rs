@@ -168,3 +168,14 @@ fn the_settings_that_we_ship_name_five_schedulers() {
         assert_eq!(settings.parse::<toml::Table>().unwrap()[key].as_array().unwrap().len(), 5);
     }
 }
+
+#[test]
+fn a_leader_that_is_told_to_stop_names_its_successor() {
+    let sandbox = Sandbox::with_cluster("--schedulers 3 --threads 1");
+    until("all schedulers are up", || schedulers_up(&sandbox).len() == 3);
+    let leader = sandbox.leader();
+    sandbox.signal(&leader, Signal::TERM);
+    let has_handed_over = format!("grep -rl 'handing over to scheduler' cluster/{leader}* || true");
+    until("it has handed over", || !sandbox.shell(&has_handed_over).is_empty());
+    until("another leads", || sandbox.leader() != leader);
+}

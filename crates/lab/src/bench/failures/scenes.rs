@@ -20,6 +20,7 @@ const NOTICE: Duration = Duration::from_secs(30);
 pub enum Scene {
     Calm,
     LeaderKilled,
+    LeaderStopped,
     LeaderPaused,
     LeaderCut,
     LeaderFromWorkers,
@@ -100,7 +101,7 @@ fn at_once(lab: &Lab, faults: &[Fault]) -> Result<()> {
 /// The fault that ends this one, if any does.
 fn remedy(fault: &Fault) -> Option<Fault> {
     Some(match *fault {
-        Fault::Kill(node) => Fault::Restart(node),
+        Fault::Kill(node) | Fault::Stop(node) => Fault::Restart(node),
         Fault::Pause(node) => Fault::Resume(node),
         Fault::Partition { .. } | Fault::Loss(..) | Fault::SlowLink(..) => Fault::Heal,
         Fault::DiskFull(node, _) => Fault::DiskFull(node, false),
@@ -127,6 +128,7 @@ impl Scene {
         let faults = match self {
             Scene::Calm | Scene::Tenfold => Vec::new(),
             Scene::LeaderKilled => vec![Fault::Kill(leader)],
+            Scene::LeaderStopped => vec![Fault::Stop(leader)],
             Scene::LeaderPaused => vec![Fault::Pause(leader)],
             Scene::LeaderCut => vec![cut(&[leader], [])],
             Scene::LeaderFromWorkers => vec![cut(&[leader], shape.worker_nodes())],
@@ -175,7 +177,7 @@ impl Scene {
 
 fn restart_in_turn(lab: &Lab, nodes: &[Node]) -> Result<()> {
     for node in nodes {
-        lab.fault(Fault::Kill(*node))?;
+        lab.fault(Fault::Stop(*node))?;
         sleep(DOWNTIME);
         lab.fault(Fault::Restart(*node))?;
         lab.await_workers(lab.shape().workers.len())?;
