@@ -8,6 +8,8 @@ tests:
       - { series: sluice_credential_expiry_timestamp_seconds, values: 2597000x121 }
       - { series: sluice_term, values: 1x50 2x9 3+1x60 }
       - { series: sluice_datasets_at_risk, values: 0x40 1x19 0 1x60 }
+      - { series: sluice_datasets_unreadable, values: 0x60 1x60 }
+      - { series: sluice_nights_undelivered, values: 0x60 1x60 }
       - { series: sluice_differing_files, values: 0x60 1x60 }
       - { series: sluice_free_bytes, values: 50x60 5x60 }
       - { series: sluice_stored_bytes, values: 50x60 95x60 }
@@ -30,6 +32,8 @@ tests:
           - { labels: '{alertname="SluiceCredentialsExpire"}', value: 1 }
           - { labels: '{alertname="SluiceLeaderKeepsChanging"}', value: 1 }
           - { labels: '{alertname="SluiceDataIsAtRisk"}', value: 1 }
+          - { labels: '{alertname="SluiceDataIsUnreadable"}', value: 1 }
+          - { labels: '{alertname="SluiceChangesAreNotDelivered"}', value: 1 }
           - { labels: '{alertname="SluiceCopiesDiffer"}', value: 1 }
           - { labels: '{alertname="SluiceDisksAreNearlyFull"}', value: 1 }
           - { labels: '{alertname="SluiceDiskHasFailed"}', value: 1 }

@@ -37,6 +37,18 @@ groups:
         labels: { severity: critical }
         annotations:
           summary: Lost copies have not been replaced. See `sluice data ls`, and add workers or room.
+      - alert: SluiceDataIsUnreadable
+        expr: sluice_datasets_unreadable > 0
+        for: 5m
+        labels: { severity: critical }
+        annotations:
+          summary: Some data is on no worker that is up. `sluice nodes` names it. Bring the workers or their disks back.
+      - alert: SluiceChangesAreNotDelivered
+        expr: sluice_nights_undelivered > 0
+        for: 30m
+        labels: { severity: warning }
+        annotations:
+          summary: A night has committed, but its changes have not been delivered. `sluice nodes` names the job.
       - alert: SluiceCopiesDiffer
         expr: sluice_differing_files > 0
         labels: { severity: critical }

@@ -19,7 +19,12 @@ pub fn reshape(name: Name, new: &mut Value) -> Result<()> {
         }
         "Unproved" => new.put("left_out", Value::List(Vec::new())),
         "Entry" => new.set("has_been_counted", &false),
-        "JobRecord" | "JobReport" => new.put("unchecked_files", Value::List(Vec::new())),
+        "JobRecord" => new.put("unchecked_files", Value::List(Vec::new())),
+        "JobReport" => {
+            new.set("cancelled_by", &None::<String>)?;
+            new.put("unchecked_files", Value::List(Vec::new()))
+        }
+        "Names" => new.put("options", Value::List(Vec::new())),
         "AdoptOptions" => new.set("copies", &None::<DeclaredCopies>),
         "History" => new.remove("depleted").map(drop),
         _ => Ok(()),

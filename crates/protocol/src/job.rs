@@ -388,6 +388,12 @@ pub struct JobStatus {
     /// from it. This is recorded only for jobs whose options can use a cohort store.
     #[serde(default)]
     pub delivered: Option<bool>,
+    /// The data set that is its only input, if the caller may see its input.
+    #[serde(default)]
+    pub dataset: Option<String>,
+    /// Whether the caller may cancel it.
+    #[serde(default)]
+    pub may_cancel: bool,
 }
 
 /// A worker that is given less work, because it is far slower than the others.
@@ -492,6 +498,9 @@ pub struct JobReport {
     /// Whether it runs on its data set's cohort store, if jobs of its kind can.
     #[serde(default)]
     pub store: Option<StoreReport>,
+    /// The user who has cancelled it.
+    #[serde(default)]
+    pub cancelled_by: Option<String>,
 }
 
 /// What a job has to do with a [cohort store](crate::CohortSpec).

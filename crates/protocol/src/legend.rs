@@ -13,6 +13,8 @@ pub struct Names {
     pub stages: Vec<String>,
     /// The keys of each wave, such as `chr7:1-80M`.
     pub waves: Vec<String>,
+    /// The job's own options, as they were given. Only numbers keep their values, since a text may name a sample.
+    pub options: Vec<String>,
 }
 
 /// The names that are known before a job is planned, and the means to name its waves.
@@ -49,9 +51,9 @@ impl Legend {
 
     /// Whether it is small, and safe to print.
     pub fn is_plausible(&self) -> bool {
-        let Names { preparation, stages, waves } = &self.names;
+        let Names { preparation, stages, waves, options } = &self.names;
         let sequences = self.sequences.iter().map(|sequence| &sequence.name);
-        let mut names = sequences.chain(stages).chain(waves).chain([preparation]);
+        let mut names = sequences.chain(stages).chain(waves).chain(options).chain([preparation]);
         names.clone().count() <= Legend::MAX_NAMES
             && names.all(|it| it.len() <= Legend::MAX_NAME_BYTES && !it.contains(char::is_control))
     }

@@ -10,6 +10,7 @@ use clap::{Subcommand, value_parser};
 use serde_json::json;
 use sluice_protocol::units::{parse_lifetime, show_bytes};
 use sluice_protocol::{Copies, Request, RosterEdit, Setting, StoreRoom};
+use sluice_web::health;
 use std::path::PathBuf;
 use std::time::Duration;
 
@@ -225,9 +226,23 @@ pub async fn configure(global: &Global, command: Command) -> Result<Outcome> {
     Ok(Outcome::done(text))
 }
 
+const LISTING_TIMEOUT: std::time::Duration = std::time::Duration::from_secs(5);
+
 pub async fn nodes(global: &Global) -> Result<Outcome> {
-    let cluster = global.client()?.cluster().await?;
-    Ok(Outcome::new(&cluster, show::nodes(&cluster)))
+    let mut client = global.client()?;
+    let cluster = client.cluster().await?;
+    if global.json {
+        return Ok(Outcome::new(&cluster, ""));
+    }
+    // After a cold start the leader lists its nodes before it lists anything else.
+    client.timeout = client.timeout.min(LISTING_TIMEOUT);
+    client.observe(drop);
+    let of_work = async { anyhow::Ok((client.datasets().await?, client.jobs().await?)) };
+    let problems = match of_work.await {
+        Ok((datasets, jobs)) => show::problems(&health::of_work(&datasets, &jobs)),
+        Err(error) => format!("the data sets and the jobs could not be looked at: {error}"),
+    };
+    Ok(Outcome::new(&cluster, format!("{}\n{problems}", show::nodes(&cluster))))
 }
 
 #[derive(Subcommand)]

@@ -28,8 +28,8 @@ const LOOK_EVERY: Duration = Duration::from_millis(250);
 
 struct Proxy {
     client: Mutex<Client>,
-    /// A look at a job's samples may take long, and must not hold up the page.
-    for_samples: Mutex<Client>,
+    /// A look at a job's samples may take long, so each has clients of its own.
+    global: Global,
     registry: Registry,
 }
 
@@ -68,7 +68,7 @@ impl Backend for Proxy {
     }
 
     async fn samples(&self, status: &JobStatus) -> Samples {
-        samples_of(&mut *self.for_samples.lock().await, status, &self.registry).await
+        samples_of(&self.global, status, &self.registry).await
     }
 
     fn health(&self) -> Option<SchedulerHealth> {
@@ -82,13 +82,7 @@ pub async fn serve(global: &Global, port: u16, registry: &Registry) -> Result<Ou
     client.datasets().await?;
     client.timeout = TIMEOUT;
     client.observe(drop);
-    let mut for_samples = global.client()?;
-    for_samples.observe(drop);
-    let proxy = Proxy {
-        client: client.into(),
-        for_samples: for_samples.into(),
-        registry: registry.clone(),
-    };
+    let proxy = Proxy { client: client.into(), global: global.clone(), registry: registry.clone() };
     let (listener, secret) =
         (Security::plaintext(false).listen((Ipv4Addr::LOCALHOST, port).into())?, new_token());
     let address = listener.local_addr()?;
@@ -107,11 +101,13 @@ pub async fn report(
 ) -> Result<Outcome> {
     let mut client = global.client()?;
     let (status, trace) = client.trace(job).await?;
-    let view = JobView::new(status, trace);
+    let datasets = if status.output.is_some() { client.datasets().await? } else { Vec::new() };
+    let view = JobView::new(status, trace, &datasets);
     let mut text = [show::headline(&view.status)]
         .iter()
         .chain(&view.verdict)
         .cloned()
+        .chain(show::problems(&view.problems).lines().map(String::from))
         .chain(view.warnings.iter().map(|what| format!("warning: {what}")))
         .collect::<Vec<_>>()
         .join("\n  ");
@@ -125,7 +121,7 @@ pub async fn report(
             is_free || is_report(),
             "{shown} exists and is no report; choose another name"
         );
-        let samples = samples_of(&mut client, &view.status, registry).await;
+        let samples = samples_of(global, &view.status, registry).await;
         for what in &samples.warnings {
             say(format_args!("warning: {}", show::on_one_line(what)));
         }

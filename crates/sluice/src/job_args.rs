@@ -8,7 +8,7 @@ use sluice_client::{Deliver, Destination};
 use sluice_mapreduce::{Host, OutputFormat, Registry};
 use sluice_protocol::units::parse_bytes;
 use sluice_protocol::{
-    AdoptOptions, Copies, DataFile, DeclaredCopies, FileKind, Input, JobSpec, Location,
+    AdoptOptions, Copies, DataFile, DeclaredCopies, FileKind, Input, JobSpec, Legend, Location,
     NewAdoption, OnDemand, Program, Reuse, Since, Subfolders,
 };
 use std::collections::BTreeSet;
@@ -240,6 +240,9 @@ pub struct RunArgs {
     pub memory: u64,
 }
 
+/// A legend has room for so many beside its other names.
+const MAX_SHOWN_OPTIONS: usize = 24;
+
 /// A job, as it was given to `run`, `submit` or `plan`.
 pub struct Submission {
     pub program: Program,
@@ -259,6 +262,23 @@ pub struct OpenedJob {
     pub format: Box<dyn OutputFormat>,
     /// Where workers look for each on-demand file.
     pub sources: Vec<(sluice_protocol::ContentHash, PathBuf)>,
+}
+
+/// See [`Names::options`](sluice_protocol::Names::options).
+fn given_options(kind: &str, matches: &ArgMatches, registry: &Registry) -> Vec<String> {
+    let commands = registry.commands();
+    let own = commands.iter().filter(|command| command.get_name() == kind);
+    let given = own.flat_map(clap::Command::get_arguments).filter_map(|option| {
+        let id = option.get_id().as_str();
+        let is_given = matches.value_source(id)? == clap::parser::ValueSource::CommandLine;
+        let flag = format!("--{}", option.get_long().filter(|_| is_given)?);
+        let value = matches.get_raw(id).and_then(|mut values| values.next()?.to_str());
+        // A list of samples may be a number too.
+        let is_number = |value: &&str| value.parse::<f64>().is_ok() && !id.contains("sample");
+        let words = value.filter(is_number).map(|value| format!("{flag} {value}"));
+        Some(words.filter(|words| words.len() <= Legend::MAX_NAME_BYTES).unwrap_or(flag))
+    });
+    given.take(MAX_SHOWN_OPTIONS).collect()
 }
 
 impl Submission {
@@ -398,6 +418,7 @@ impl Submission {
         self.program.on_demand.extend(job.uploads().into_iter().map(sluice_client::uploaded_first));
         let mut legend = Box::new(job.legend());
         legend.names.preparation = registry.preparation(&self.program.kind)?.into();
+        legend.names.options = given_options(&self.program.kind, &self.matches, registry);
         legend.cautions = job.cautions();
         let names = self.inputs.iter().map(|input| match input {
             Input::File(file) => Some(file.name.as_str()),

@@ -11,6 +11,7 @@ use serde_json::json;
 use sluice_client::{Client, Command, Deliver, Destination, EarlyDelivery};
 use sluice_mapreduce::Registry;
 use sluice_protocol::{JobId, JobSpec, JobState, JobStatus, NewAdoption, Proviso};
+use sluice_web::health;
 use std::time::Duration;
 
 /// How long someone who pressed Ctrl-C is kept waiting for a leader.
@@ -241,7 +242,11 @@ pub async fn plan(global: &Global, submission: Submission, registry: &Registry) 
 pub async fn status(global: &Global, job: JobId) -> Result<Outcome> {
     let mut client = global.client()?;
     let status = client.status(job).await?;
-    Ok(Outcome::new(&status, show::status(&status)).with_cluster_of(&client))
+    let datasets =
+        if status.output.is_some() && !global.json { client.datasets().await? } else { Vec::new() };
+    let problems = health::of_job(&status, health::output_of(&status, &datasets));
+    let text = show::status(&status) + &show::problems(&problems);
+    Ok(Outcome::new(&status, text).with_cluster_of(&client))
 }
 
 pub async fn wait(

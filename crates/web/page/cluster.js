@@ -2,11 +2,17 @@
 
 const MAX_NAMED_TILES = 48;
 
-function showJobs(jobs, current) {
+const SAFETY_CLASSES = { awaits_third_copies: 'pending', at_risk: 'fault', unreadable: 'fault.lost' };
+
+const describeInput = (job) => [job.dataset && `data:${job.dataset}`, ...job.names.options].filter(Boolean).join(' ');
+
+function showJobs(jobs, current, leftOut) {
   const entry = (job) => {
     const { elapsed_s: elapsedS, remaining_s: remainingS, input_bytes: size, mapped_bytes: mapped } = job.report;
-    const link = make(`a.entry.${job.state}`, make('b', `${job.job} · ${job.kind}`), make('small', when(job)[0]),
-      make('small', job.user), make('small', size ? bytes(size) : ''));
+    const link = make(`a.entry.${job.state}`, make('b', `${job.job} · ${job.kind}`),
+      make('small', job.user), make('small.right', when(job)[0]),
+      make('small', describeInput(job)), make('small.right', size ? bytes(size) : ''));
+    link.title = describeInput(job);
     if (job.state === 'running') link.append(bar('map', remainingS === null ? 0 : Math.min(elapsedS / (elapsedS + remainingS), mapped / size)));
     link.classList.toggle('current', job.job === current);
     return Object.assign(link, { href: `#job-${job.job}` });
@@ -16,24 +22,24 @@ function showJobs(jobs, current) {
     Queued: jobs.filter((job) => job.state === 'queued'),
     Ended: jobs.filter(isOver).reverse(),
   };
-  fill('jobs', Object.entries(groups).map(([name, group]) => (group.length ? [make('h3', name), ...group.map(entry)] : [])));
+  const listed = Object.entries(groups).map(([name, group]) => (group.length ? [make('h3', name), ...group.map(entry)] : []));
+  fill('jobs', [...listed, leftOut ? make('small.more', `${count(leftOut, 'earlier job')} left out; see sluice jobs`) : []]);
   $('to-cluster').classList.toggle('current', !current);
 }
 
-function showBrief({ workers, slots, shown: { states, warnings } }) {
+function showBrief({ workers, slots, shown: { states } }, problems) {
   const [up, down] = [workers.filter((worker) => worker.up).length, states.filter((state) => state === 'down').length];
-  const amiss = warnings.length ? [count(warnings.length, 'warning')] : [];
+  const amiss = problems.length ? [count(problems.length, 'problem')] : [];
   $('cluster-brief').textContent = [count(up, 'worker'), down ? `${down} down` : count(slots, 'slot'), ...amiss].join(', ');
 }
 
-// The states, the rows and the warnings in `shown` are those that the command line prints.
-function showCluster(cluster, { datasets, shown }) {
+// The states, the rows and the notes in `shown` are those that the command line prints.
+function showCluster(cluster, { shown }) {
   const workers = cluster.workers.map((worker, at) => ({ ...worker, state: cluster.shown.states[at] })).sort((a, b) => byName(a.name, b.name));
   const up = workers.filter((worker) => worker.up);
   const total = (key) => sum(up.map((worker) => worker[key]));
   document.title = 'Cluster · Sluice';
   $('cluster-about').textContent = `term ${cluster.term}`;
-  showWarnings('cluster-warnings', cluster.shown.warnings);
   fill('figures', [
     [`${up.length} of ${workers.length}`, 'workers up'],
     [`${total('mapping')} of ${total('threads')}`, 'threads mapping'],
@@ -55,13 +61,9 @@ function showCluster(cluster, { datasets, shown }) {
     return isDense && worker && describeWorker(worker);
   });
 
-  const table = (id, heads, rows, isAmiss) => fill(id, [
-    make('tr', ...heads.map((head) => make('th', head))),
-    ...rows.map((cells, at) => make(isAmiss(at) ? 'tr.fault' : 'tr', ...cells.map((cell) => make('td', cell)))),
-  ]);
-  table('schedulers', ['Id', 'Address', 'State'],
-    cluster.schedulers.map(({ id, address, leads, up }) => [id, address, leads ? 'leader' : up ? 'up' : 'down']), (at) => !cluster.schedulers[at].up);
-  table('datasets', ['Name', 'Owner', 'Files', 'Size', 'Copies'], shown.rows, (at) => datasets[at].copies < datasets[at].wanted_copies);
+  fillTable('schedulers', ['Id', 'Address', 'State'],
+    cluster.schedulers.map(({ id, address, leads, up }) => [id, address, leads ? 'leader' : up ? 'up' : 'down']), (at) => !cluster.schedulers[at].up && 'fault');
+  fillTable('datasets', ['Name', 'Owner', 'Files', 'Size', 'Copies'], shown.rows, (at) => SAFETY_CLASSES[shown.safety[at]]);
   fill('dataset-notes', shown.notes.map((note) => make('p', note)));
 }
 

@@ -7,8 +7,12 @@ function showJob(view) {
   // A hidden page stops asking, so its title must not keep an estimate.
   document.title = `Job ${status.job}${document.hidden && !isOver(status) ? '' : `: ${when(status)[0]}`} · Sluice`;
   $('job-title').textContent = `Job ${status.job} · ${status.kind}`;
-  Object.assign($('job-state'), { textContent: status.state, className: status.state });
-  $('job-about').textContent = `${status.user || 'nobody'}, submitted ${clock(status.submitted_unix_ms)}`;
+  // The worst problem comes first, and a job that has one is never green.
+  const hue = { critical: 'fault', warning: 'send' }[view.problems[0]?.severity] ?? status.state;
+  Object.assign($('job-state'), { textContent: status.state, className: hue });
+  const about = [status.user || 'nobody', describeInput(status), `submitted ${clock(status.submitted_unix_ms)}`];
+  $('job-about').textContent = about.filter(Boolean).join(', ');
+  showProblems('job-problems', view.problems);
   [$('when').textContent, $('when-detail').textContent] = when(status);
   const reason = status.message && status.state !== 'cancelled' ? [status.message.replace(/^waiting/, 'Waiting')] : [];
   const headed = verdict.flatMap((sentence) => sentence.split(/(?<=^Limited by [^:]+): /));
@@ -34,7 +38,7 @@ function showJob(view) {
   const isStaged = status.report.stages.length > 1;
   $('waves-card').hidden = $('stages-card').hidden = !isStaged;
   if (isStaged) [drawWaves, showStages].forEach((draw) => draw(view, endS));
-  showFaults(trace);
+  showFaults(trace, status.report);
 }
 
 function when({ state, message, submitted_unix_ms: submittedMs, report }) {
@@ -42,7 +46,7 @@ function when({ state, message, submitted_unix_ms: submittedMs, report }) {
   const soFar = `${seconds(report.elapsed_s)} so far`;
   if (state === 'committed') return [seconds(report.elapsed_s), `committed ${end}`];
   if (state === 'failed') return ['Failed', `after ${seconds(report.elapsed_s)}`];
-  if (state === 'cancelled') return ['Cancelled', `after ${seconds(report.elapsed_s)}`];
+  if (state === 'cancelled') return ['Cancelled', `${report.cancelled_by ? `by ${report.cancelled_by}, ` : ''}after ${seconds(report.elapsed_s)}`];
   if (isStale()) return ['Unknown', `${state} when last heard of`];
   if (state === 'queued') return ['Queued', soFar];
   if (message) return ['Held up', soFar];
@@ -104,13 +108,18 @@ function showStages({ status: { names, report: { stages, waves, partitions } } }
 
 function gapInTrace({ status, trace }) {
   if (trace?.inherited) {
-    return `A new leader took this job over at ${seconds(trace.since_s)}, with the work that was done. The charts begin there.`;
+    return `A new leader took this job over at ${seconds(trace.since_s)}. It kept what the workers still had, and did the rest again. The charts and the counts of transfers begin there.`;
   }
   return trace || !isOver(status) ? '' : 'The leader has no charts of this job: it never ran, or it ended under an earlier leader or long ago.';
 }
 
-function showFaults({ faults, fault_count: all, inherited }) {
+function showFaults({ faults, fault_count: all, inherited, since_s: sinceS }, { remapped_bytes: remapped }) {
   $('fault-count').textContent = all > faults.length ? `the first ${faults.length} of ${all}` : all || '';
-  const row = (fault) => make('div', make('time', seconds(fault.at_s)), make('span', make('b', fault.worker), ` ${fault.what}`));
-  fill('faults', faults.length ? faults.map(row) : [make('span', inherited ? 'None since the change of leader.' : 'None.')]);
+  const row = (time, who, what) => make('div', make('time', time), make('span', make('b', who), ` ${what}`));
+  const rows = [
+    ...(inherited ? [row(seconds(sinceS), 'The leader', 'changed; earlier faults are not known')] : []),
+    ...faults.map((fault) => row(seconds(fault.at_s), fault.worker, fault.what)),
+    ...(remapped ? [row('in all', bytes(remapped), 'of input had to be mapped again')] : []),
+  ];
+  fill('faults', rows.length ? rows : [make('span', 'None.')]);
 }

@@ -6,7 +6,7 @@ const LATE_MS = 2500;
 const TIMEOUT_MS = 15000;
 const ENDED_JOBS = 50;
 
-const page = { job: null, jobs: [], view: null, slowAt: -Infinity, heardAt: null, round: 0, timer: null };
+const page = { job: null, jobs: [], leftOut: 0, problems: [], view: null, slowAt: -Infinity, heardAt: null, round: 0, timer: null };
 
 async function request(path, options) {
   const response = await fetch(`api/v1/${path}`, options);
@@ -31,24 +31,26 @@ function withKeptTrace(view, kept) {
 }
 
 async function load(isCurrent) {
-  const { jobs } = await ask(`jobs?ended=${ENDED_JOBS}`);
+  const { jobs, left_out: leftOut } = await ask(`jobs?ended=${ENDED_JOBS}`);
   const job = chosenJob(jobs);
   const isSlowDue = performance.now() - page.slowAt > SLOW_REFRESH_MS;
-  // Only its delivery and its warnings change after a job's end.
+  // Only its delivery, its copies and its warnings change after a job's end.
   const canWait = page.view?.status.job === job && isOver(page.view.status) && !isSlowDue;
   const asRefusal = (error) => ([400, 403, 404].includes(error.status) ? { refusal: error.message } : Promise.reject(error));
-  const [answer, nodes, catalog] = await Promise.all([
+  const [answer, nodes, catalog, health] = await Promise.all([
     job && (canWait ? page.view : ask(`jobs/${job}/trace`).catch(asRefusal)),
     (!job || isSlowDue) && ask('nodes'),
     !job && ask('datasets'),
+    (!job || isSlowDue) && ask('problems'),
   ]);
   if (!isCurrent()) return;
   const view = answer?.status ? withKeptTrace(answer, page.view) : null;
-  Object.assign(page, { job, jobs, view, heardAt: Date.now() }, nodes && { slowAt: performance.now() });
+  Object.assign(page, { job, jobs, leftOut, view, heardAt: Date.now() }, health, nodes && { slowAt: performance.now() });
   [$('job').hidden, $('cluster').hidden] = [!view, !!job];
-  $('cancel').hidden = !view || isOver(view.status);
+  $('cancel').hidden = !view?.status.may_cancel;
+  showProblems('problems', page.problems);
   showTrouble(answer?.refusal ? `Job ${job} cannot be shown: ${answer.refusal}` : '', false);
-  if (nodes) showBrief(nodes);
+  if (nodes) showBrief(nodes, page.problems);
   if (!job) showCluster(nodes, catalog);
   else if (!view) document.title = 'Sluice';
   else if (!canWait) showJob(view);
@@ -60,7 +62,7 @@ function showTrouble(trouble, isOld) {
   document.body.classList.toggle('stale', isOld);
   // The last picture must not pass for that of another job.
   if (isOld) $('job').hidden = !page.view || chosenJob(page.jobs) !== page.job;
-  showJobs(page.jobs, page.job);
+  showJobs(page.jobs, page.job, page.leftOut);
   if (isOld !== wasOld) redraw();
 }
 

@@ -1,7 +1,9 @@
-// The samples of a saved report: two scatter plots, and what was found in words.
+// The samples of a saved report: two scatter plots, what was found in words, and a table to search.
 
 const LABELLED_SAMPLES = 12;
 const SAMPLES_IN_A_TIP = 5;
+const LISTED_SAMPLES = 200;
+const SAMPLE_COLUMNS = ['sample', 'depth', 'missing', 'heterozygous', 'foreign_reads', 'x_depth', 'y_depth', 'sex', 'flags'];
 
 // Undoes what keeps a name from being read as a quotation or a formula.
 function textOfCell(cell) {
@@ -22,11 +24,24 @@ function showSamples(table, warnings) {
   scatter('purity', samples, ['depth', 1, (depth) => `${+depth.toFixed(1)}×`], ['foreign_reads', 0.05, inPercent]);
   scatter('sexes', samples, ['heterozygous', 0.1, inPercent], ['x_depth', 1, inPercent]);
   fill('findings', flagged.map(({ sample, flags, findings }) => make('div', make('b', sample), ` (${flags}): ${findings}`)));
+  $('sample-search').oninput = () => listSamples(samples);
+  listSamples(samples);
+}
+
+function listSamples(samples) {
+  const sought = $('sample-search').value.trim().toLowerCase();
+  const found = samples.filter(({ sample, flags }) => `${sample} ${flags ?? ''}`.toLowerCase().includes(sought));
+  const listed = found.slice(0, LISTED_SAMPLES);
+  $('sample-count').textContent = `${listed.length < found.length ? `the first ${listed.length} of ` : ''}${count(found.length, 'sample')}`;
+  const heads = SAMPLE_COLUMNS.map((column) => capital(column.replace('_', ' ')));
+  fillTable('sample-table', heads, listed.map((sample) => SAMPLE_COLUMNS.map((column) => sample[column] ?? '–')), (at) => listed[at].flags && 'fault');
 }
 
 // Each axis is a column, the least value that it spans, and how a value is written.
 function scatter(id, samples, ...axes) {
   const shown = samples.filter((sample) => axes.every(([column]) => sample[column] !== null));
+  const unplotted = samples.length - shown.length;
+  $(`${id}-gap`).textContent = unplotted ? `(${count(unplotted, 'sample')} with too few reads only in the table)` : '';
   const [across, up] = axes.map(([column, least, label]) => {
     const most = 1.05 * shown.reduce((so, sample) => Math.max(so, sample[column]), least);
     const step = [1, 2, 5, 10].map((times) => times * 10 ** Math.floor(Math.log10(most / 6))).find((size) => 6 * size >= most);

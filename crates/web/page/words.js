@@ -65,6 +65,13 @@ function fill(id, children) {
 }
 
 const showWarnings = (id, warnings) => fill(id, warnings.map((what) => make('p.notice.warning', `Warning: ${what}`)));
+const showProblems = (id, problems) => fill(id, problems.map(({ severity, what }) => make(`p.notice.${severity}`, `${severity}: ${what}`)));
+
+// `classOf(at)` gives the class of a row, if it has one.
+function fillTable(id, heads, rows, classOf) {
+  const row = (cells, at) => make(classOf(at) ? `tr.${classOf(at)}` : 'tr', ...cells.map((cell) => make('td', cell)));
+  fill(id, [make('tr', ...heads.map((head) => make('th', head))), ...rows.map(row)]);
+}
 
 // Shows beside the pointer what `describe(x, y, target)` says of the place in `element` that it is over.
 function explain(element, describe) {

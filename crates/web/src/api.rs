@@ -1,5 +1,6 @@
 //! The HTTP API: each route is a request to the leader, with its reply as JSON.
 
+use crate::health::{self, Problem, Safety};
 use crate::{Backend, metrics, page, show, verdict};
 use axum::extract::{FromRequestParts, Path, Query};
 use axum::http::request::Parts;
@@ -23,6 +24,7 @@ pub(crate) fn routes<B: Backend>() -> Router<Arc<B>> {
         .route("/api/v1/jobs/{job}/trace", get(trace))
         .route("/api/v1/jobs/{job}/report", get(report))
         .route("/api/v1/jobs/{job}/cancel", post(cancel))
+        .route("/api/v1/problems", get(problems))
         .route("/api/v1/nodes", get(nodes))
         .route("/api/v1/datasets", get(list_datasets))
         .route("/api/v1/datasets/{name}/output", get(newest_output))
@@ -35,6 +37,8 @@ pub(crate) fn routes<B: Backend>() -> Router<Arc<B>> {
 pub struct JobView {
     /// Where it stands.
     pub status: JobStatus,
+    /// What is wrong with its output's copies, or with its delivery.
+    pub problems: Vec<Problem>,
     /// What whoever uses its output must know.
     pub warnings: Vec<String>,
     /// Why it takes as long as it does, in a few plain sentences.
@@ -47,10 +51,15 @@ pub struct JobView {
 
 impl JobView {
     /// The verdict rests on the status alone, so it is the same whichever scheduler leads.
-    pub fn new(status: JobStatus, trace: Option<Arc<JobTrace>>) -> JobView {
+    pub fn new(
+        status: JobStatus,
+        trace: Option<Arc<JobTrace>>,
+        datasets: &[DatasetSummary],
+    ) -> JobView {
+        let problems = health::of_job(&status, health::output_of(&status, datasets));
         let time = verdict::time_rows(&status, trace.as_deref());
         let warnings = show::all_warnings(&status.report);
-        JobView { warnings, verdict: verdict::sentences(&status), time, status, trace }
+        JobView { problems, warnings, verdict: verdict::sentences(&status), time, status, trace }
     }
 }
 
@@ -99,9 +108,10 @@ async fn list_jobs<B: Backend>(
 ) -> Result<Response, Error> {
     let mut jobs = ask!(leader, Request::Jobs, Reply::Jobs(jobs) => jobs)?;
     let ended = jobs.iter().filter(|job| job.state.is_final()).count();
-    let mut unwanted = 0..ended.saturating_sub(listing.ended.unwrap_or(usize::MAX));
+    let left_out = ended.saturating_sub(listing.ended.unwrap_or(usize::MAX));
+    let mut unwanted = 0..left_out;
     jobs.retain(|job| !job.state.is_final() || unwanted.next().is_none());
-    Ok(Json(json!({ "jobs": jobs })).into_response())
+    Ok(Json(json!({ "jobs": jobs, "left_out": left_out })).into_response())
 }
 
 #[derive(Deserialize)]
@@ -125,7 +135,11 @@ async fn trace<B: Backend>(
 ) -> Result<Json<JobView>, Error> {
     let (status, trace) =
         ask!(leader, Request::Trace(job), Reply::Trace(status, trace) => (status, trace))?;
-    Ok(Json(JobView::new(*status, trace)))
+    let datasets = match status.output {
+        Some(_) => ask!(leader, Request::Datasets, Reply::Datasets(all) => all)?,
+        None => Vec::new(),
+    };
+    Ok(Json(JobView::new(*status, trace, &datasets)))
 }
 
 async fn report<B: Backend>(leader: Leader<B>, Path(job): Path<JobId>) -> Result<Response, Error> {
@@ -147,6 +161,13 @@ async fn cancel<B: Backend>(
     ask!(leader, Request::Cancel(job), Reply::Job(status) => Json(*status))
 }
 
+async fn problems<B: Backend>(leader: Leader<B>) -> Result<Response, Error> {
+    let cluster = ask!(leader, Request::Cluster, Reply::Cluster(cluster) => cluster)?;
+    let datasets = ask!(leader, Request::Datasets, Reply::Datasets(all) => all)?;
+    let jobs = ask!(leader, Request::Jobs, Reply::Jobs(jobs) => jobs)?;
+    Ok(Json(json!({ "problems": health::problems(&cluster, &datasets, &jobs) })).into_response())
+}
+
 async fn nodes<B: Backend>(leader: Leader<B>) -> Result<Response, Error> {
     let cluster = ask!(leader, Request::Cluster, Reply::Cluster(cluster) => cluster)?;
     let warnings = show::scheduler_warnings(&cluster).chain(show::worker_warnings(&cluster));
@@ -157,10 +178,13 @@ async fn nodes<B: Backend>(leader: Leader<B>) -> Result<Response, Error> {
 }
 
 async fn list_datasets<B: Backend>(leader: Leader<B>) -> Result<Response, Error> {
-    let datasets = ask!(leader, Request::Datasets, Reply::Datasets(all) => all)?;
+    let mut datasets = ask!(leader, Request::Datasets, Reply::Datasets(all) => all)?;
+    datasets
+        .sort_by(|a, b| show::by_name_and_number(&a.name).cmp(&show::by_name_and_number(&b.name)));
     let rows = Vec::from_iter(datasets.iter().map(show::dataset_row));
+    let safety = Vec::from_iter(datasets.iter().map(Safety::of));
     let notes = Vec::from_iter(datasets.iter().flat_map(show::dataset_notes));
-    let shown = json!({ "rows": rows, "notes": notes });
+    let shown = json!({ "rows": rows, "safety": safety, "notes": notes });
     Ok(Json(json!({ "datasets": datasets, "shown": shown })).into_response())
 }
 

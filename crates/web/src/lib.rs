@@ -11,6 +11,7 @@
 //! becomes a request to the leader, in the caller's name. `docs/reference/http-api.md` describes the routes.
 
 mod api;
+pub mod health;
 mod metrics;
 mod page;
 mod server;

@@ -4,6 +4,7 @@
 //! the cluster.
 
 use crate::SchedulerHealth;
+use crate::health::{self, Safety};
 use serde::Serialize;
 use sluice_protocol::*;
 use std::fmt::Write;
@@ -73,12 +74,18 @@ impl Exposition {
             "Jobs that are remembered.",
             [Queued, Running, Committed, Failed, Cancelled].map(count),
         );
-        let held_up = with(Running).filter(|job| job.message.is_some()).count() as u64;
-        self.singles([(
-            "jobs_held_up",
-            "Running jobs that wait for a worker, input or room.",
-            held_up,
-        )]);
+        self.singles([
+            (
+                "jobs_held_up",
+                "Running jobs that wait for a worker, input or room.",
+                health::held_up(jobs).len() as u64,
+            ),
+            (
+                "nights_undelivered",
+                "Users' latest nights whose changes are not known to be delivered.",
+                health::undelivered(jobs).len() as u64,
+            ),
+        ]);
         let mut each = |name, help, figure: fn(&JobReport) -> Option<f64>| {
             let sample =
                 |job: &JobStatus| Some((label("id", job.job.to_string()), figure(&job.report)?));
@@ -98,16 +105,16 @@ impl Exposition {
     }
 
     pub fn datasets(&mut self, all: &[DatasetSummary]) {
-        let short_of = |copies: fn(&DatasetSummary) -> u8| {
-            all.iter().filter(|set| set.copies < copies(set).into() && set.files > 0).count() as u64
-        };
-        let at_risk = short_of(|set| set.needed_copies);
-        let unfinished = short_of(|set| set.wanted_copies) - at_risk;
+        let with = |safety| all.iter().filter(|set| Safety::of(set) == safety).count() as u64;
+        let unreadable = with(Safety::Unreadable);
+        let at_risk = with(Safety::AtRisk) + unreadable;
+        let unfinished = with(Safety::AwaitsThirdCopies);
         let unproved = all.iter().map(|it| it.unproved_copies).sum();
         let differing = all.iter().map(|it| it.differing_files).sum();
         self.singles([
             ("datasets", "Data sets, outputs included.", all.len() as u64),
             ("datasets_at_risk", "Those of which some part has too few copies.", at_risk),
+            ("datasets_unreadable", "Those of which some part has no copy.", unreadable),
             ("datasets_awaiting_third_copies", "Those that lack only third copies.", unfinished),
             ("unproved_copies", "Copies of adopted files that have yet to be hashed.", unproved),
             ("differing_files", "Adopted files whose copies were found to differ.", differing),

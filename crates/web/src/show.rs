@@ -2,6 +2,7 @@
 //! here, so that they cannot disagree.
 
 use crate::TimeRow;
+use crate::health::{self, Problem, Severity};
 pub use sluice_protocol::units::show_seconds as seconds;
 use sluice_protocol::units::{show_bytes, show_rate};
 use sluice_protocol::*;
@@ -41,6 +42,9 @@ pub fn headline(status: &JobStatus) -> String {
         (Some(message), _) if status.state != JobState::Cancelled => {
             // A reason may quote lines of the user's, which must not pass for ours.
             format!("{line}: {}", message.replace('\n', "\n  | "))
+        }
+        _ if let Some(user) = &status.report.cancelled_by => {
+            format!("{line} by {}", on_one_line(user))
         }
         (_, Some(output)) => format!("{line} as data:{output}"),
         _ => line,
@@ -244,6 +248,15 @@ pub fn time(rows: &[TimeRow]) -> String {
     format!("\n{}", headed(["STEP", "TIME", "", "WHY"], rows))
 }
 
+/// Each problem, on a line of its own.
+pub fn problems(problems: &[Problem]) -> String {
+    let line = |Problem { severity, what }: &Problem| match severity {
+        Severity::Critical => format!("critical: {what}\n"),
+        Severity::Warning => format!("warning: {what}\n"),
+    };
+    problems.iter().map(line).collect()
+}
+
 /// Each of a job's warnings, after a line break.
 pub fn warnings(report: &JobReport) -> String {
     report.warnings.iter().map(|what| format!("\n  warning: {}", on_one_line(what))).collect()
@@ -320,9 +333,11 @@ pub fn jobs(jobs: &[JobStatus]) -> String {
 
 /// The list of data sets, and the notes on them.
 pub fn datasets(datasets: &[DatasetSummary]) -> String {
-    let notes = datasets.iter().flat_map(dataset_notes).map(|note| note + "\n");
-    headed(["NAME", "OWNER", "FILES", "SIZE", "COPIES"], datasets.iter().map(dataset_row))
+    let sorted = || by_name(datasets, |dataset| &dataset.name);
+    let notes = sorted().flat_map(dataset_notes).map(|note| note + "\n");
+    headed(["NAME", "OWNER", "FILES", "SIZE", "COPIES"], sorted().map(dataset_row))
         + &String::from_iter(notes)
+        + &problems(&health::of_work(datasets, &[]))
 }
 
 pub(crate) fn dataset_row(dataset: &DatasetSummary) -> [String; 5] {
@@ -507,11 +522,15 @@ pub fn count(number: impl Into<u64>, noun: &str) -> String {
     format!("{number} {noun}{}", if number == 1 { "" } else { "s" })
 }
 
-/// With `worker-2` before `worker-10`.
 fn by_name<T>(items: &[T], name: fn(&T) -> &str) -> impl Iterator<Item = &T> {
     let mut items: Vec<_> = items.iter().collect();
-    items.sort_by_key(|item| (name(item).len(), name(item)));
+    items.sort_by_key(|item| by_name_and_number(name(item)));
     items.into_iter()
+}
+
+/// A key that puts `worker-2` before `worker-10`.
+pub(crate) fn by_name_and_number(name: &str) -> (&str, usize, &str) {
+    (name.trim_end_matches(|letter: char| letter.is_ascii_digit()), name.len(), name)
 }
 
 fn state(state: JobState) -> &'static str {
@@ -578,6 +597,8 @@ mod tests {
             is_version: false,
             tells_changes: false,
             delivered: None,
+            dataset: None,
+            may_cancel: false,
             names: Names { preparation: "the reference".into(), ..Names::default() },
         }
     }

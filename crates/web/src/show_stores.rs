@@ -11,7 +11,7 @@ const NAMED: usize = 8;
 pub fn note(store: &StoreStatus) -> String {
     let pending = pending(store).map(|what| format!("; {what}"));
     let (files, size) = (count(store.files, "file"), show_bytes(store.bytes));
-    format!("a cohort store has {files} in {size}{}", String::from_iter(pending))
+    format!("a cohort store ({}) has {files} in {size}{}", store.id, String::from_iter(pending))
 }
 
 /// What follows the files of one data set.

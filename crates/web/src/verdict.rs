@@ -47,8 +47,12 @@ pub(crate) fn time_rows(status: &JobStatus, trace: Option<&JobTrace>) -> Vec<Tim
 }
 
 /// The limits first, then the bound, then what more hardware would save, then anything amiss.
-pub(crate) fn sentences(JobStatus { state, report, names, .. }: &JobStatus) -> Vec<String> {
+pub(crate) fn sentences(status: &JobStatus) -> Vec<String> {
+    let JobStatus { state, report, names, message, .. } = status;
     let is_over = match state {
+        JobState::Running if message.is_some() => {
+            return vec!["It is stalled, so its end cannot be foreseen.".into()];
+        }
         JobState::Running => false,
         JobState::Committed => true,
         JobState::Queued | JobState::Failed | JobState::Cancelled => return Vec::new(),
@@ -92,7 +96,15 @@ pub(crate) fn sentences(JobStatus { state, report, names, .. }: &JobStatus) -> V
     for SickWorker { worker, symptom } in &report.sick_workers {
         sentences.push(format!("{worker} was given less work, because {symptom}."));
     }
-    if report.reused_bytes > 0 {
+    let has_had_other_leaders = account.parts.iter().any(|part| part.cause == Cause::LeaderChange);
+    if report.reused_bytes > 0 && has_had_other_leaders {
+        sentences.push(format!(
+            "The workers had the pileups of {} of its {} of input when this leader took over, from \
+             earlier jobs or from this one.",
+            show_bytes(report.reused_bytes),
+            show_bytes(report.input_bytes)
+        ));
+    } else if report.reused_bytes > 0 {
         sentences.push(format!(
             "{} of its {} of input was not read again, because the workers had kept its pileups.",
             show_bytes(report.reused_bytes),

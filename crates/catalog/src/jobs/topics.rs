@@ -19,7 +19,7 @@ use std::sync::Arc;
 /// The data set that is a job's only input.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Counted {
-    pub(crate) name: String,
+    pub name: String,
     /// Its [`Entry::id`].
     pub(crate) id: String,
     /// Whether that name may stand for the job's output.

@@ -110,7 +110,9 @@ impl Leader {
             Request::Cancel(job) => {
                 let status = self.status(job)?;
                 if !status.state.is_final() {
-                    let (report, unix_ms) = (Box::new(status.report), self.cluster.unix_ms());
+                    let cancelled_by = Some(caller.user.clone());
+                    let report = Box::new(JobReport { cancelled_by, ..status.report });
+                    let unix_ms = self.cluster.unix_ms();
                     return self.change(
                         request_id,
                         Change::End {
@@ -554,7 +556,11 @@ impl Leader {
         if !self.may_read(caller, job) {
             status.report.warnings.fill(WITHHELD.into());
         }
+        status.may_cancel = !status.state.is_final()
+            && caller.may(self.cluster.meta(), Action::Cancel, &Resource::Job(job));
         if !caller.may_see_input_of(self.cluster.meta(), job) {
+            status.dataset = None;
+            status.names.options.clear();
             status.report.withhold_files();
             status.report.warnings.iter_mut().for_each(withhold_quotations);
             if status.state == JobState::Failed
@@ -603,6 +609,8 @@ impl Leader {
             is_version: meta.version_of(job).is_some(),
             tells_changes: record.spec.changes.is_some(),
             delivered: record.lineage.map(|_| record.is_delivered),
+            dataset: record.counted.as_ref().map(|counted| counted.name.clone()),
+            may_cancel: false,
         })
     }
 
@@ -712,7 +720,11 @@ impl Leader {
 
     fn cluster_status(&self) -> ClusterStatus {
         let cluster = &self.cluster;
-        let workers = cluster.workers().iter().map(|(id, worker)| WorkerStatus {
+        // One that an operator has had forgotten is gone.
+        let known = cluster.workers().iter();
+        let known =
+            known.filter(|(_, worker)| worker.up || cluster.meta().workers.contains(&worker.name));
+        let workers = known.map(|(id, worker)| WorkerStatus {
             name: worker.name.clone(),
             machine: worker.machine.clone(),
             rack: worker.rack.clone(),

@@ -163,7 +163,9 @@ fn view(name: String, timing: &NightlyResult) -> JobView {
         is_version: false,
         tells_changes: false,
         delivered: None,
+        dataset: None,
+        may_cancel: false,
         names: Default::default(),
     };
-    JobView::new(status, timing.trace.clone())
+    JobView::new(status, timing.trace.clone(), &[])
 }

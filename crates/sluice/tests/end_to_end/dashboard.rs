@@ -1,6 +1,7 @@
 //! The dashboard and the report in headless Chromium, on a real cluster.
 
 mod agreement;
+mod problems;
 
 use crate::sandbox::{Running, Sandbox, until};
 use serde_json::{Value, json};

@@ -239,6 +239,17 @@ fn a_sample_whose_x_and_y_disagree_is_flagged_and_gets_no_sex() {
         assert_eq!(line["FLAGS"], if is_odd { "aneuploid" } else { "." }, "{text}");
     }
     assert!(text.contains("one X and no Y") && text.contains("one X, and a Y"), "{text}");
+
+    let warnings =
+        |more: &str| sandbox.shell(&format!("sluice fetch 1 --sample-stats {more} 2>&1"));
+    assert!(warnings("").contains("swaps were not looked for"));
+    sandbox.write(
+        "sexes",
+        String::from_iter((0..10).map(|nth| format!("usual{nth} F\n"))) + "x0 F\nxxy M\n",
+    );
+    assert!(
+        warnings("--sexes sexes").contains("the sex could not be checked where SEX is missing")
+    );
 }
 
 fn write_reference(sandbox: &Sandbox) {

@@ -147,7 +147,10 @@ fn holdout_of_maps(job: &RunningJob, view: &MapView) -> Blame {
     };
     let is_stalled =
         view.attempts.running() == 0 && super::waiting_for(job, view.cluster).is_some();
-    if is_stalled && blame.cause != Cause::LateWorkers {
+    // A worker that has been here is missed, and is not late.
+    let has_been_here = |id| view.cluster.workers()[NodeId(id)].since.is_some();
+    if is_stalled && (blame.cause != Cause::LateWorkers || blame.worker.is_some_and(has_been_here))
+    {
         return Blame { cause: Cause::Stall, ..blame };
     }
     blame

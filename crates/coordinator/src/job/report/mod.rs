@@ -205,6 +205,7 @@ pub(super) fn report(job: &RunningJob, cluster: &Cluster) -> JobReport {
         absent: stages.map.absent.clone(),
         unproved_copies: Vec::new(),
         unchecked_files: Vec::new(),
+        cancelled_by: None,
         store: match &job.core.goal {
             Goal::Output(why) => why.clone().map(StoreReport::Unused),
             Goal::Store(_) => None,

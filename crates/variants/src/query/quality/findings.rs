@@ -195,6 +195,16 @@ pub fn table(
         doubts
             .push("--sexes does not list every sample as M or F, and the others were not checked");
     }
+    let is_untold =
+        |(name, figures): (&String, &Figures)| given_sex(name).is_some() && figures.sex.is_none();
+    let all = || totals.names.iter().zip(&figures);
+    if listed.is_empty() && totals.markers[1] >= MIN_X_MARKERS {
+        doubts.push(
+            "swaps were not looked for: --sexes does not list these samples, or was not given",
+        );
+    } else if all().any(is_checked) && all().any(is_untold) {
+        doubts.push("the sex could not be checked where SEX is missing, since the reads on X and Y show neither clearly");
+    }
     let judge = |(sample, (name, figures)): (usize, (&String, &Figures))| {
         let hers =
             twins.get(&sample).into_iter().flatten().map(|twin| totals.names[*twin].as_str());
