@@ -444,13 +444,14 @@ def starts(case: Case, night: Night) -> set[int]:
     whole = max((job for of_changes, job in lasts if not of_changes), default=0)
     sure = max((one.job for one in others if settles(case, one, night)), default=0)
     found = {job for _, job in lasts} | {one.job for one in others if sure <= one.job < whole}
-    return found | choices(case, night) if 0 in found else found
+    return found | {one.since for one in choices(case, night)} if 0 in found else found
 
 
-def choices(case: Case, night: Night) -> set[int]:
-    """What its user has given as `--since` to earlier nights with its options. The last one holds until they settle."""
-    alike = [one for one in case.nights.values() if (one.cohort, one.user, one.options) == (night.cohort, night.user, night.options)]
-    return {one.since for one in alike if one.since is not None and one.job < (night.job or math.inf) and not case.is_lost(one.job, night.start)}
+def choices(case: Case, night: Night) -> list[Night]:
+    """Its user's nights with its options that were given a `--since`. The last one holds until they settle."""
+    own = [one for one in case.nights.values() if (one.cohort, one.user) == (night.cohort, night.user)]
+    alike = [one for one in own if one.options == night.options and one.start < night.end]
+    return [one for one in alike if one.since is not None and not case.is_lost(one.job, night.start)]
 
 
 def may_differ(case: Case, night: Night, job: int) -> bool:
@@ -475,7 +476,8 @@ def has_cause_to_ask(case: Case, night: Night) -> bool:
         return True
     for start in starts(case, night):
         later = [one for one in tries_before(case, night) if one.job > start]
-        if not start and not choices(case, night) and any(one.of_changes and one.found for one in later):
+        has_new_options = not start and not any(one.accepted < night.start for one in choices(case, night))
+        if has_new_options and any(one.of_changes and one.found for one in later):
             return True
         if any(is_unknown(job) for job in [start, *(one.job for one in later)] if job):
             return True
