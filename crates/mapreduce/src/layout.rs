@@ -12,6 +12,8 @@ pub enum Layout {
         /// The end of their names.
         extension: String,
     },
+    /// One file for each part, with these names.
+    Named(&'static [&'static str]),
     /// One file of all parts in a row, and an index. A part's place is known only once those before
     /// it have been rendered.
     Joined {
@@ -88,7 +90,7 @@ impl Layout {
             let is_full = shards.is_some_and(|shards| grown > shards.max_bytes)
                 && bytes > 0
                 && Some(end) > prologue_bytes;
-            if files.is_empty() || is_full || matches!(self, Layout::Separate { .. }) {
+            if files.is_empty() || is_full || !matches!(self, Layout::Joined { .. }) {
                 let prologue = prologue_bytes.filter(|_| is_full);
                 files.push(Vec::from_iter(prologue.map(|bytes| (None, 0, bytes))));
                 end = prologue.unwrap_or(0);
@@ -125,6 +127,7 @@ impl Layout {
             Layout::Separate { folder, extension } => {
                 (format!("{folder}part-{number:05}.{extension}"), None)
             }
+            Layout::Named(names) => (names[number].into(), None),
             Layout::Joined { name, index, .. } => {
                 (numbered(name), (!index.is_empty()).then(|| numbered(index)))
             }

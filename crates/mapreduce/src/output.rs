@@ -294,7 +294,9 @@ pub fn assemble_in_shards(
         let (path, rendered) = (folder.join(&place.name), place.part.map(|part| &rendered[part]));
         let write = || {
             create_folders(&path.with_file_name(""))?;
-            if let (Layout::Separate { .. }, Some(rendered)) = (&layout, rendered) {
+            if let (Layout::Separate { .. } | Layout::Named(_), Some(rendered)) =
+                (&layout, rendered)
+            {
                 return fs::rename(rendered, &path);
             }
             let mut file = File::options().write(true).create(true).truncate(false).open(&path)?;

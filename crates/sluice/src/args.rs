@@ -80,6 +80,7 @@ pub enum Command {
   sluice fetch 7 -o counts
   sluice fetch 7 -o s3://results/counts
   sluice fetch 7 --regions chr7:55000000-55300000 --samples A,B | bcftools view -H
+  sluice fetch data:cohort --carriers --regions genes.bed --max-af 0.01 --min-gq 20
   sluice fetch data:cohort --carriers --alleles chr7:55191822:T:G
   sluice fetch data:cohort --no-samples --groups samples.tsv:population")]
     Fetch {

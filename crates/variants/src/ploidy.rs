@@ -358,7 +358,11 @@ impl Ploidy {
 
     /// A sample that is not listed is female, as in bcftools. Where that matters, the job must allow it.
     pub fn sex_of(&self, sample: &str) -> &str {
-        self.sexes.get(sample).map_or("F", String::as_str)
+        self.listed_sex_of(sample).unwrap_or("F")
+    }
+
+    pub fn listed_sex_of(&self, sample: &str) -> Option<&str> {
+        self.sexes.get(sample).map(String::as_str)
     }
 
     /// `position` counts from 1.

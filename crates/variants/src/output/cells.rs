@@ -67,10 +67,12 @@ impl<'a> Cells<'a> {
         samples: &[Counts],
     ) -> impl Iterator<Item = AlleleCount> {
         let caller = Caller::of(change);
-        let passes_all = self.filter.passes_all();
-        let count = move |(counts, ploidy)| match passes_all {
+        let filter = &self.filter;
+        let goes_by_depth = CallFilter { min_depth: 0, ..*filter }.passes_all();
+        let count = move |(counts, ploidy): (&Counts, u8)| match goes_by_depth {
+            _ if counts.site.depth < filter.min_depth => AlleleCount::default(),
             true => caller.count(counts, ploidy),
-            false => self.filter.apply(counts, caller.call(counts, ploidy)).count(),
+            false => filter.apply(counts, caller.call(counts, ploidy)).count(),
         };
         samples.iter().zip(self.ploidies(contig, position)).map(count)
     }

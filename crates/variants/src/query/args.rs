@@ -4,7 +4,7 @@ use super::allele_file::AlleleFiles;
 use super::alleles::NamedAllele;
 use super::carriers::Comparison;
 use super::client::Asked;
-use super::coverage::Coverage;
+use super::coverage::{Coverage, Lines};
 use super::filters::{Bounds, Filters};
 use super::groups::Groups;
 use super::names::SampleNames;
@@ -66,7 +66,8 @@ pub struct FetchOptions {
     #[arg(long)]
     allow_partial: bool,
 
-    /// Only the rows that the output of this earlier job lacks
+    /// Only the rows that the output of this earlier job lacks. With --kinship, the relatives of the
+    /// samples that it lacks
     #[arg(long, value_name = "JOB", value_parser = job_id)]
     new_since: Option<JobId>,
 
@@ -99,7 +100,7 @@ pub struct FetchOptions {
     #[arg(long, requires = "pedigree")]
     de_novo: bool,
 
-    /// A PED file, which names each child's parents
+    /// A PED file, which names each child's parents. --kinship checks it against the reads
     #[arg(long, value_name = "PED")]
     pedigree: Option<PathBuf>,
 
@@ -118,8 +119,23 @@ pub struct FetchOptions {
     thresholds: Vec<u64>,
 
     /// Give the coverage of each region, or of each contig, by itself
-    #[arg(long)]
+    #[arg(long, group = "lines")]
     by_region: bool,
+
+    /// Give the coverage of each name in the BED file, such as a gene's exons together
+    #[arg(long, group = "lines", requires = "regions")]
+    by_name: bool,
+
+    /// List the stretches in which a sample's depth is under this
+    #[arg(long, group = "lines", value_name = "DEPTH", conflicts_with = "thresholds")]
+    #[arg(value_parser = clap::value_parser!(u64).range(1..))]
+    gaps: Option<u64>,
+
+    /// The pairs of duplicates, and of relatives up to the third degree. With --samples, the
+    /// relatives that those have in the whole cohort
+    #[arg(long, group = "question")]
+    #[arg(conflicts_with_all = ["alleles", "frequencies", "groups", "sums"])]
+    kinship: bool,
 
     /// Each sample's statistics, which tell if she is thin, contaminated, swapped or duplicated
     #[arg(long, group = "question", conflicts_with_all = ABOUT_ROWS)]
@@ -155,6 +171,8 @@ pub enum AnswerFormat {
     Bcf,
     Parquet,
     Tsv,
+    /// The genotypes as variants.pgen, .pvar and .psam, for plink2 and regenie
+    Pgen,
 }
 
 fn job_id(text: &str) -> std::result::Result<JobId, &'static str> {
@@ -186,9 +204,12 @@ impl FetchOptions {
         let FetchOptions { new_since: since, format, allow_partial, .. } = options;
         let is_whole = options == FetchOptions { format, allow_partial, ..FetchOptions::default() };
         let sexes = options.sexes.as_deref().map(Ploidy::read_sexes_to_check).transpose()?;
+        options.check()?;
+        let pedigree = options.pedigree.as_deref().map(Pedigree::read).transpose()?;
         Ok(Some(Box::new(Asked {
             allele_files: std::mem::take(&mut options.allele_files),
-            query: options.into_query()?,
+            query: options.into_query(pedigree.as_ref())?,
+            pedigree,
             since,
             format,
             is_whole,
@@ -202,13 +223,21 @@ impl FetchOptions {
         match self {
             FetchOptions { carriers: true, .. } => Question::Carriers,
             FetchOptions { sample_stats: true, .. } => Question::SampleStats(None),
-            FetchOptions { coverage: true, thresholds, by_region, .. } => {
+            FetchOptions { kinship: true, .. } => Question::Kinship(None),
+            FetchOptions { coverage: true, thresholds, .. } => {
                 let thresholds =
                     if thresholds.is_empty() { &USUAL_THRESHOLDS[..] } else { thresholds };
                 let thresholds = BTreeSet::from_iter(thresholds).into_iter().copied().collect();
-                Question::Coverage(Coverage { thresholds, is_by_region: *by_region, skipped: 0 })
+                let lines = match self.gaps {
+                    Some(depth) => Lines::Gaps(depth),
+                    None if self.by_name => Lines::ByName,
+                    None if self.by_region => Lines::ByRegion,
+                    None => Lines::BySample,
+                };
+                Question::Coverage(Coverage { thresholds, lines, skipped: 0 })
             }
             FetchOptions { no_samples: true, .. } => Question::Sites,
+            FetchOptions { format: Some(AnswerFormat::Pgen), .. } => Question::Pgen,
             _ => Question::Rows,
         }
     }
@@ -221,13 +250,22 @@ impl FetchOptions {
                 self.coverage,
                 "--thresholds and --by-region are for --coverage",
             ),
+            (
+                self.by_name || self.gaps.is_some(),
+                self.coverage,
+                "--by-name and --gaps are for --coverage",
+            ),
             (self.sexes.is_some(), self.sample_stats, "--sexes is for --sample-stats"),
             (
                 self.de_novo || self.background.is_some(),
                 self.carriers,
                 "--de-novo and --background are for --carriers",
             ),
-            (self.pedigree.is_some(), self.de_novo, "--pedigree is for --de-novo"),
+            (
+                self.pedigree.is_some(),
+                self.de_novo || self.kinship,
+                "--pedigree is for --de-novo or --kinship",
+            ),
         ];
         match companions.iter().find(|(is_given, has_question, _)| *is_given && !has_question) {
             Some((.., rule)) => Err(Failure::Input(format!("{rule}; give that too"))),
@@ -235,8 +273,7 @@ impl FetchOptions {
         }
     }
 
-    fn into_query(self) -> Result<Query> {
-        self.check()?;
+    fn into_query(self, pedigree: Option<&Pedigree>) -> Result<Query> {
         let question = self.question();
         let groups = self.groups.as_deref().map(Groups::read).transpose()?;
         let frequencies = groups.or(self.frequencies.then(Groups::default));
@@ -249,16 +286,22 @@ impl FetchOptions {
         };
         let are_only_summed = question == Question::Sites && frequencies.is_none();
         let has_own_sums = (self.sums || are_only_summed) && !samples.are_all();
-        let parents = self.pedigree.as_deref().filter(|_| self.de_novo).map(Pedigree::read);
-        let comparison =
-            Comparison { parents: parents.transpose()?, background: in_file(&self.background)? };
+        let parents = pedigree.filter(|_| self.de_novo).cloned();
+        let comparison = Comparison { parents, background: in_file(&self.background)? };
         let alleles = self.alleles.iter().map(|text| NamedAllele::parse(text));
         let alleles = Some(alleles.collect::<Result<Vec<_>>>()?).filter(|all| !all.is_empty());
         let may_be_region = |text: &&String| !text.contains('/') && Path::new(text).is_file();
         let region_files = self.regions.iter().filter(may_be_region).cloned().collect();
         let mut names = inline_bed_files(&self.regions)?;
         let regions = names.iter().map(|(region, _)| region.clone()).collect();
-        names.retain(|(_, name)| !name.is_empty() && question == Question::Carriers);
+        if let Some((region, _)) = names.iter().find(|(_, name)| self.by_name && name.is_empty()) {
+            return Err(Failure::Input(format!(
+                "--by-name: {} has no name; give a BED file that has one in the fourth column of each line",
+                region.replace(['{', '}'], "")
+            )));
+        }
+        let shows_names = self.carriers || self.by_name || self.by_region || self.gaps.is_some();
+        names.retain(|(_, name)| shows_names && !name.is_empty());
         Ok(Query {
             question,
             regions,

@@ -3,12 +3,14 @@
 use super::allele_file::AlleleFiles;
 use super::alleles::{Findings, NamedAllele};
 use super::args::AnswerFormat;
+use super::coverage::Lines;
 use super::filters::Filters;
 use super::frame::TableFile;
 use super::pages::{Page, Pages};
 use super::partial::IfPartial;
+use super::pedigree::Pedigree;
 use super::spellings::{self, Amendment, with_reads};
-use super::{MAX_PLANNED_REGIONS, Query, Question, quality};
+use super::{MAX_PLANNED_REGIONS, Query, Question, kinship, pgen, quality};
 use crate::Variants;
 use crate::options::Format;
 use crate::output::{AsOneFile, Header, Part, Places, Rendering, Row, Table};
@@ -33,6 +35,8 @@ pub(super) struct Asked {
     pub files: Vec<PathBuf>,
     /// The sexes that the samples are checked against, if not the job's.
     pub sexes: Option<Ploidy>,
+    /// What their kinship is checked against.
+    pub pedigree: Option<Pedigree>,
 }
 
 impl LookUp for Asked {
@@ -52,7 +56,9 @@ impl LookUp for Asked {
     fn answer(&self, holders: &mut dyn Holders, is_printed: bool) -> Result<Answer> {
         let is_binary = matches!(self.format, Some(AnswerFormat::Bcf | AnswerFormat::Parquet));
         let has_rows = matches!(self.query.question, Question::Rows | Question::Sites);
-        if is_printed && is_binary && !has_rows {
+        if is_printed && self.query.question == Question::Pgen {
+            return Err(Failure::Input("pgen is three files; name a folder with -o DIR".into()));
+        } else if is_printed && is_binary && !has_rows {
             return Err(Failure::Input(
                 "this answer is printed only as text; name a folder with -o DIR".into(),
             ));
@@ -67,7 +73,10 @@ impl LookUp for Asked {
                 Ok(Answer { format, parts: self.ask(holders)? })
             }
             Question::Coverage(coverage) => {
-                let file = self.table_file("coverage.tsv", "coverage.parquet")?;
+                let file = match coverage.lines {
+                    Lines::Gaps(_) => self.table_file("gaps.tsv", "gaps.parquet")?,
+                    _ => self.table_file("coverage.tsv", "coverage.parquet")?,
+                };
                 file.of_frames(&coverage.ask(holders, &self.query)?, holders.scratch())
             }
             Question::SampleStats(_) => {
@@ -75,6 +84,20 @@ impl LookUp for Asked {
                 let frames = quality::ask(holders, &self.query, self.sexes.as_ref())?;
                 self.if_partial.check_regions(holders, &self.query)?;
                 file.of_frames(&frames, holders.scratch())
+            }
+            Question::Kinship(_) => {
+                let file = self.table_file("kinship.tsv", "kinship.parquet")?;
+                let old =
+                    self.since.map(|job| samples_of(holders, job)).transpose()?.unwrap_or_default();
+                let pages = Pages::of(holders, &self.query, &self.allele_files)?;
+                let frames =
+                    kinship::ask(holders, &self.query, &pages, &old, self.pedigree.as_ref())?;
+                self.if_partial.check_regions(holders, &self.query)?;
+                file.of_frames(&frames, holders.scratch())
+            }
+            Question::Pgen => {
+                let answers = self.ask(holders)?;
+                pgen::assemble(holders, &answers)
             }
             Question::Carriers => {
                 let file = self.table_file("carriers.tsv", "carriers.parquet")?;
@@ -90,6 +113,9 @@ impl AnswerFormat {
             AnswerFormat::Vcf => Ok(Format::Vcf),
             AnswerFormat::Bcf => Ok(Format::Bcf),
             AnswerFormat::Parquet => Ok(Format::Parquet),
+            AnswerFormat::Pgen => Err(Failure::Input(
+                "a .pgen has the samples' genotypes; leave out --no-samples, or give another format".into(),
+            )),
             AnswerFormat::Tsv => {
                 Err(Failure::Input("rows have no --format tsv; give another".into()))
             }
@@ -192,6 +218,11 @@ pub(super) fn options_of(holders: &mut dyn Holders) -> Result<Variants> {
 /// The output's header, without its samples.
 pub(super) fn header_of(holders: &mut dyn Holders) -> Result<Header> {
     read_header(&holders.ask(Reach::Rows, for_the_header(Question::Sites).selection())?)
+}
+
+/// The samples of another job's output.
+fn samples_of(holders: &mut dyn Holders, job: JobId) -> Result<Vec<String>> {
+    Ok(read_header(&holders.ask_about(job, for_the_header(Question::Rows).selection())?)?.samples)
 }
 
 /// A query whose answer has no row.

@@ -2,6 +2,7 @@
 //!
 //! Such an answer is a series of *frames* that have the same columns. Only one is held in memory at a time.
 
+use super::series::{items_of, write_item};
 use crate::output::{begin_parquet, tsv_cell, write_column};
 use parquet::basic::{Repetition, Type as Physical};
 use parquet::data_type::{ByteArray, ByteArrayType, DoubleType, Int64Type};
@@ -85,10 +86,7 @@ impl Frame {
 
     /// Adds it to a series.
     pub fn write(&self, out: &mut dyn Write) -> io::Result<()> {
-        let plain = postcard::to_stdvec(self).map_err(io::Error::other)?;
-        let packed = zstd::bulk::compress(&plain, 1)?;
-        out.write_all(&(packed.len() as u64).to_le_bytes())?;
-        out.write_all(&packed)
+        write_item(self, out)
     }
 
     fn values(&self) -> io::Result<Vec<Value<'_>>> {
@@ -103,14 +101,7 @@ impl Frame {
 }
 
 fn frames_of(series: PartBytes<'_>) -> impl Iterator<Item = io::Result<Frame>> {
-    let mut next = 0;
-    let read = move |start: u64, next: &mut u64| {
-        let length = series.read(start..start + 8)?.try_into().map_or(0, u64::from_le_bytes);
-        *next = length.saturating_add(start + 8);
-        let plain = zstd::decode_all(&series.read(start + 8..*next)?[..])?;
-        postcard::from_bytes(&plain).map_err(io::Error::other)
-    };
-    std::iter::from_fn(move || (next < series.bytes).then(|| read(next, &mut next)))
+    items_of(series)
 }
 
 /// The file that a table becomes.

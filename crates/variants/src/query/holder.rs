@@ -3,7 +3,7 @@
 use super::alleles::Findings;
 use super::piece::{Piece, too_old};
 use super::plan::Plan;
-use super::{Question, carriers, coverage, quality};
+use super::{Question, carriers, coverage, kinship, pgen, quality};
 use crate::output::{Frequencies, PartOfRows, Row, select_text, titles};
 use sluice_mapreduce::{PartBytes, Reach};
 use sluice_pileups::bgzf;
@@ -33,7 +33,11 @@ pub fn answer(
             (Question::Rows | Question::Sites, None) => rows(piece, out),
             (Question::Carriers, None) => carriers::answer(piece, out),
             (Question::Coverage(asked), None) => coverage::answer(piece, asked, out),
-            (Question::SampleStats(None), None) => quality::survey(piece, out),
+            (Question::Pgen, None) => pgen::answer(piece, out),
+            (Question::Kinship(Some(markers)), None) => kinship::answer(piece, markers, out),
+            (Question::SampleStats(None) | Question::Kinship(None), None) => {
+                quality::survey(piece, out)
+            }
             (Question::SampleStats(Some(markers)), None) => quality::answer(piece, markers, out),
         }
     })?;
@@ -55,10 +59,7 @@ fn rows(piece: &Piece<'_>, out: &mut dyn Write) -> io::Result<()> {
     let mut header = bgzf::Writer::new(&mut *out);
     if let Some(preamble) = &piece.preamble {
         header.write_all(preamble.as_bytes())?;
-        grouping.iter().try_for_each(|groups| header.write_all(groups.definitions().as_bytes()))?;
-        if plan.has_own_sums {
-            header.write_all(b"##sluice_sums=of the chosen samples\n")?;
-        }
+        header.write_all(plan.further_header().as_bytes())?;
         titles(&columns()?.0, &mut header.text);
     }
     let text_bytes = header.finish()?;

@@ -20,6 +20,9 @@
 //! | [`alleles`] | alleles that are asked for by name, and may have no row |
 //! | [`spellings`] | the reads that show such an indel at other positions |
 //! | [`coverage`], [`quality`] | the questions whose answers have a line for each sample |
+//! | [`kinship`] | the pairs of relatives |
+//! | [`pgen`] | the genotypes for PLINK 2 |
+//! | [`series`] | answers that come in pieces |
 //! | [`partial`] | refusing an answer that would lack something unseen |
 //! | [`client`] | asking, and putting the answers together |
 
@@ -33,14 +36,17 @@ mod filters;
 mod frame;
 mod groups;
 mod holder;
+mod kinship;
 mod names;
 mod pages;
 mod partial;
 mod pedigree;
+mod pgen;
 mod piece;
 mod plan;
 mod quality;
 mod region_names;
+mod series;
 mod spellings;
 
 pub use args::FetchOptions;
@@ -79,6 +85,10 @@ enum Question {
     Coverage(coverage::Coverage),
     /// Each sample's sums at these markers or, without any, a survey from which to choose them.
     SampleStats(Option<quality::Markers>),
+    /// Each sample's genotypes at these markers. There are none until the rows have been surveyed.
+    Kinship(Option<quality::Markers>),
+    /// The rows' genotypes, as records of PLINK 2.
+    Pgen,
 }
 
 /// A question in its user's words, with the files that she has named read in.

@@ -68,7 +68,10 @@ impl Piece<'_> {
                 Some(rows_for(&mut summary, asked, records.is_some(), &mut findings)?)
             }
             (None, Some(earlier)) => Some(new_rows(&summary, earlier, &plan.places)?),
-            (None, None) if let Question::SampleStats(markers) = &plan.question => {
+            (None, None)
+                if let Question::SampleStats(markers) | Question::Kinship(markers) =
+                    &plan.question =>
+            {
                 Some(marker_rows(&summary, markers.as_ref(), &plan.places)?)
             }
             (None, None) => None,

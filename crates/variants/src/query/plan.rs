@@ -2,7 +2,7 @@
 
 use super::alleles::{NamedAllele, PlacedAllele};
 use super::carriers::Compared;
-use super::coverage::Targets;
+use super::coverage::{Lines, Targets};
 use super::filters::Filters;
 use super::groups::Grouping;
 use super::names::{SampleNames, Samples};
@@ -92,7 +92,7 @@ impl Plan {
             if let Question::Coverage(asked) = &query.question { Some(asked) } else { None };
         let needs_names = query.frequencies.is_some()
             || query.comparison.is_given()
-            || coverage.is_some_and(|asked| asked.is_by_region);
+            || coverage.is_some_and(|asked| asked.lines != Lines::BySample);
         let (mut samples, mut names) = choose(&query.samples, needs_names, header, version)?;
         let everyone = SampleNames::default();
         let all = || Ok(choose(&everyone, true, header, version)?.1);
@@ -111,8 +111,9 @@ impl Plan {
         let is_regional = header.value_of("sluice_regions").is_some();
         let options = header.value_of("sluice_options").unwrap_or_default();
         let has_gaps = is_regional || options.split(' ').any(|word| word == "--only-sites");
+        let mut named = named_regions(&query.names, &numbers)?;
         let targets = match coverage {
-            Some(asked) => asked.targets(&regions, &contigs, names.len())?,
+            Some(asked) => asked.targets(&regions, &named, &contigs, names.len())?,
             None if has_gaps && alleles.is_none() => Targets::within(regions.clone(), &contigs),
             None => Targets::default(),
         };
@@ -121,8 +122,8 @@ impl Plan {
             regions = if is_everywhere { page } else { regions.intersection(&page) };
         }
         let is_narrow = !is_everywhere || query.filters.page.is_some();
-        let mut named = named_regions(&query.names, &numbers)?;
         named.retain(|(one, _)| regions.overlaps(one.contig, one.start.into()..one.end.into()));
+        let has_names = query.question == Question::Carriers && !query.names.is_empty();
         let plan = Plan {
             targets,
             question: query.question,
@@ -138,7 +139,7 @@ impl Plan {
             shows_cohort,
             has_own_sums: query.has_own_sums,
             filters: query.filters,
-            names: (!query.names.is_empty()).then(|| RegionNames::of(named.into_iter(), &contigs)),
+            names: has_names.then(|| RegionNames::of(named.into_iter(), &contigs)),
             thresholds: header.value_of("sluice_options").and_then(Thresholds::among),
             has_genotypes: header.has_genotypes,
             is_regional,
@@ -155,8 +156,10 @@ impl Plan {
 
     /// Whether the answer depends on any of its samples' own counts.
     pub fn reads_samples(&self) -> bool {
-        !matches!(self.question, Question::Sites | Question::SampleStats(None))
-            || self.frequencies.is_some() && !self.has_frequencies_of_cohort()
+        !matches!(
+            self.question,
+            Question::Sites | Question::SampleStats(None) | Question::Kinship(None)
+        ) || self.frequencies.is_some() && !self.has_frequencies_of_cohort()
             || self.has_own_sums
     }
 
@@ -182,6 +185,12 @@ impl Plan {
         }
     }
 
+    /// The lines that a header gains.
+    pub fn further_header(&self) -> String {
+        let sums = if self.has_own_sums { "##sluice_sums=of the chosen samples\n" } else { "" };
+        self.frequencies.as_ref().map(Grouping::definitions).unwrap_or_default() + sums
+    }
+
     fn batches(&self) -> BatchesRead {
         match &self.samples {
             _ if self.needs_cohort() || self.amends_cohort && self.alleles.is_some() => {
@@ -205,7 +214,13 @@ fn check_genotypes(query: &Query, header: &Header) -> Result<()> {
         "AC, AN and AF are counted from genotypes"
     } else if query.comparison.parents.is_some() {
         "--de-novo compares genotypes"
-    } else if calls.min_gq > 0 || !calls.passes_all() && query.question != Question::Carriers {
+    } else if query.question == Question::Pgen {
+        "a .pgen has only genotypes"
+    } else if match query.question {
+        Question::Carriers => calls.min_gq > 0,
+        Question::Kinship(_) => calls.min_gq > 0 || calls.min_fraction > 0.0,
+        _ => !calls.passes_all(),
+    } {
         "these bounds are on genotypes"
     } else {
         return Ok(());
@@ -214,7 +229,7 @@ fn check_genotypes(query: &Query, header: &Header) -> Result<()> {
 }
 
 /// Parses the [`Query::names`].
-pub(super) fn named_regions<'n>(
+fn named_regions<'n>(
     names: &'n [(String, String)],
     contigs: &FxHashMap<&str, u32>,
 ) -> Result<Vec<(Region, &'n str)>> {

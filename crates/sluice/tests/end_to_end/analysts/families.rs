@@ -1,6 +1,7 @@
-//! New mutations, and carriers beside normal samples.
+//! Relatives, new mutations, and carriers beside normal samples.
 
 use super::{NEW_MUTATIONS, counted};
+use crate::sandbox::VARIANTS;
 
 const PEDIGREE: &str = "f dad 0 0 1 0\nf mum 0 0 2 0\nf ann dad mum 2 0\nf bob dad mum 1 0\n\
     f dee cy ann 2 0\ng gus ed flo 1 0\n";
@@ -65,4 +66,64 @@ fn new_mutations_and_the_background_are_what_the_whole_vcf_shows() {
     }
     sandbox.fails("fetch 3 --carriers --background trios.ped -o none", "is not a sample");
     sandbox.fails("fetch 3 --background normals -o none", "are for --carriers");
+}
+
+#[test]
+fn relatives_have_the_kinship_that_plink2_finds_and_a_wrong_father_is_named() {
+    let sandbox = counted();
+    sandbox.ok(&format!("run {VARIANTS} first/*.sam later/*.sam"));
+    let pairs = |words: &str| {
+        sandbox.shell(&format!("sluice fetch {words} | tail -n +2 | cut -f1,2,4,7- | tr '\t' ' '"))
+    };
+    let relatives = "ann bob siblings\nann dad parent-child\nann dee parent-child\nann mum parent-child\n\
+        bob dad parent-child\nbob dee second-degree\nbob mum parent-child\ncy dee parent-child\n\
+        dad dee second-degree\ndee mum second-degree\ned gus parent-child\ned gus2 parent-child\n\
+        flo gus parent-child\nflo gus2 parent-child\ngus gus2 duplicate\n";
+    let among = |names: &[&str]| {
+        let has_one = |line: &&str| line.split(' ').any(|word| names.contains(&word));
+        String::from_iter(relatives.split_inclusive('\n').filter(has_one))
+    };
+    // The last has called no genotypes.
+    for job in [1, 3, 4] {
+        assert_eq!(pairs(&format!("{job} --kinship")), relatives);
+        assert_eq!(
+            pairs(&format!("{job} --kinship --samples cy,flo,thin1")),
+            among(&["cy", "flo"])
+        );
+        assert_eq!(pairs(&format!("{job} --kinship --new-since 2")), among(&["ed", "gus", "gus2"]));
+    }
+    assert_eq!(pairs("3 --kinship --samples gus --exclude-samples ed,flo"), "gus gus2 duplicate\n");
+
+    // All of these are markers.
+    sandbox.shell(
+        r#"bcftools view -t 1 -v snps -i 'INFO/AD[1]>=0.06*INFO/DP && INFO/DP>=200 && INFO/DP<=400' whole/*.gz > common.vcf
+        plink2 --vcf common.vcf --vcf-min-dp 10 --make-king-table --threads 1 --memory 1000 > /dev/null
+        for job in 1 3; do
+            sluice fetch $job --kinship --alleles-file common.vcf --min-depth 10 |
+                awk 'NR == FNR { for (i = 1; i < 3; i++) due[$i, $(3 - i)] = $3 " " $6; next } FNR > 1 {
+                    split(due[$1, $2], theirs); if (theirs[1] != $5 || (theirs[2] - $3) ^ 2 > 1e-10) exit 1; lines++
+                } END { if (lines < 12) exit 1 }' plink2.kin0 -
+        done"#,
+    );
+
+    sandbox.write(
+        "wrong.ped",
+        "f dad 0 0 1 0\nf bob n3 mum 1 0\nf ann dad mum 2 0\nf thin3 ed flo 1 0\n",
+    );
+    let checked = pairs("3 --kinship --pedigree wrong.ped --exclude-samples dee,gus,gus2");
+    let due = "ann bob siblings second-degree contradicted\nann dad parent-child parent-child agrees\n\
+        ann mum parent-child parent-child agrees\nbob dad parent-child unrelated unexpected\n\
+        bob mum parent-child parent-child agrees\nbob n3 unrelated parent-child contradicted\n\
+        ed thin3 . parent-child undecided\nflo thin3 . parent-child undecided\n";
+    assert_eq!(checked, due);
+    let said = sandbox.shell("sluice fetch 3 --kinship --pedigree wrong.ped 2>&1 > /dev/null");
+    assert!(said.contains("contradict the pedigree for ann and bob, bob and n3\n"), "{said}");
+    assert!(said.contains("even the parents of thin1, thin2, thin3\n"), "{said}");
+    sandbox.write("right.ped", PEDIGREE);
+    assert!(
+        pairs("3 --kinship --pedigree right.ped --exclude-samples gus2")
+            .lines()
+            .all(|line| line.ends_with("agrees"))
+    );
+    sandbox.fails("fetch 3 --kinship --regions 1:1-200 -o none", "these are too few");
 }

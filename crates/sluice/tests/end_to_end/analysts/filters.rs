@@ -102,6 +102,22 @@ impl Drawn {
         )
     }
 
+    /// Fails unless both jobs' files for PLINK 2 say what its own import of `calls.vcf` does.
+    fn comparison_with_plink2(&self) -> String {
+        let options = &self.options;
+        format!(
+            r#"grep -qv '^#' calls.vcf || exit 0
+            plink() {{ plink2 --threads 1 --memory 1000 "$@" > /dev/null; }}
+            calls() {{ plink "$@" --validate --export vcf --out exported; grep -v '^##' exported.vcf | cut -f1-5,9-; }}
+            plink --vcf calls.vcf --set-missing-var-ids '@:#:$r:$a' --update-sex sexes.psam --make-pgen --out theirs
+            for job in 1 3; do
+                rm -rf ours; sluice fetch $job {options} --format pgen -o ours
+                calls --pfile ours/variants > found; calls --pfile theirs | diff - found
+                cut -f2- ours/variants.psam | tail -n +2 | diff - <(tail -n +2 theirs.psam)
+            done"#
+        )
+    }
+
     /// The scripts that ask each kind of question of `$JOB`, each with one that gives what is due.
     fn questions(&self) -> Vec<[String; 2]> {
         let Drawn { options, calls: (quality, depth, fraction), .. } = self;
@@ -142,15 +158,17 @@ impl Drawn {
 }
 
 #[test]
-fn random_questions_with_filters_get_what_bcftools_finds_in_the_whole_vcf() {
+fn random_questions_with_filters_get_what_bcftools_and_plink2_find_in_the_whole_vcf() {
     let sandbox = counted();
     sandbox.shell("bcftools +fill-tags whole/variants.vcf.gz -- -t AC,AN > tagged.vcf");
+    sandbox.shell(r"(printf '#IID\tSEX\n'; cat sexes) > sexes.psam");
     let number = |name, usual| std::env::var(name).map_or(usual, |text| text.parse().unwrap());
     let (first, mut with_lines) = (number("FIRST_SEED", 0), 0);
     let seeds = first..first + number("SEEDS", 16u64);
     for seed in seeds.clone() {
         let drawn = draw(&mut StdRng::seed_from_u64(seed));
         sandbox.shell(&drawn.script());
+        sandbox.shell(&drawn.comparison_with_plink2());
         for [ask, due] in drawn.questions() {
             let due = sandbox.shell(&due);
             with_lines += usize::from(!due.is_empty());
@@ -248,7 +266,7 @@ fn a_file_of_alleles_that_no_request_holds_is_applied_and_a_doubtful_one_is_refu
         sandbox.write("table", table);
         sandbox.fails("fetch 2 --exclude-alleles-file table -o none", reason);
     }
-    for options in ["--max-af 0.1", "--carriers --min-gq 1", "--min-depth 5"] {
+    for options in ["--max-af 0.1", "--carriers --min-gq 1", "--min-depth 5", "--format pgen"] {
         sandbox.fails(&format!("fetch 2 {options} -o none"), "run it with --genotypes");
     }
     assert_eq!(sandbox.shell("sluice fetch 2 --carriers --min-depth 2 | wc -l"), "1\n");

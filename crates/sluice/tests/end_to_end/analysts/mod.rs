@@ -1,5 +1,6 @@
 //! An analyst's questions about genes and families, against bcftools and plink2 on the whole VCF.
 
+mod coverage;
 mod families;
 mod filters;
 

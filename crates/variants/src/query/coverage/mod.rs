@@ -1,32 +1,48 @@
 //! Each sample's mean depth in some regions, and the share of their positions that reach some thresholds.
+//! Or else the [`gaps`], in which it is too low.
 //!
 //! The depth is that of the counting rules, at every position and not only at rows. So the holders read
 //! pileups, and only those of the windows that the regions touch. The client adds their integer sums up. It asks
 //! about many regions in several rounds.
 
+mod gaps;
 mod sums;
+mod table;
 
 pub use sums::answer;
 
-use super::client::{ask_records, options_of};
-use super::frame::{Frame, Kind, Value};
+use super::client::{ask_records, no_first_part, options_of};
+use super::frame::Frame;
 use super::{MAX_PLANNED_REGIONS, Query, Question, read_packed};
+use gaps::Covered;
 use serde::{Deserialize, Serialize};
 use sluice_mapreduce::{Failure, Holders, JobId, Result};
 use sluice_pileups::selection::{Region, Regions};
 use std::collections::{BTreeMap, BTreeSet};
 
 const MAX_THRESHOLDS: usize = 16;
-/// The most lines of an answer by region. The client holds their sums in memory.
+/// The most lines of an answer by region or by name. The client holds their sums in memory.
 const MAX_LINES: usize = 10_000_000;
 
 /// What `--coverage` asks.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Coverage {
     pub thresholds: Vec<u64>,
-    pub is_by_region: bool,
+    pub lines: Lines,
     /// How many of the regions earlier rounds have covered.
     pub skipped: usize,
+}
+
+/// What a sample has a line for.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub enum Lines {
+    /// All regions together.
+    BySample,
+    ByRegion,
+    /// The union of the regions that have one name.
+    ByName,
+    /// Each stretch of such a union in which its depth is under this.
+    Gaps(u64),
 }
 
 /// The regions of a plan.
@@ -34,6 +50,8 @@ pub struct Coverage {
 pub struct Targets {
     /// In ascending order, and within their contigs. They overlap only if each gets lines of its own.
     regions: Vec<Region>,
+    /// Each one's name, which may be empty. There are none unless the answer shows them.
+    names: Vec<String>,
     contigs: BTreeMap<u32, String>,
     /// Whether more are left for another round.
     has_more: bool,
@@ -43,9 +61,35 @@ pub struct Targets {
 #[derive(Serialize, Deserialize)]
 struct PartSums {
     heading: Option<Heading>,
-    /// By the region's place, or all under 0. Each sample has her sum of depths, and then her number of
-    /// positions at each threshold.
+    found: Found,
+}
+
+/// What the samples have, by the [places](Coverage::places_of_lines) of the regions.
+#[derive(Default, Serialize, Deserialize)]
+struct Found {
+    /// Each sample has its sum of depths, and then its number of positions at each threshold.
     sums: BTreeMap<usize, Vec<u64>>,
+    /// Or else, where it has no gap.
+    covered: BTreeMap<usize, Vec<Covered>>,
+}
+
+impl Found {
+    /// Adds what a later part has, whose places count from this one.
+    fn absorb(&mut self, later: Found, first: usize) {
+        for (place, more) in later.sums {
+            add(self.sums.entry(first + place).or_default(), &more);
+        }
+        for (place, more) in later.covered {
+            let so_far = self.covered.entry(first + place).or_default();
+            so_far.resize(more.len(), Covered::default());
+            so_far.iter_mut().zip(more).for_each(|(covered, more)| covered.append(more));
+        }
+    }
+}
+
+fn add(sums: &mut Vec<u64>, more: &[u64]) {
+    sums.resize(more.len(), 0);
+    sums.iter_mut().zip(more).for_each(|(sum, more)| *sum += more);
 }
 
 /// What only the first part says.
@@ -57,29 +101,79 @@ struct Heading {
 }
 
 impl Coverage {
-    /// This round's share of the regions that are asked for. If there are none, all contigs are meant.
+    /// This round's share of the regions that are asked for, of which some are `named`. If there are none, all contigs
+    /// are meant.
     pub fn targets(
         &self,
         asked: &[Region],
+        named: &[(Region, &str)],
         contigs: &[(&str, u64)],
         samples: usize,
     ) -> Result<Targets> {
         let whole =
             (0..contigs.len() as u32).map(|contig| Region { contig, start: 0, end: u32::MAX });
         let regions = if asked.is_empty() { whole.collect() } else { asked.to_vec() };
-        let mut targets = Targets::within(regions, contigs);
+        let all = self.with_names(regions, named, contigs);
+        let groups = match self.lines {
+            Lines::BySample => 0,
+            Lines::ByName => BTreeSet::from_iter(all.iter().map(|(_, name)| name)).len(),
+            Lines::ByRegion | Lines::Gaps(_) => all.len(),
+        };
         if self.thresholds.len() > MAX_THRESHOLDS {
             return Err(Failure::Input(format!("give {MAX_THRESHOLDS} --thresholds at most")));
-        } else if !self.is_by_region {
-            targets.regions = Regions::new(targets.regions).iter().copied().collect();
-        } else if targets.regions.len() * samples > MAX_LINES {
+        } else if groups * samples > MAX_LINES {
             return Err(Failure::Input(format!(
-                "--by-region gives {MAX_LINES} lines at most; ask for fewer regions or samples at a time"
+                "--by-region, --by-name and --gaps give {MAX_LINES} lines at most; ask for fewer regions or samples at a time"
             )));
         }
-        let left = targets.regions.get(self.skipped..).unwrap_or_default();
+        let left = all.get(self.skipped..).unwrap_or_default();
         let (now, later) = left.split_at(left.len().min(MAX_PLANNED_REGIONS));
-        Ok(Targets { has_more: !later.is_empty(), ..Targets::within(now.into(), contigs) })
+        let names =
+            now.iter().filter(|_| !named.is_empty()).map(|(_, name)| name.clone()).collect();
+        let regions = now.iter().map(|(region, _)| *region).collect();
+        Ok(Targets { names, has_more: !later.is_empty(), ..Targets::of(regions, contigs) })
+    }
+
+    /// The regions that are measured, in ascending order and each with its name.
+    fn with_names(
+        &self,
+        regions: Vec<Region>,
+        named: &[(Region, &str)],
+        contigs: &[(&str, u64)],
+    ) -> Vec<(Region, String)> {
+        let has_name = BTreeSet::from_iter(named.iter().map(|(region, _)| *region));
+        let others = regions.into_iter().filter(|region| !has_name.contains(region));
+        let mut by_name = BTreeMap::from([("", Vec::from_iter(others))]);
+        named.iter().for_each(|(region, name)| by_name.entry(name).or_default().push(*region));
+        let mut all = Vec::new();
+        for (name, regions) in by_name {
+            let mut regions = Targets::within(regions, contigs).regions;
+            if self.lines != Lines::ByRegion {
+                regions = Regions::new(regions).iter().copied().collect();
+            }
+            all.extend(regions.into_iter().map(|region| (region, name.to_owned())));
+        }
+        all.sort_unstable();
+        if self.lines == Lines::ByRegion {
+            all.dedup_by(|(region, name), (kept, names)| {
+                if region == kept {
+                    *names += &format!("{}{name}", if names.is_empty() { "" } else { "," });
+                }
+                region == kept
+            });
+        }
+        all
+    }
+
+    /// For each of some targets, the place of the first one that has its lines.
+    fn places_of_lines(&self, targets: &Targets) -> Vec<usize> {
+        let mut firsts = BTreeMap::new();
+        let first_of = |place: usize| match self.lines {
+            Lines::BySample => 0,
+            Lines::ByName => *firsts.entry(targets.names.get(place)).or_insert(place),
+            Lines::ByRegion | Lines::Gaps(_) => place,
+        };
+        (0..targets.regions.len()).map(first_of).collect()
     }
 
     /// How many sums each sample has.
@@ -89,12 +183,13 @@ impl Coverage {
 
     /// Asks the holders, and makes the table.
     pub(super) fn ask(&self, holders: &mut dyn Holders, query: &Query) -> Result<Vec<Frame>> {
-        let mut sums = BTreeMap::new();
-        let mut heading = self.ask_round(holders, query, 0, &mut sums)?;
+        let mut found = Found::default();
+        let mut heading = self.ask_round(holders, query, 0, &mut found)?;
         while heading.targets.has_more {
-            let Targets { regions, contigs, has_more } = &mut heading.targets;
-            let next = self.ask_round(holders, query, regions.len(), &mut sums)?.targets;
+            let Targets { regions, names, contigs, has_more } = &mut heading.targets;
+            let next = self.ask_round(holders, query, regions.len(), &mut found)?.targets;
             regions.extend(next.regions);
+            names.extend(next.names);
             contigs.extend(next.contigs);
             *has_more = next.has_more;
         }
@@ -109,7 +204,7 @@ impl Coverage {
             Some(counted) if let Some(lack) = heading.targets.lack(&counted, holders.job()) => {
                 Err(Failure::Input(lack))
             }
-            _ => Ok(self.frames(&heading, &sums)),
+            _ => Ok(self.frames(&heading, found)),
         }
     }
 
@@ -119,65 +214,16 @@ impl Coverage {
         holders: &mut dyn Holders,
         query: &Query,
         skipped: usize,
-        sums: &mut BTreeMap<usize, Vec<u64>>,
+        found: &mut Found,
     ) -> Result<Heading> {
         let question = Question::Coverage(Coverage { skipped, ..self.clone() });
         let (query, mut heading) = (Query { question, ..query.clone() }, None);
         for path in ask_records(holders, &query, "coverage needs the depth at every position")? {
             let part: PartSums = read_packed(&path)?;
             heading = heading.or(part.heading);
-            for (place, more) in part.sums {
-                let place = if self.is_by_region { skipped + place } else { 0 };
-                let so_far = sums.entry(place).or_insert_with(|| vec![0; more.len()]);
-                so_far.iter_mut().zip(more).for_each(|(sum, more)| *sum += more);
-            }
+            found.absorb(part.found, skipped);
         }
-        heading.ok_or_else(|| Failure::Fatal("the first part has not answered".into()))
-    }
-
-    fn frames(
-        &self,
-        Heading { samples, targets, .. }: &Heading,
-        sums: &BTreeMap<usize, Vec<u64>>,
-    ) -> Vec<Frame> {
-        let place = [("chrom", Kind::Text), ("start", Kind::Integer), ("end", Kind::Integer)];
-        let columns = place.into_iter().filter(|_| self.is_by_region);
-        let columns = columns.chain([
-            ("sample", Kind::Text),
-            ("bases", Kind::Integer),
-            ("mean_depth", Kind::Float),
-        ]);
-        let shares = self.thresholds.iter().map(|depth| (format!("share_{depth}x"), Kind::Float));
-        let columns =
-            Vec::from_iter(columns.map(|(title, kind)| (title.to_owned(), kind)).chain(shares));
-        let nothing = &vec![0; samples.len() * self.width()];
-        let groups =
-            targets.regions.chunks(if self.is_by_region { 1 } else { usize::MAX }).enumerate();
-        let lines = groups.flat_map(|(number, regions)| {
-            let bases: u64 =
-                regions.iter().map(|region| u64::from(region.end - region.start)).sum();
-            let Region { contig, start, end } = regions[0];
-            let place = [
-                Value::Text(&targets.contigs[&contig]),
-                Value::Integer(start.into()),
-                Value::Integer(end.into()),
-            ];
-            samples.iter().zip(sums.get(&number).unwrap_or(nothing).chunks(self.width())).map(
-                move |(sample, sums)| {
-                    // A window without reads has no pileup, but its positions reach a depth of 0 too.
-                    let reaching = self.thresholds.iter().zip(&sums[1..]);
-                    let reaching =
-                        reaching.map(move |(least, sum)| if *least == 0 { bases } else { *sum });
-                    let means = [sums[0]]
-                        .into_iter()
-                        .chain(reaching)
-                        .map(move |sum| Value::Float(sum as f64 / bases as f64));
-                    let place = place.into_iter().filter(|_| self.is_by_region);
-                    place.chain([Value::Text(sample), Value::Integer(bases)]).chain(means)
-                },
-            )
-        });
-        Frame::series(&columns, lines)
+        heading.ok_or_else(no_first_part)
     }
 }
 
@@ -190,10 +236,14 @@ impl Targets {
         regions.retain(|region| region.start < region.end);
         regions.sort_unstable();
         regions.dedup();
+        Targets::of(regions, contigs)
+    }
+
+    fn of(regions: Vec<Region>, contigs: &[(&str, u64)]) -> Targets {
         let numbers = BTreeSet::from_iter(regions.iter().map(|region| region.contig));
         let contigs =
             numbers.into_iter().map(|contig| (contig, contigs[contig as usize].0.into())).collect();
-        Targets { regions, contigs, has_more: false }
+        Targets { regions, names: Vec::new(), contigs, has_more: false }
     }
 
     pub fn joined(&self) -> Regions {

@@ -1,6 +1,7 @@
 //! One part's sums of depth, from the pileups of a version.
 
-use super::{Coverage, Heading, MAX_THRESHOLDS, PartSums};
+use super::gaps::{self, Covered};
+use super::{Coverage, Found, Heading, Lines, MAX_THRESHOLDS, PartSums};
 use crate::query::piece::Piece;
 use crate::query::{mistake, pack};
 use crate::summary::{Pileups, Summary};
@@ -21,13 +22,13 @@ const HELD_BYTES: usize = 4 << 20;
 const PILEUPS_PER_TASK: usize = 256;
 
 /// For each window, the place of each region that touches it, and that region's offsets there.
-type Overlaps = BTreeMap<Window, Vec<(usize, Range<usize>)>>;
+pub type Overlaps = BTreeMap<Window, Vec<(usize, Range<usize>)>>;
 
 /// One sample's pileup of one window.
-struct Held {
-    window: Window,
+pub struct Held {
+    pub window: Window,
     column: usize,
-    pileup: Vec<u8>,
+    pub pileup: Vec<u8>,
 }
 
 /// Writes a part's answer, if it has any.
@@ -42,13 +43,38 @@ pub fn answer(piece: &Piece<'_>, asked: &Coverage, out: &mut dyn Write) -> io::R
         return Ok(());
     }
     let (samples, _) = piece.columns()?;
-    let sums = add_up(asked, (version, &subset), &overlaps, &samples).map_err(io::Error::other)?;
+    let (places, mut found) = (asked.places_of_lines(targets), Found::default());
+    let take = |held: Vec<Held>| {
+        let regions_of = |one: &Held| overlaps[&one.window].iter().map(|(place, _)| places[*place]);
+        let cells = held.iter().flat_map(|one| regions_of(one).map(|place| (place, one.column)));
+        let tasks = held.par_chunks(PILEUPS_PER_TASK);
+        if let Lines::Gaps(least) = asked.lines {
+            let measured = tasks.map(|some| gaps::measure(some, &overlaps, least));
+            let measured = measured.collect::<Option<Vec<_>>>().ok_or_else(undecodable)?;
+            for ((place, column), more) in cells.zip(measured.into_iter().flatten()) {
+                let none = || vec![Covered::default(); samples.len()];
+                found.covered.entry(place).or_insert_with(none)[column].append(more);
+            }
+            return Ok(());
+        }
+        let (measured, width) =
+            (tasks.map(|some| measure(some, &overlaps, &asked.thresholds)), asked.width());
+        let measured = measured.collect::<Option<Vec<_>>>().ok_or_else(undecodable)?;
+        for ((place, column), more) in
+            cells.zip(measured.iter().flat_map(|some| some.chunks(width)))
+        {
+            let all = found.sums.entry(place).or_insert_with(|| vec![0; samples.len() * width]);
+            all[column * width..].iter_mut().zip(more).for_each(|(sum, more)| *sum += more);
+        }
+        Ok(())
+    };
+    read_pileups(asked, (version, &subset), &overlaps, &samples, take).map_err(io::Error::other)?;
     let heading = piece.preamble.as_ref().map(|_| Heading {
         samples: samples.into_iter().map(String::from).collect(),
         targets: targets.clone(),
         is_regional: piece.plan.is_regional,
     });
-    out.write_all(&pack(&PartSums { heading, sums }))
+    out.write_all(&pack(&PartSums { heading, found }))
 }
 
 fn overlaps(regions: &[Region], keys: &KeyRange) -> Overlaps {
@@ -69,31 +95,15 @@ fn overlaps(regions: &[Region], keys: &KeyRange) -> Overlaps {
     overlaps
 }
 
-fn add_up(
+/// Lets `take` have the pileups of some windows, a few megabytes at a time.
+fn read_pileups(
     asked: &Coverage,
     (version, subset): (&Version<'_>, &Subset),
     overlaps: &Overlaps,
     samples: &[&str],
-) -> Result<BTreeMap<usize, Vec<u64>>> {
+    mut take: impl FnMut(Vec<Held>) -> Result<()>,
+) -> Result<()> {
     let (columns, width) = (FxHashMap::from_iter(samples.iter().copied().zip(0..)), asked.width());
-    let mut sums = BTreeMap::new();
-    let mut take = |held: Vec<Held>| {
-        let measured = held
-            .par_chunks(PILEUPS_PER_TASK)
-            .map(|some| measure(some, overlaps, &asked.thresholds));
-        let measured = measured.collect::<Option<Vec<_>>>().ok_or_else(undecodable)?;
-        let places = held
-            .iter()
-            .flat_map(|one| overlaps[&one.window].iter().map(|(place, _)| (*place, one.column)));
-        for ((place, column), more) in
-            places.zip(measured.iter().flat_map(|some| some.chunks(width)))
-        {
-            let place = if asked.is_by_region { place } else { 0 };
-            let all = sums.entry(place).or_insert_with(|| vec![0; samples.len() * width]);
-            all[column * width..].iter_mut().zip(more).for_each(|(sum, more)| *sum += more);
-        }
-        Result::Ok(())
-    };
     let (windows, mut held, mut held_bytes) = (Vec::from_iter(overlaps.keys()), Vec::new(), 0);
     for near in
         windows.chunk_by(|one, next| (one.contig, one.index + 1) == (next.contig, next.index))
@@ -118,7 +128,7 @@ fn add_up(
             }
         }
     }
-    take(held).map(|()| sums)
+    take(held)
 }
 
 /// The sums of each pileup in each region that touches its window.

@@ -9,6 +9,7 @@ use crate::query::pack;
 use crate::query::piece::Piece;
 use serde::{Deserialize, Serialize};
 use sluice_pileups::pileup::Change;
+use sluice_pileups::selection::checksum;
 use sluice_pileups::window::WIDTH;
 use std::collections::{BTreeMap, BTreeSet};
 use std::io::{self, Write};
@@ -72,6 +73,12 @@ pub struct Survey {
 }
 
 impl Survey {
+    fn of(parts: Vec<Survey>) -> Survey {
+        let mut all = Survey::default();
+        parts.into_iter().for_each(|survey| all.absorb(survey));
+        all
+    }
+
     fn absorb(&mut self, other: Survey) {
         for (contig, counts) in other.counts {
             counts.into_iter().for_each(|(place, more)| self.add(&contig, place, more));
@@ -153,6 +160,8 @@ pub fn survey(piece: &Piece<'_>, out: &mut dyn Write) -> io::Result<()> {
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Markers {
     stretches: BTreeMap<String, BTreeSet<u64>>,
+    /// If present, they are not in those stretches, but in one of so many windows of the autosomes.
+    window_step: Option<u64>,
     usual_level: u32,
     /// One in so many of the telling ones is in the fingerprints.
     fingerprint_step: u64,
@@ -161,13 +170,8 @@ pub struct Markers {
 impl Markers {
     /// There are none if the autosomes have no candidate.
     pub(super) fn choose(surveys: Vec<Survey>) -> Option<Markers> {
-        let mut all = Survey::default();
-        surveys.into_iter().for_each(|survey| all.absorb(survey));
-        let mut markers = Markers {
-            stretches: BTreeMap::new(),
-            usual_level: all.usual_level()?,
-            fingerprint_step: 1,
-        };
+        let all = Survey::of(surveys);
+        let mut markers = Markers::at_usual_level(&all)?;
         let mut telling = 0;
         for (chromosome, wanted) in WANTED {
             let usable = Vec::from_iter(
@@ -183,6 +187,36 @@ impl Markers {
             }
         }
         Some(Markers { fingerprint_step: (telling / FINGERPRINT_MARKERS).max(1), ..markers })
+    }
+
+    /// Chooses about so many, and far apart. That takes more pileups, but relatives share only some long stretches.
+    pub fn spread(surveys: Vec<Survey>, wanted: u64) -> Option<Markers> {
+        let all = Survey::of(surveys);
+        let markers = Markers::at_usual_level(&all)?;
+        let usable = all
+            .on(Chromosome::Autosome)
+            .filter(|(_, level, _)| markers.allows(Chromosome::Autosome, *level));
+        let candidates: u64 = usable.map(|(.., counts)| counts[0]).sum();
+        Some(Markers { window_step: Some((candidates / wanted).max(1)), ..markers })
+    }
+
+    fn at_usual_level(all: &Survey) -> Option<Markers> {
+        let usual_level = all.usual_level()?;
+        Some(Markers {
+            stretches: BTreeMap::new(),
+            window_step: None,
+            usual_level,
+            fingerprint_step: 1,
+        })
+    }
+
+    fn has_place(&self, contig: &str, position: u64) -> bool {
+        let Some(step) = self.window_step else {
+            let stretches = self.stretches.get(contig);
+            return stretches.is_some_and(|chosen| chosen.contains(&(position / STRETCH_BASES)));
+        };
+        checksum(&(contig, (position - 1) / u64::from(WIDTH))).is_multiple_of(step)
+            && Chromosome::of(contig) == Chromosome::Autosome
     }
 
     /// Far more reads mean a repeat that has collapsed, and far fewer a place that is off target. Men have
@@ -206,17 +240,13 @@ impl Markers {
     ) -> bool {
         is_candidate(change, info)
             && markers.is_none_or(|markers| {
-                markers
-                    .stretches
-                    .get(contig)
-                    .is_some_and(|chosen| chosen.contains(&(position / STRETCH_BASES)))
+                markers.has_place(contig, position)
                     && markers.allows(Chromosome::of(contig), level(info))
             })
     }
 
     /// Whether an autosomal marker is in the fingerprints.
     pub(super) fn identifies(&self, position: u64, info: &Info) -> bool {
-        is_telling(info)
-            && sluice_pileups::selection::checksum(&position).is_multiple_of(self.fingerprint_step)
+        is_telling(info) && checksum(&position).is_multiple_of(self.fingerprint_step)
     }
 }

@@ -1,0 +1,49 @@
+//! The stretches in which a sample's depth is under a bound.
+//!
+//! A window without reads has no pileup. So the holders tell where the depth is reached, and the gaps are the rest.
+
+use super::sums::{Held, Overlaps};
+use sluice_pileups::pileup::{self, Sign};
+use std::ops::Range;
+
+/// Ascending positions from 0, of which no two ranges touch.
+#[derive(Clone, Default, serde::Serialize, serde::Deserialize)]
+pub struct Covered(Vec<Range<u32>>);
+
+impl Covered {
+    /// Adds positions that follow its own.
+    pub fn append(&mut self, later: Covered) {
+        later.0.into_iter().for_each(|range| self.push(range));
+    }
+
+    fn push(&mut self, range: Range<u32>) {
+        match self.0.last_mut().filter(|last| last.end == range.start) {
+            Some(last) => last.end = range.end,
+            None => self.0.push(range),
+        }
+    }
+
+    /// What it leaves of a range that has all of it.
+    pub fn gaps_in(&self, whole: Range<u32>) -> impl Iterator<Item = Range<u32>> {
+        let starts = [whole.start].into_iter().chain(self.0.iter().map(|range| range.end));
+        let ends = self.0.iter().map(|range| range.start).chain([whole.end]);
+        starts.zip(ends).map(|(start, end)| start..end).filter(|gap| !gap.is_empty())
+    }
+}
+
+/// Where each pileup has this depth, in each region that touches its window.
+pub fn measure(held: &[Held], overlaps: &Overlaps, least: u64) -> Option<Vec<Covered>> {
+    let (mut coverage, mut found) = (pileup::Coverage::new(), Vec::new());
+    for Held { window, pileup, .. } in held {
+        let depths = coverage.add(pileup, Sign::Plus)?;
+        for (_, offsets) in &overlaps[window] {
+            let mut covered = Covered::default();
+            for offset in offsets.clone().filter(|offset| depths[*offset] >= least) {
+                let position = window.start() as u32 + offset as u32;
+                covered.push(position..position + 1);
+            }
+            found.push(covered);
+        }
+    }
+    Some(found)
+}

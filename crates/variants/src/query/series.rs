@@ -1,0 +1,37 @@
+//! A part's answer as a series of values, each compressed by itself. So neither end has to hold them all.
+
+use serde::Serialize;
+use serde::de::DeserializeOwned;
+use sluice_mapreduce::{PartBytes, PartFile, Result, disk};
+use std::io::{self, Write};
+use std::path::PathBuf;
+
+/// Adds a value to a series.
+pub fn write_item(value: &impl Serialize, out: &mut dyn Write) -> io::Result<()> {
+    let packed = super::pack(value);
+    out.write_all(&(packed.len() as u64).to_le_bytes())?;
+    out.write_all(&packed)
+}
+
+pub fn items_of<T: DeserializeOwned>(series: PartBytes<'_>) -> impl Iterator<Item = io::Result<T>> {
+    let mut next = 0;
+    let read = move |start: u64, next: &mut u64| {
+        let length = series.read(start..start + 8)?.try_into().map_or(0, u64::from_le_bytes);
+        *next = length.saturating_add(start + 8);
+        let plain = zstd::decode_all(&series.read(start + 8..*next)?[..])?;
+        postcard::from_bytes(&plain).map_err(io::Error::other)
+    };
+    std::iter::from_fn(move || (next < series.bytes).then(|| read(next, &mut next)))
+}
+
+/// Visits the values of some parts' answers.
+pub fn for_each_in<T: DeserializeOwned>(
+    answers: &[PathBuf],
+    mut visit: impl FnMut(T) -> Result<()>,
+) -> Result<()> {
+    for path in answers {
+        let file = PartFile::open(path)?;
+        items_of(file.bytes()).try_for_each(|item| visit(item.map_err(disk(path))?))?;
+    }
+    Ok(())
+}
