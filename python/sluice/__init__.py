@@ -6,6 +6,7 @@ to grants should exist once.
 
 from ._cluster import Cluster, Job, NewestOutput
 from ._errors import Busy, Conflict, Forbidden, JobFailed, NotFound, SluiceError, UnknownOutcome
+from ._questions import Filters
 from ._status import Status
 from ._tables import read_output
 
@@ -13,6 +14,7 @@ __all__ = [
     "Busy",
     "Cluster",
     "Conflict",
+    "Filters",
     "Forbidden",
     "Job",
     "JobFailed",

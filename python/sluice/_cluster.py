@@ -17,12 +17,13 @@ from pathlib import Path
 from typing import TYPE_CHECKING, Any, Literal
 
 from ._errors import Busy, SluiceError, error_in
-from ._questions import Questions, as_option
+from ._questions import Filters, Questions, as_option, checked
 from ._status import Status, show
 from ._tables import table_of_samples
 
 if TYPE_CHECKING:
     import pyarrow
+    from typing_extensions import Unpack
 
 Place = str | os.PathLike[str]
 Option = Place | int | float | bool | Sequence[Place] | None
@@ -325,9 +326,10 @@ class Job(Questions):
         allow_partial: bool = False,
         samples: Names = None,
         deliver: Literal["all", "changes"] | None = None,
-        format: Literal["vcf", "bcf", "parquet"] | None = None,
+        format: Literal["vcf", "bcf", "parquet", "pgen"] | None = None,
         # Off by default: see --shard-size in crates/sluice/src/job_args.rs, and journal/delivery-without-one-port.md.
         shard_size: int | str | None = None,
+        **filters: Unpack[Filters],
     ) -> Path | str:
         """Waits for the commit, and copies the output into a new folder, which appears whole or not at all.
 
@@ -338,11 +340,12 @@ class Job(Questions):
         A job that was submitted with `deliver="changes"` gives its changes, unless `deliver` is `"all"` here. With
         `shard_size`, such as `"1TB"`, a VCF is cut by region into files of at most that size.
 
-        With `format`, the rows of any `variants` output are written so, whatever its job was given.
+        With `format`, the rows of any `variants` output are written so, whatever its job was given. The other keywords
+        are `Filters`.
         """
         options: dict[str, Option] = {"output": folder, "overwrite": overwrite, "allow_unguarded": allow_unguarded}
-        options |= {"deliver": deliver, "format": format, "shard_size": shard_size}
-        if regions is None and samples is None and format is None:
+        options |= {"deliver": deliver, "format": format, "shard_size": shard_size} | checked(filters)
+        if regions is None and samples is None and format is None and not filters:
             return _folder_in(self.cluster._ask(["wait"], [str(self.id)], options, jobs=[self]))
         self._committed_kind()
         options["allow_partial"] = allow_partial
@@ -377,12 +380,13 @@ class NewestOutput(Questions):
         allow_partial: bool = False,
         samples: Names = None,
         deliver: Literal["all", "changes"] | None = None,
-        format: Literal["vcf", "bcf", "parquet"] | None = None,
+        format: Literal["vcf", "bcf", "parquet", "pgen"] | None = None,
         shard_size: int | str | None = None,
+        **filters: Unpack[Filters],
     ) -> Path | str:
         """Like `Job.fetch`, where the options are explained, but it gives the whole output unless you ask for the changes."""
         options: dict[str, Option] = {"output": folder, "overwrite": overwrite, "allow_unguarded": allow_unguarded}
-        options |= {"deliver": deliver, "format": format, "shard_size": shard_size, "allow_partial": allow_partial}
+        options |= {"deliver": deliver, "format": format, "shard_size": shard_size, "allow_partial": allow_partial} | checked(filters)
         return _folder_in(_fetch(self.cluster, f"data:{self.name}", options, regions, samples))
 
     def _look_up(self, options: dict[str, Any]) -> dict[str, Any]:

@@ -60,19 +60,23 @@ class OneAnswer(unittest.TestCase):
     def from_the_command(self, job, kind, options, form):
         words = ["sluice", "fetch", "--cluster=sluice-cluster", str(job.id), f"--format={form}", *FLAGS[kind]]
         for name, value in options.items():
-            words += ["--" + name.replace("_", "-")] + ([] if value is True else [value if isinstance(value, str) else ",".join(value)])
+            words += ["--" + name.replace("_", "-")] + ([] if value is True else [",".join(value) if isinstance(value, list) else str(value)])
         done = subprocess.run(words, capture_output=True, check=False)
         if done.returncode:
             return of_any_job(done.stderr.decode().partition("error: ")[2])
-        text = done.stdout.partition(b"\n")[2].replace(b"\t", b" ")
-        if form == "parquet":
+        if form == "tsv":
+            titles, *rows = (line.split("\t") for line in done.stdout.decode().splitlines())
+            titles = [title if title in COLUMNS else title.lower() for title in titles]
+            text = "\n".join(lines_of(dict(zip(titles, row, strict=True)) for row in rows)).encode()
+        elif form == "parquet":
             text = "\n".join(lines_of(parquet.read_table(BytesIO(done.stdout)).to_pylist())).encode()
-        elif form != "tsv":
+        else:
             text = subprocess.check_output(["bcftools", "query", "-f", QUERIES[kind], "-"], input=done.stdout)
         return text.decode().splitlines(), sorted(map(of_any_job, re.findall("warning: (.*)", done.stderr.decode())))
 
     def test_a_question_is_answered_or_refused_alike(self):
         cluster, random, outcomes = sluice.Cluster("sluice-cluster"), Random(int(os.environ.get("SEED", "1"))), Counter()
+        bounds = Random(os.environ.get("SEED", "1"))
         files = sorted(Path("cohort").glob("*.bam"))
         stored_files = cluster.put("cohort", files)
         Path("groups.csv").write_text("S001,a\nS002,b\n")
@@ -84,6 +88,7 @@ class OneAnswer(unittest.TestCase):
             self.assertEqual(sites, stored)
             for _ in range(count):
                 kind, options = question(random, sites)
+                options |= filters(bounds)
                 if kind == "frequencies" and "regions" not in night:
                     options["groups"] = "groups.csv"
                 expected = self.from_python(jobs[0], kind, options)
@@ -112,3 +117,8 @@ def question(random, sites):
     if random.random() < 0.4:
         options["allow_partial"] = True
     return kind, options
+
+
+def filters(random):
+    choices = {"max_af": 0.5, "min_ac": 1, "min_gq": 30, "min_depth": 25, "min_fraction": 0.4}
+    return {name: bound for name, bound in choices.items() if random.random() < 0.15}

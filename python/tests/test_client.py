@@ -139,6 +139,25 @@ class Client(unittest.TestCase):
             self.assertEqual(sum(not line.startswith("#") for line in vcf), len(alleles(whole)))
         self.assertTrue((cohort.fetch("piece-of-newest", regions="chr1", format="bcf") / "variants.bcf").exists())
 
+    def test_genes_and_families_are_asked_about_by_keywords(self):
+        files = self.cluster.put("genes", Path("cohort").glob("*.bam"))
+        job = self.cluster.submit("variants", files, reference="cohort/reference.fa", genotypes=True, deliver="changes")
+        Path("genes.bed").write_text("chr1\t0\t3000\tONE\nchr1\t4000\t9000\tONE\n")
+        Path("trio.ped").write_text("f S001 S002 S003 2 0\n")
+        cells = job.to_pandas(regions="genes.bed")
+        found = job.carriers(regions="genes.bed", max_ac=2, min_gq=20, background=["S002"]).to_pandas()
+        self.assertEqual((set(found.name), found.AC.max(), found.genotype_quality.min() >= 20), ({"ONE"}, 2, True))
+        normal = found.merge(cells[cells["sample"] == "S002"], on=["chrom", "pos", "ref", "alt"])
+        self.assertEqual(found.background_depth.tolist(), normal.depth_y.tolist())
+        self.assertEqual(job.sites(regions="genes.bed", samples=["S002"])["depth"].to_pylist(), cells[cells["sample"] == "S002"].depth.tolist())
+        self.assertEqual(set(job.carriers(de_novo=True, pedigree="trio.ped")["sample"].to_pylist()), {"S001"})
+        self.assertEqual(set(job.coverage(regions="genes.bed", by_name=True)["bases"].to_pylist()), {8000})
+        self.assertEqual(job.coverage(regions="genes.bed", gaps=10**6, samples="S001")["end"].to_pylist(), [3000, 9000])
+        files = job.fetch("plink", format="pgen", min_ac=1)
+        self.assertEqual(sorted(file.name for file in files.glob("v*")), ["variants.pgen", "variants.psam", "variants.pvar"])
+        self.assertRaisesRegex(sluice.SluiceError, "too few", job.kinship, regions="chr1:1-100", pedigree="trio.ped")
+        self.assertRaisesRegex(TypeError, "max_maf", job.carriers, max_maf=0.1)
+
     def test_an_answer_has_its_jobs_warnings_and_no_group_of_missing_values(self):
         Path("some-sexes").write_text("S001 F\n")
         options = {"reference": "cohort/reference.fa", "genotypes": True, "sexes": "some-sexes"}
