@@ -150,7 +150,7 @@ pub(crate) struct Sample {
 
 /// What all samples share.
 pub(crate) struct Study {
-    genome: Genome,
+    pub genome: Genome,
     dictionary: String,
     shape: Shape,
 }

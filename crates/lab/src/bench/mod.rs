@@ -86,7 +86,11 @@ impl Figures {
         ensure!(
             matches!(
                 options.name,
-                Name::GrowingCohort | Name::AgeingCohort | Name::LookUps | Name::Failures
+                Name::GrowingCohort
+                    | Name::AgeingCohort
+                    | Name::LookUps
+                    | Name::Failures
+                    | Name::Questions
             ) || self.number("wall_s")? >= self.number("bound_s")?,
             "the job beat its lower bound, so the bound or the lab's limits are wrong"
         );
@@ -141,6 +145,7 @@ impl Options {
             Name::FirstNight => nightly::first_night(&self, scratch),
             Name::SecondNight => second_night::run(&self, scratch),
             Name::GrowingCohort => growing_cohort::run(&self, scratch),
+            Name::Questions => look_ups::genes::run(&self, scratch),
             Name::LookUps => look_ups::run(&self, scratch),
             Name::Failures => failures::run(&self, scratch),
             Name::AgeingCohort => ageing_cohort::run(&self, scratch),

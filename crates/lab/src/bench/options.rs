@@ -62,6 +62,9 @@ pub enum Name {
     GrowingCohort,
     /// 50 analysts' look-ups in the large one of those cohorts, while nights run, and against bcftools.
     LookUps,
+    /// The rare carriers in a gene of 100,000 samples, and in 200 genes of 1,000 exomes, beside bcftools, plink2
+    /// and DuckDB: the cluster of `growing-cohort`.
+    Questions,
     /// What each of many failures costs a night, and eight questions a second beside it: 12 workers in 3 racks.
     Failures,
     /// 365 nights of 10 new samples on a cohort of 1,000, with a top-up lane and a withdrawal in every fifth:
@@ -286,10 +289,13 @@ pub struct Options {
     /// How many people the cohort has.
     #[arg(long, help_heading = "Shape")]
     pub(super) samples: Option<usize>,
-    /// How many look-ups the first round of `look-ups` has.
+    /// How many look-ups the first round of `look-ups` has, or each cohort of `questions`.
     #[arg(long, help_heading = "Shape", default_value_t = 400)]
     #[arg(value_parser = clap::value_parser!(u32).range(1..))]
     pub(super) look_ups: u32,
+    /// How many genes `questions` asks about at once.
+    #[arg(long, help_heading = "Shape", default_value_t = 200)]
+    pub(super) genes: usize,
     /// How many people a night of `growing-cohort` or `ageing-cohort` brings.
     #[arg(long, help_heading = "Shape")]
     pub(super) new_samples: Option<usize>,

@@ -7,7 +7,9 @@
 //! There are three rounds: an ordinary one, one beside an analyst who keeps asking for all frequencies, and one
 //! at twice the rate in which the busiest worker is killed. Then the [`questions`] are put to bcftools.
 
+pub mod genes;
 mod questions;
+mod rivals;
 
 use super::client::Client;
 use super::growing_cohort::{generate, lay_out, start};
@@ -175,18 +177,29 @@ impl<'a> Morning<'a> {
     fn round(
         &self,
         questions: &[Question],
-        (count, rate): (usize, f64),
+        load: (usize, f64),
         rng: &mut StdRng,
     ) -> Result<Vec<f64>> {
+        let times = self.round_by_question(questions, load, rng)?;
+        Ok(times.into_iter().map(|(_, seconds)| seconds).collect())
+    }
+
+    /// The same, each time with the place of its question.
+    fn round_by_question(
+        &self,
+        questions: &[Question],
+        (count, rate): (usize, f64),
+        rng: &mut StdRng,
+    ) -> Result<Vec<(usize, f64)>> {
         let favour = WeightedIndex::new((1..=questions.len()).map(|rank| 1.0 / rank as f64))?;
         let mut due = Instant::now();
         scope(|threads| {
             let arrive = |_| {
                 due += Duration::from_secs_f64(-(1.0 - rng.random::<f64>()).ln() / rate);
                 sleep(due.saturating_duration_since(Instant::now()));
-                let (analyst, question) =
-                    (rng.random_range(0..ANALYSTS), &questions[favour.sample(rng)]);
-                threads.spawn(move || self.time(analyst, question, due))
+                let analyst = rng.random_range(0..ANALYSTS);
+                let number = favour.sample(rng);
+                threads.spawn(move || Ok((number, self.time(analyst, &questions[number], due)?)))
             };
             Vec::from_iter((0..count).map(arrive)).into_iter().map(joined).collect()
         })

@@ -25,7 +25,7 @@ const SAMPLES_FOR_SAMTOOLS: usize = 50;
 
 pub struct Question {
     /// What the figures call its kind.
-    kind: &'static str,
+    pub kind: &'static str,
     /// Those of `sluice fetch`.
     pub options: Vec<String>,
     /// The script by which bcftools answers, if it can.
@@ -35,9 +35,16 @@ pub struct Question {
 }
 
 impl Question {
-    fn new(kind: &'static str, options: &str, rival: Option<String>) -> Question {
+    pub fn new(kind: &'static str, options: &str, rival: Option<String>) -> Question {
         let options = options.split(' ').map(String::from).collect();
         Question { kind, options, rival, answers: Mutex::default() }
+    }
+
+    /// Fails unless all of its answers were equal.
+    pub fn only_answer(&self) -> Result<String> {
+        let mut answers = self.answers.lock().expect("no thread panics");
+        ensure!(answers.len() == 1, "it has had {} different answers", answers.len());
+        Ok(String::from_utf8(answers.pop_first().unwrap_or_default())?)
     }
 
     pub fn note(&self, answer: Vec<u8>) {
@@ -171,9 +178,7 @@ impl<'a> Table<'a> {
 
     /// Returns the seconds that bcftools takes, if it can answer.
     fn check(&self, question: &Question) -> Result<Option<f64>> {
-        let mut answers = question.answers.lock().expect("no thread panics");
-        ensure!(answers.len() == 1, "it has had {} different answers", answers.len());
-        let mut found = String::from_utf8(answers.pop_first().unwrap_or_default())?;
+        let mut found = question.only_answer()?;
         if question.kind == "carriers" {
             // `bench questions` checks the columns that follow, which bcftools is not asked for here.
             let cut = |line: &str| Vec::from_iter(line.split('\t').take(11)).join("\t") + "\n";
