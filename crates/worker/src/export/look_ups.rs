@@ -20,8 +20,8 @@ use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 /// Only the worker's own sockets come before a modest user's step.
 const MODEST_NICENESS: i32 = 1;
 const GREEDY_NICENESS: i32 = NICENESS + 10;
-/// One thread reads a step's blobs, and keeps no more than this many busy.
-const MODEST_THREADS: usize = 8;
+/// Somebody waits for a modest user's step, so it has all of the worker's threads.
+const MODEST_THREADS: usize = usize::MAX;
 const GREEDY_THREADS: usize = 2;
 /// A worker runs so many steps of modest users for each of its threads. Most are over in milliseconds.
 const MODEST_STEPS_PER_THREAD: usize = 4;
