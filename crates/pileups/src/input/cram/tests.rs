@@ -18,6 +18,8 @@ thread_local! {
     /// How many records were plain, and how many slices' qualities were decoded to marks.
     pub static PLAIN_READS: Cell<usize> = const { Cell::new(0) };
     pub static MARKED_SLICES: Cell<usize> = const { Cell::new(0) };
+    /// How many of those were decoded again, to bytes.
+    pub static SECOND_DECODINGS: Cell<usize> = const { Cell::new(0) };
 }
 
 const BASES: usize = 20_000;

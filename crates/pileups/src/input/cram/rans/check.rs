@@ -38,7 +38,15 @@ pub fn check_rans(blocks: &[(Codec, &[u8], usize)], min_quality: u8) -> usize {
             match (&content, requests[index].wanted) {
                 (Content::Bytes(bytes), Wanted::Bytes) => assert!(bytes == expected, "{simd:?}"),
                 (Content::Marks(marks), Wanted::Marks { first_bytes, .. }) => {
+                    let Request { data, size, .. } = requests[index];
+                    let first_bytes = if marks.checkpoints.is_some() { 0 } else { first_bytes };
                     assert!(marks.first == expected[..first_bytes], "{simd:?}");
+                    for start in [0, 1, 3, 4, 7].map(|eighth| eighth * (size / 4) / 2) {
+                        let range = start..start + size / 16;
+                        let excerpt = marks.excerpt(data, size, range.clone());
+                        assert!(excerpt.is_some() || marks.checkpoints.is_none() || size < 64);
+                        assert!(excerpt.is_none_or(|bytes| bytes == expected[range]), "{simd:?}");
+                    }
                     for (index, quality) in expected.iter().enumerate() {
                         let is_set = |bitmap: &Vec<u8>| bitmap[index / 8] >> (index % 8) & 1 == 1;
                         assert_eq!(is_set(&marks.low), *quality < min_quality, "{simd:?} {index}");
@@ -97,6 +105,33 @@ mod tests {
             (all, taken) = (all + count, taken + check(&blocks, rng.random()));
         }
         assert!(!has_vectors() || taken * 10 > all * 8, "{taken} of {all}");
+    }
+
+    /// Qualities of few levels, some of which are so rare that a state needs two bytes after them.
+    fn qualities(rng: &mut StdRng, levels: u8) -> (Codec, Vec<u8>, usize) {
+        let skew = *[1, 3, 12].choose(rng).unwrap();
+        let level =
+            |_| 40 - 5 * (rng.random::<f64>().powi(skew).powi(skew) * f64::from(levels)) as u8;
+        let content = Vec::from_iter((0..9000 + usize::from(levels) * 1001).map(level));
+        let size = rng.random_range(8000..content.len());
+        (Codec::Rans4x8, encode_rans(Codec::Rans4x8, 1, &content[..size]).unwrap(), size)
+    }
+
+    #[test]
+    fn qualities_of_few_levels_give_their_marks_and_excerpts_even_if_damaged() {
+        for seed in 0..210 {
+            let rng = &mut StdRng::seed_from_u64(seed);
+            let (levels, count) = (2 + seed as u8 % 7, rng.random_range(1..12));
+            let mut blocks = Vec::from_iter((0..count).map(|_| qualities(rng, levels)));
+            let min_quality = rng.random_range(0..45);
+            let taken = check(&blocks, min_quality);
+            assert!(!has_vectors() || 2 * taken >= count, "{seed}: {taken} of {count}");
+            for (_, data, _) in &mut blocks {
+                let at = rng.random_range(0..data.len());
+                data[at] ^= 1 << rng.random_range(0..8);
+            }
+            check(&blocks, min_quality);
+        }
     }
 
     #[test]
