@@ -93,6 +93,15 @@ impl<'r, L: Lanes> Bases<'r, L> {
         }
     }
 
+    /// The bits that say which bases are low, if it has such, and the one for the base `index`.
+    #[inline(always)]
+    pub fn marks(&self, index: usize) -> Option<(&'r [u8], usize)> {
+        match self.qualities {
+            Qualities::Bytes(_) => None,
+            Qualities::Low { bits, first } => Some((bits, first + index)),
+        }
+    }
+
     /// The bases from `index` on, which must be even, that differ from these codes.
     #[inline(always)]
     pub fn different(&self, index: usize, codes: &[u8; LANES]) -> u64 {

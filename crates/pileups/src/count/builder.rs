@@ -7,8 +7,11 @@
 //! they have passed it, when it is still in the cache.
 
 use super::lanes::{LANES, with_lanes};
+use super::planes::ReadHoles;
 use super::tally::Tally;
-use crate::pileup::{Allele, Change, Pileup, Room, ShortIndel, Strands, Track, encode_strands};
+use crate::pileup::{
+    Allele, Change, DenseColumn, Pileup, Room, ShortIndel, Strands, Track, encode_strands,
+};
 use crate::simd::Simd;
 use crate::window::{Key, WIDTH, Window};
 use rustc_hash::FxHashMap;
@@ -46,13 +49,15 @@ pub struct Logs {
     /// Each adds one to a cell of any track but the holes', as [`Track::cell`] numbers them.
     pub cells: Vec<u16>,
     pub holes: Vec<Holes>,
+    pub read_holes: Vec<ReadHoles>,
     indels: Vec<ShortIndel>,
 }
 
 impl Logs {
     fn bytes(&self) -> usize {
         // Sorting and coding the indels takes three times their room.
-        capacity_bytes(&self.cells) + capacity_bytes(&self.holes) + 4 * capacity_bytes(&self.indels)
+        let holes = capacity_bytes(&self.holes) + capacity_bytes(&self.read_holes);
+        capacity_bytes(&self.cells) + holes + 4 * capacity_bytes(&self.indels)
     }
 }
 
@@ -108,6 +113,21 @@ impl PileupBuilder {
         }
         // SAFETY: each entry was written before `kept` passed it.
         unsafe { log.set_len(length + kept) };
+    }
+
+    #[inline(always)]
+    pub fn add_read_holes(&mut self, holes: ReadHoles) {
+        append(&mut self.logs.read_holes, [holes], usize::from({ holes.masks } != [0; _]));
+    }
+
+    /// As [`PileupBuilder::add_snv`], but without a branch.
+    #[inline(always)]
+    pub fn add_snv_if(&mut self, counts: bool, offset: usize, base: usize, strand: usize) {
+        append(
+            &mut self.logs.cells,
+            [Track::Snv.cell(8 * offset + 2 * base + strand)],
+            counts.into(),
+        );
     }
 
     /// `base` is an index in `ACGT`.
@@ -229,12 +249,6 @@ impl<'a> PileupBuilders<'a> {
         Ok(&mut self.builders[self.current])
     }
 
-    /// The builder of a pileup, if it is the one that was last used.
-    #[inline(always)]
-    pub fn resume(&mut self, id: PileupId) -> Option<&mut PileupBuilder> {
-        self.builders.get_mut(self.current).filter(|builder| builder.id == id)
-    }
-
     #[inline(never)]
     fn switch_to(&mut self, id: PileupId, usual_length: u16) -> Result<()> {
         self.others_bytes += self.builders.get(self.current).map_or(0, PileupBuilder::bytes);
@@ -304,13 +318,15 @@ impl<'a> PileupBuilders<'a> {
             let (tally, columns) = (self.tally.get_or_insert_with(Tally::new), &mut pileup.columns);
             let mut logs = builder.logs;
             tally.sort(&mut logs.indels);
-            with_lanes!(self.simd, |lanes| tally.count(lanes, &logs, columns));
-            with_lanes!(self.simd, |_lanes| pileup.encode_with(&logs.indels, room, value));
+            let holes = with_lanes!(self.simd, |lanes| tally.count(lanes, &logs, columns));
+            let holes = holes.map(|shape| DenseColumn { counters: tally.dense_holes(), shape });
+            with_lanes!(self.simd, |_lanes| pileup.encode_with(&logs.indels, holes, room, value));
             Key::write(window, None, sample, key);
             self.out.emit(key, value)?;
             if self.spare_bytes + logs.bytes() <= self.limit_bytes / SPARE_SHARE {
                 logs.cells.clear();
                 logs.holes.clear();
+                logs.read_holes.clear();
                 logs.indels.clear();
                 self.spare_bytes += logs.bytes();
                 self.spare_logs.push(logs);

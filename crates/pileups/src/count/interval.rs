@@ -3,7 +3,9 @@
 
 use super::bases::{Bases, first_lanes};
 use super::builder::PileupBuilder;
+use super::kernel::Substitution;
 use super::lanes::{LANES, Lanes};
+use super::planes::{ReadHoles, WORDS};
 use crate::pileup::{Allele, Change, MAX_SHORT_DELETION, MAX_SHORT_INSERTION, ShortIndel};
 use crate::reference::{PAGE_LEAD, Page};
 use std::hint::select_unpredictable;
@@ -139,7 +141,13 @@ impl<'i, L: Lanes> Interval<'i, L> {
                 holes[mask] |= self.add_mismatches(first, different[mask]);
             }
         }
-        self.builder.add_holes(in_page as i16 - PAGE_LEAD as i16, holes, self.strand);
+        let offset = in_page as i16 - PAGE_LEAD as i16;
+        if MASKS < WORDS {
+            let masks = std::array::from_fn(|mask| holes.get(mask).copied().unwrap_or(0));
+            self.builder.add_read_holes(ReadHoles::at(offset, masks, self.strand));
+        } else {
+            self.builder.add_holes(offset, holes, self.strand);
+        }
         Some(())
     }
 
@@ -170,6 +178,40 @@ impl<'i, L: Lanes> Interval<'i, L> {
         }
         holes
     }
+}
+
+/// Counts an interval as [`Interval::close_after`] does, for a read that differs from the reference only by these
+/// substitutions. It needs neither's bases.
+#[inline(always)]
+pub fn add_substituted(
+    bases: &Bases<'_, impl Lanes>,
+    strand: usize,
+    builder: &mut PileupBuilder,
+    (offset, first): (usize, usize),
+    length: usize,
+    substitutions: &[Substitution],
+) {
+    let length = length - bases.low_tail(first..first + length);
+    match bases.marks(first).and_then(|marks| ReadHoles::of_marks(marks, offset, length, strand)) {
+        Some(holes) => builder.add_read_holes(holes),
+        None => {
+            for done in (0..length).step_by(LANES) {
+                let holes = bases.low(first + done) & first_lanes(length - done);
+                builder.add_holes((offset + done) as i16, [holes], strand);
+            }
+        }
+    }
+    for &Substitution { index, code } in substitutions {
+        let step = usize::from(index).wrapping_sub(first);
+        let counts = (step < length) & (bases.low(index.into()) & 1 == 0);
+        builder.add_snv_if(
+            counts,
+            offset.wrapping_add(step) % (1 << 12),
+            code.trailing_zeros() as usize % 4,
+            strand,
+        );
+    }
+    builder.add_interval(offset..offset + length, strand);
 }
 
 #[inline(never)]

@@ -4,12 +4,12 @@
 //! a gap become holes, so a noisy long read costs no more ends of intervals than a clean one does.
 
 use super::bases::Bases;
-use super::builder::{PileupBuilder, PileupBuilders};
-use super::interval::Interval;
+use super::builder::PileupBuilders;
+use super::interval::{Interval, add_substituted};
 use super::lanes::{Lanes, with_lanes};
 use super::read::{Operation, Qualities, Read};
 use crate::options::PileupOptions;
-use crate::reference::{Page, PageCache};
+use crate::reference::PageCache;
 use crate::window::{WIDTH, Window};
 use sluice_mapreduce::Result;
 use std::hint::select_unpredictable;
@@ -28,6 +28,13 @@ pub struct Kernel<'a> {
     exclude_spliced: bool,
     pub usual_length: UsualLength,
     cigar: Vec<(Operation, u32)>,
+}
+
+/// A base of a read that is one of `ACGT`, and not the reference's.
+#[derive(Clone, Copy, Default)]
+pub struct Substitution {
+    pub index: u16,
+    pub code: u8,
 }
 
 /// The leading candidate of a running majority vote on the reads' length.
@@ -91,29 +98,62 @@ impl<'a> Kernel<'a> {
         if read.length == 0 && self.min_baseq > 0 {
             return Ok(());
         }
-        self.usual_length.vote(read.length);
-        let (simd, offset) = (self.builders.simd, (position % WIDTH) as usize);
         if share.is_none()
             && let Some(stretch) = read.sole_stretch()
-            && offset + stretch.len() <= WIDTH as usize
         {
-            let window = Window::of(contig, position);
-            let (page, min_baseq) = (self.pages.get(window)?, self.min_baseq);
-            let to = (self.builders.get((window, sample), self.usual_length.bases)?, page, offset);
+            let place = (contig, position);
             // Each arm is compiled for one form of the qualities.
-            with_lanes!(simd, |lanes| match read.qualities {
-                _ if read.length == 0 => {}
-                Qualities::Bytes(_) => add_stretch(lanes, read, stretch, min_baseq, to),
-                Qualities::Low { .. } => add_stretch(lanes, read, stretch, min_baseq, to),
+            return with_lanes!(self.builders.simd, |lanes| match read.qualities {
+                Qualities::Bytes(_) => self.add_stretch(lanes, read, stretch, place, sample, None),
+                Qualities::Low { .. } =>
+                    self.add_stretch(lanes, read, stretch, place, sample, None),
             });
-            return Ok(());
         }
+        self.usual_length.vote(read.length);
         let strand = read.strand();
         self.add_by_cigar(
             read,
             Cursor { contig, sample, strand, position, index: 0, step: 0 },
             share,
         )
+    }
+
+    /// Counts the [sole stretch](Read::sole_stretch) of a read. Most reads are of this kind, and following their
+    /// CIGAR would come to the same. Without `substitutions` it is compared with the reference.
+    #[inline(always)]
+    pub fn add_stretch(
+        &mut self,
+        lanes: impl Lanes,
+        read: &Read<'_>,
+        Range { mut start, end }: Range<usize>,
+        (contig, position): (u32, u32),
+        sample: u32,
+        substitutions: Option<&[Substitution]>,
+    ) -> Result<()> {
+        if read.length == 0 {
+            unreachable!("a stretch has bases");
+        }
+        self.usual_length.vote(read.length);
+        let (bases, strand) = (&Bases::of(read, self.min_baseq, lanes), read.strand());
+        let (mut window, mut offset) = (Window::of(contig, position), (position % WIDTH) as usize);
+        loop {
+            let stop = end.min(start + WIDTH as usize - offset);
+            let builder = self.builders.get((window, sample), self.usual_length.bases)?;
+            let head = bases.low_head(start..stop);
+            let (first, length) = ((offset + head, start + head), stop - start - head);
+            match substitutions {
+                Some(substitutions) => {
+                    add_substituted(bases, strand, builder, first, length, substitutions)
+                }
+                None => Interval::open(bases, strand, builder, self.pages.get(window)?, first)
+                    .close_after_read(length),
+            }
+            if stop == end {
+                return Ok(());
+            }
+            std::hint::cold_path();
+            (window.index, offset, start) = (window.index + 1, 0, stop);
+        }
     }
 
     #[inline(never)]
@@ -236,23 +276,6 @@ impl<'a> Kernel<'a> {
         }
         Ok(())
     }
-}
-
-/// Counts the [sole stretch](Read::sole_stretch) of a read, which lies within a window from `offset`
-/// on. Most reads are of this kind, and following their CIGAR would come to the same.
-#[inline(always)]
-pub fn add_stretch(
-    lanes: impl Lanes,
-    read: &Read<'_>,
-    stretch: Range<usize>,
-    min_baseq: u8,
-    (builder, page, offset): (&mut PileupBuilder, &Page, usize),
-) {
-    let bases = &Bases::of(read, min_baseq, lanes);
-    let head = bases.low_head(stretch.clone());
-    let first = stretch.start + head;
-    Interval::open(bases, read.strand(), builder, page, (offset + head, first))
-        .close_after_read(stretch.end - first);
 }
 
 /// Turns all that lies on a CIGAR's first `span` positions into a soft clip.

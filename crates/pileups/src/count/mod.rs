@@ -7,19 +7,23 @@ mod builder;
 mod fingerprints;
 mod interval;
 mod kernel;
-mod lanes;
+pub(crate) mod lanes;
 pub mod mates;
 mod order;
 mod plain;
+mod planes;
 mod read;
 mod sampling;
 mod tally;
 
 pub use fingerprints::Details;
-pub use lanes::{LANES, prefetch, zeros};
+pub use kernel::Substitution;
+pub(crate) use lanes::with_lanes;
+pub use lanes::{LANES, Lanes, prefetch, zeros};
+pub use plain::Precedent;
 pub use read::{
     GroupTag, MATE_REVERSE, MATE_UNMAPPED, Mate, OPERATIONS, PAIRED, Qualities, REVERSE, Read,
-    UNMAPPED, pack,
+    UNMAPPED, pack, pack_pair,
 };
 
 use crate::input::{Format, Group, Header, Samples};
@@ -32,7 +36,6 @@ use builder::PileupBuilders;
 use fingerprints::Fingerprints;
 use kernel::Kernel;
 use order::ReadOrder;
-use plain::Precedent;
 use sampling::Sampling;
 use sluice_mapreduce::{Emit, Failure, InputSplit, Result};
 use std::cell::Cell;
@@ -96,14 +99,11 @@ pub struct Counter<'a> {
     saw_unlisted: bool,
     /// Whether a read without a known group was left out.
     omitted_ungrouped: bool,
-    /// Whether a read that seems [plain] is sure to be so.
-    allows_plain: bool,
     /// Whether the header gives a column to the sample of reads without a known group.
     declares_ungrouped: bool,
     order: ReadOrder,
-    /// Present if the last read was counted, and the next may be [plain].
+    /// Present once a read has been counted, unless none can be [plain].
     precedent: Option<Precedent>,
-    last_sample: u32,
     next_region: Cell<NextRegion>,
     fingerprints: Fingerprints<'a>,
     sampling: Sampling,
@@ -137,12 +137,9 @@ impl<'a> Counter<'a> {
             saw_ungrouped: false,
             saw_unlisted: false,
             omitted_ungrouped: false,
-            allows_plain: !options.pileup.count_mates_once
-                && header.samples.lanes.omissions(false).is_none(),
             declares_ungrouped: header.samples.lanes.declares_rest(),
             order: ReadOrder::default(),
             precedent: None,
-            last_sample: Samples::UNGROUPED,
             next_region: Cell::default(),
             fingerprints: Fingerprints::new(&header.samples, header.read_groups.len()),
             sampling: Sampling::new(options, reference, header, split.file_bytes, format),
@@ -180,7 +177,6 @@ impl<'a> Counter<'a> {
         let span =
             read.span().map_err(|problem| bad(problem + "; align or convert the file again"))?;
         self.order.observe(read.place);
-        self.precedent = None;
         if !self.is_in_regions(read, span) || self.leaves_out(read) {
             return Ok(());
         }
@@ -212,10 +208,10 @@ impl<'a> Counter<'a> {
                         let window = Window::of(contig, position);
                         self.kernel.builders.advance(window)?;
                         self.kernel.add(read, (contig, position), sample, share)?;
-                        // Where samples alternate, a run would end at once.
-                        let is_same = std::mem::replace(&mut self.last_sample, sample) == sample;
-                        let precedent = Precedent { listed: number, window, sample };
-                        self.precedent = (is_same && self.allows_plain).then_some(precedent);
+                        let end = listed.length.min(u32::MAX.into()) as u32;
+                        let precedent = Precedent { listed: number, contig, end };
+                        self.precedent =
+                            (!self.options.pileup.count_mates_once).then_some(precedent);
                     } else {
                         self.backlog.add(
                             &mut self.kernel,

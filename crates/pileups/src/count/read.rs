@@ -229,13 +229,17 @@ impl<'a> Read<'a> {
     }
 }
 
+/// Two codes in one byte. Taking them as one number lets the compiler use vectors.
+#[inline(always)]
+pub fn pack_pair(codes: [u8; 2]) -> u8 {
+    u16::from_le_bytes(codes).wrapping_mul(0x1001).to_le_bytes()[1]
+}
+
 /// Replaces `packed` with `codes`, two to a byte, and then enough zeros for one comparison.
 pub fn pack(codes: &[u8], packed: &mut Vec<u8>) {
     let (pairs, odd) = codes.as_chunks();
-    // Taking a pair as one number lets the compiler use vectors.
-    let join = |pair: &[u8; 2]| u16::from_le_bytes(*pair).wrapping_mul(0x1001).to_le_bytes()[1];
     packed.clear();
-    packed.extend(pairs.iter().map(join));
+    packed.extend(pairs.iter().copied().map(pack_pair));
     packed.extend(odd.iter().map(|last| last << 4));
     packed.extend_from_slice(&[0; LANES / 2]);
 }

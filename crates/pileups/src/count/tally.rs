@@ -6,16 +6,26 @@
 
 use super::builder::{Holes, Logs};
 use super::lanes::{LANES, Lanes};
-use crate::pileup::{Column, ShortIndel, Track};
+use super::planes::{MAX_TAKEN, Planes, ReadHoles, STRAND_WORDS, WORDS};
+use crate::pileup::{Column, Counters, DenseShape, ShortIndel, Track};
 use crate::window::WIDTH;
+use std::ops::Range;
 
 const GROUPS: usize = Track::CELLS / LANES;
-/// The groups of one strand's holes. A mask may reach over either end of the window.
-const STRAND_GROUPS: usize = 1 + WIDTH as usize / LANES + 1;
+/// The groups of one strand's holes, which are numbered as the words of a plane are.
+const STRAND_GROUPS: usize = STRAND_WORDS;
+const WINDOW_GROUPS: usize = WIDTH as usize / LANES;
+const HOLE_GROUPS: Range<usize> =
+    Track::Hole.first() as usize / LANES..Track::Blank.first() as usize / LANES;
 
 /// The masks of two groups reach a counter, and it keeps 1 when it is carried. So it cannot overflow
-/// if it is carried after this many masks of either.
-const MAX_MASKS: u8 = 127;
+/// if it is carried after this many masks of either, even when the planes are added.
+const MAX_MASKS: u8 = (u8::MAX - 1 - MAX_TAKEN) / 2;
+
+/// The holes of fewer reads are sooner added to the counters than taken out of the planes.
+const MIN_PLANE_READS: usize = 48;
+/// Nor are fewer likely to be [dense](DenseShape).
+const MIN_DENSE_ENTRIES: usize = 64;
 
 /// A load must wait for a store that it partly overlaps, as the masks of neighbouring reads do.
 /// So the log is taken from this many places in turn.
@@ -30,6 +40,9 @@ pub struct Tally {
     counters: [[u8; LANES]; GROUPS],
     /// The counters of the holes, before the two strands are interleaved.
     holes: [[u8; LANES]; 2 * STRAND_GROUPS],
+    /// The counters of the last pileup's holes, if they were dense.
+    dense: Counters,
+    planes: Planes,
     /// For each group of `counters`, 1 if it has been touched.
     touched: [u8; GROUPS + LANES],
     /// For each group of `holes`, how many masks have begun in it.
@@ -48,6 +61,8 @@ impl Tally {
         Box::new(Tally {
             counters: [[0; _]; _],
             holes: [[0; _]; _],
+            dense: [0; _],
+            planes: Planes::new(),
             touched: [0; _],
             masks: [0; _],
             carried: Vec::new(),
@@ -57,15 +72,19 @@ impl Tally {
         })
     }
 
-    /// Replaces the columns with the sums of the logs.
+    /// Replaces the columns with the sums of the logs. If it returns a shape, the holes are not in their column but
+    /// [dense](Tally::dense_holes).
     #[inline(always)]
     pub fn count(
         &mut self,
         lanes: impl Lanes,
         logs: &Logs,
         columns: &mut [Column; Track::ALL.len()],
-    ) {
-        self.add_holes(lanes, &logs.holes);
+    ) -> Option<DenseShape> {
+        self.add_holes(lanes, logs);
+        let may_be_dense =
+            !self.has_carried && logs.holes.len() + logs.read_holes.len() >= MIN_DENSE_ENTRIES;
+        let shape = if may_be_dense { self.take_dense_holes() } else { None };
         for cell in logs.cells.iter().map(|cell| usize::from(*cell)) {
             let counter = &mut self.counters.as_flattened_mut()[cell];
             *counter += 1;
@@ -79,25 +98,85 @@ impl Tally {
             self.take(lanes, track, column);
         }
         self.has_carried = false;
+        shape
+    }
+
+    pub fn dense_holes(&self) -> &Counters {
+        &self.dense
     }
 
     #[inline(always)]
-    fn add_holes(&mut self, lanes: impl Lanes, log: &[Holes]) {
-        let stride = log.len().div_ceil(STREAMS);
-        for first in 0..stride {
-            let mut entry = first;
-            while let Some(&Holes { mask, offset, strand }) = log.get(entry) {
-                let start = (usize::from(strand) * STRAND_GROUPS + 1) * LANES;
-                let at = start.wrapping_add_signed(offset.into());
-                let counters = self.holes.as_flattened_mut()[at..].first_chunk_mut();
-                lanes.increment(counters.expect("the holes have a margin"), mask);
-                self.masks[at / LANES] += 1;
-                if self.masks[at / LANES] == MAX_MASKS {
-                    self.carry_holes(at / LANES);
-                }
-                entry += stride;
-            }
+    fn take_dense_holes(&mut self) -> Option<DenseShape> {
+        let counters = self.counters[HOLE_GROUPS].as_flattened_mut();
+        let counters: &mut Counters =
+            counters.try_into().expect("the holes have two cells a position");
+        let shape = DenseShape::of(counters)?;
+        self.dense = *counters;
+        counters.fill(0);
+        self.touched[HOLE_GROUPS].fill(0);
+        Some(shape)
+    }
+
+    /// Adds a mask to the counters of the holes from this one on.
+    #[inline(always)]
+    fn add_mask(&mut self, lanes: impl Lanes, at: usize, mask: u64) {
+        let counters = self.holes.as_flattened_mut()[at..].first_chunk_mut();
+        lanes.increment(counters.expect("the holes have a margin"), mask);
+        self.masks[at / LANES] += 1;
+        if self.masks[at / LANES] == MAX_MASKS {
+            self.carry_holes(at / LANES);
         }
+    }
+
+    /// Adds the holes of whole reads to the counters, and returns a bit for each of a strand's groups that it has touched.
+    #[inline(always)]
+    fn add_read_holes(&mut self, lanes: impl Lanes, log: &[ReadHoles]) -> u64 {
+        let mut touched = [0u8; 2 * LANES];
+        if log.len() < MIN_PLANE_READS {
+            for &ReadHoles { masks, word } in log {
+                for (group, mask) in (usize::from(word)..).zip(masks) {
+                    lanes.increment(&mut self.holes[group], mask);
+                    touched[group] |= u8::from(mask != 0);
+                }
+            }
+            const { assert!(MIN_PLANE_READS <= MAX_TAKEN as usize) };
+        } else {
+            in_turns(
+                log,
+                #[inline(always)]
+                |holes| {
+                    self.planes.add(holes);
+                    touched[usize::from(holes.word)..][..WORDS].fill(1);
+                },
+            );
+            for group in (0..2 * STRAND_GROUPS).filter(|group| touched[*group] > 0) {
+                let (carried, has_carried) = (&mut self.carried, &mut self.has_carried);
+                let carry = |lane: usize, count: u32| {
+                    *has_carried = true;
+                    carried.resize(Track::CELLS, 0);
+                    carried[first_cell_of(group) + 2 * lane] += count;
+                };
+                self.planes.take(lanes, group, &mut self.holes[group], carry);
+            }
+            self.planes.reset();
+        }
+        let of_strand = |start: usize| {
+            !lanes.below(touched[start..].first_chunk().expect("it is long enough"), 1)
+        };
+        of_strand(0) | of_strand(STRAND_GROUPS)
+    }
+
+    #[inline(always)]
+    fn add_holes(&mut self, lanes: impl Lanes, logs: &Logs) {
+        in_turns(
+            &logs.holes,
+            #[inline(always)]
+            |Holes { mask, offset, strand }| {
+                let start = (usize::from(strand) * STRAND_GROUPS + 1) * LANES;
+                self.add_mask(lanes, start.wrapping_add_signed(offset.into()), mask);
+            },
+        );
+        let touched = self.add_read_holes(lanes, &logs.read_holes);
         let mut begun = 0;
         for start in [0, STRAND_GROUPS] {
             let mut masks = [0; LANES];
@@ -105,12 +184,12 @@ impl Tally {
             begun |= !lanes.below(&masks, 1);
         }
         self.masks.fill(0);
-        let mut reached = (begun | begun >> 1) & ((1 << (STRAND_GROUPS - 2)) - 1);
+        let mut reached = (begun | (begun | touched) >> 1) & ((1 << WINDOW_GROUPS) - 1);
         while reached != 0 {
             let group = reached.trailing_zeros() as usize;
             let forward = std::mem::replace(&mut self.holes[1 + group], [0; _]);
             let reverse = std::mem::replace(&mut self.holes[STRAND_GROUPS + 1 + group], [0; _]);
-            let first = usize::from(Track::Hole.first()) / LANES + 2 * group;
+            let first = HOLE_GROUPS.start + 2 * group;
             let pairs = self.counters[first..first + 2].as_flattened_mut().as_chunks_mut().0;
             for lane in 0..LANES {
                 pairs[lane] =
@@ -125,13 +204,11 @@ impl Tally {
     #[cold]
     fn carry_holes(&mut self, group: usize) {
         self.masks[group] = 1;
-        let strand = group / STRAND_GROUPS;
         for group in [group, group + 1] {
             let counters = self.holes[group];
             self.holes[group] = counters.map(|counter| counter.min(1));
             // The margins have only zeros, so it does no harm that their cells are other tracks'.
-            let first = usize::from(Track::Hole.first()) + group % STRAND_GROUPS * 2 * LANES;
-            let pairs = self.carried()[first - 2 * LANES + strand..].as_chunks_mut::<2>().0;
+            let pairs = self.carried()[first_cell_of(group)..].as_chunks_mut::<2>().0;
             for (pair, counter) in pairs.iter_mut().zip(counters) {
                 pair[0] += u32::from(counter.saturating_sub(1));
             }
@@ -190,6 +267,25 @@ impl Tally {
     }
 }
 
+/// The cell of the first counter in a group of holes.
+fn first_cell_of(group: usize) -> usize {
+    usize::from(Track::Hole.first()) + group % STRAND_GROUPS * 2 * LANES - 2 * LANES
+        + group / STRAND_GROUPS
+}
+
+/// Visits a log from [`STREAMS`] places in turn.
+#[inline(always)]
+fn in_turns<T: Copy>(log: &[T], mut visit: impl FnMut(T)) {
+    let stride = log.len().div_ceil(STREAMS);
+    for first in 0..stride {
+        let mut index = first;
+        while let Some(entry) = log.get(index) {
+            visit(*entry);
+            index += stride;
+        }
+    }
+}
+
 /// One pass of a radix sort.
 fn sort_by_digit<const DIGITS: usize>(
     from: &[ShortIndel],
@@ -210,7 +306,7 @@ fn sort_by_digit<const DIGITS: usize>(
 
 #[cfg(test)]
 mod tests {
-    use super::{Holes, LANES, Logs, Tally, Track, WIDTH};
+    use super::{Column, Holes, LANES, Logs, ReadHoles, Tally, Track, WIDTH};
     use crate::count::lanes::with_lanes;
     use crate::pileup::{Allele, Change, Pileup, Room, ShortIndel};
     use crate::simd::Simd;
@@ -226,7 +322,7 @@ mod tests {
             cells in vec((0..Track::Hole.first(), 1..800usize), 0..20),
             late_cells in vec((Track::Blank.first()..Track::CELLS as u16, 1..800usize), 0..20),
             masks in vec(
-                (prop_oneof![-1..130i16, LAST - 70..=LAST, 0..LAST], any::<u64>(), 0..2u16, 1..400usize),
+                (prop_oneof![-1..130i16, LAST - 70..=LAST, 0..LAST], any::<u64>(), 0..2u16, prop_oneof![1..4usize, 1..400usize], any::<bool>()),
                 0..12,
             ),
         ) {
@@ -235,7 +331,7 @@ mod tests {
                 logs.cells.extend(std::iter::repeat_n(cell, times));
                 *sums.entry(cell).or_insert(0) += times as u64;
             }
-            for (offset, bits, strand, times) in masks {
+            for (offset, bits, strand, times, is_whole) in masks {
                 let mut mask = 0;
                 for (lane, at) in (0..LANES).zip(offset..=LAST) {
                     if at >= 0 && bits >> lane & 1 == 1 {
@@ -243,11 +339,17 @@ mod tests {
                         *sums.entry(Track::Hole.cell(2 * at as usize) + strand).or_insert(0) += times as u64;
                     }
                 }
-                logs.holes.extend(std::iter::repeat_n(Holes { mask, offset, strand }, times));
+                match is_whole {
+                    true => logs.read_holes.extend(vec![ReadHoles::at(offset, [mask, 0, 0], strand.into()); times]),
+                    false => logs.holes.extend(vec![Holes { mask, offset, strand }; times]),
+                }
             }
             let (mut tally, mut pileup) = (Tally::new(), Pileup::default());
             for simd in Simd::available().chain([Simd::PORTABLE]) {
-                with_lanes!(simd, |lanes| tally.count(lanes, &logs, &mut pileup.columns));
+                if with_lanes!(simd, |lanes| tally.count(lanes, &logs, &mut pileup.columns)).is_some() {
+                    let dense = (0..).zip(tally.dense_holes().map(u64::from));
+                    pileup.columns[Track::Hole as usize] = Column::sum(dense.collect());
+                }
                 let counted = Track::ALL.into_iter().zip(&pileup.columns).flat_map(|(track, column)| {
                     column.iter().map(move |(cell, count)| (track.first() + cell, count))
                 });
@@ -272,7 +374,7 @@ mod tests {
             }
             let (mut pileup, mut found, mut expected) = (Pileup::default(), Vec::new(), Vec::new());
             Tally::new().sort(&mut short);
-            pileup.encode_with(&short, &mut Room::default(), &mut found);
+            pileup.encode_with(&short, None, &mut Room::default(), &mut found);
             pileup.set_indels(alleles);
             pileup.encode(&mut expected);
             assert_eq!(found, expected);

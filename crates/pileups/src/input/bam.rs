@@ -57,7 +57,7 @@ pub fn map(
             first,
             next: for_each_read(&mut reader, first, &chunks, contigs, |read, place, rest| {
                 counter.add(read, place)?;
-                counter.add_plain(rest)
+                counter.add_plain_reads(rest)
             })?,
         })
     };

@@ -154,7 +154,7 @@ fn count(
             counter.add(&read, &"").unwrap();
         }
         if way == Way::InRuns {
-            records = counter.add_plain(records).unwrap();
+            records = counter.add_plain_reads(records).unwrap();
         }
     }
     assert_eq!(records.offset(), end);

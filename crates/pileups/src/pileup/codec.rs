@@ -5,7 +5,7 @@
 //! which are recoded as one before they are written. Whoever only reads them adds up what it needs.
 
 use super::bits::{Reader, Writer};
-use super::{Allele, Change, Column, Pileup, Room, ShortIndel, Strands, Track};
+use super::{Allele, Change, Column, DenseColumn, Pileup, Room, ShortIndel, Strands, Track};
 use crate::window::WIDTH;
 use std::sync::LazyLock;
 
@@ -68,15 +68,23 @@ pub fn combine_strands(value: &mut Vec<u8>, other: &[u8]) -> Option<()> {
 impl Pileup {
     /// Replaces `value` with this pileup's code.
     pub fn encode(&self, value: &mut Vec<u8>) {
-        self.encode_around(|_, out| self.write_indels(out), &mut Room::default(), value);
+        self.encode_around(|_, out| self.write_indels(out), None, &mut Room::default(), value);
     }
 
-    /// The same, but with these indels in place of its own. They are sorted by their alleles.
+    /// The same, but with these indels in place of its own, and perhaps with other holes. The indels are sorted by
+    /// their alleles.
     #[inline(always)]
-    pub fn encode_with(&self, indels: &[ShortIndel], room: &mut Room, value: &mut Vec<u8>) {
+    pub(crate) fn encode_with(
+        &self,
+        indels: &[ShortIndel],
+        holes: Option<DenseColumn<'_>>,
+        room: &mut Room,
+        value: &mut Vec<u8>,
+    ) {
         self.encode_around(
             #[inline(always)]
             |room, out| write_short_indels(indels, &mut room.ends, out),
+            holes,
             room,
             value,
         );
@@ -86,6 +94,7 @@ impl Pileup {
     fn encode_around(
         &self,
         indels: impl FnOnce(&mut Room, &mut Writer<'_>),
+        holes: Option<DenseColumn<'_>>,
         room: &mut Room,
         value: &mut Vec<u8>,
     ) {
@@ -94,7 +103,10 @@ impl Pileup {
         out.golomb(self.usual_length.into(), 8);
         indels(room, &mut out);
         for track in &ORDER {
-            self.column(*track).write(room, &mut out);
+            match holes.filter(|_| *track == Track::Hole) {
+                Some(holes) => holes.write(&mut out),
+                None => self.column(*track).write(room, &mut out),
+            }
         }
         out.finish();
 

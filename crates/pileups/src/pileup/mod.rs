@@ -18,6 +18,7 @@ mod codec;
 mod column;
 mod counts;
 mod coverage;
+mod dense;
 mod divide;
 mod lookup;
 mod multiset;
@@ -28,6 +29,7 @@ pub use codec::{combine, combine_strands, compact, decode_strands, encode_strand
 pub(crate) use column::{Column, Room};
 pub use counts::{Counts, Elsewhere};
 pub use coverage::{Coverage, Sign, SiteSums};
+pub(crate) use dense::{Counters, DenseColumn, DenseShape};
 pub use lookup::Lookup;
 pub(crate) use short_indel::{MAX_SHORT_DELETION, MAX_SHORT_INSERTION, ShortIndel};
 

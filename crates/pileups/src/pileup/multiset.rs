@@ -48,9 +48,22 @@ impl<'a> Multiset<'a> {
         }
         let members = counts.iter().fold(0, |sum, count| sum + count.min(&(1 << 32)));
         let span = u64::from(cells[cells.len() - 1] - cells[0]);
+        Some((members, Multiset::shift_for(cells.len(), members, span)?))
+    }
+
+    /// The same for a column of so many cells and members, whose last cell lies so far past its first.
+    #[inline(always)]
+    pub fn shift_for(cells: usize, members: u64, span: u64) -> Option<u32> {
         let shift = (span / members).max(1).ilog2();
-        let repeats = members - cells.len() as u64;
-        (repeats * u64::from(shift + 1) <= cells.len() as u64).then_some((members, shift))
+        let repeats = members - cells as u64;
+        (cells >= MIN_CELLS && repeats * u64::from(shift + 1) <= cells as u64).then_some(shift)
+    }
+
+    #[inline(always)]
+    pub fn write_head(members: u64, first: u16, shift: u32, out: &mut Writer<'_>) {
+        out.golomb(members, 8);
+        out.golomb((first / 2).into(), 5);
+        out.put(shift.into(), 4);
     }
 
     #[inline(always)]
@@ -61,9 +74,7 @@ impl<'a> Multiset<'a> {
         out: &mut Writer<'_>,
     ) {
         let (first, last) = (column.cells[0] & !1, column.cells[column.cells.len() - 1]);
-        out.golomb(members, 8);
-        out.golomb((first / 2).into(), 5);
-        out.put(shift.into(), 4);
+        Multiset::write_head(members, first, shift, out);
         // Each member as a Rice code whose unary part is the step from the bucket before.
         let mut codes = room.begin(shift, members as usize, usize::from(last - first) >> shift);
         codes.set_members(&column.cells, first, &column.counts);

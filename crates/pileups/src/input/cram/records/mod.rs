@@ -2,7 +2,7 @@
 
 mod plain;
 
-pub use plain::Run;
+pub use plain::Bases;
 
 use super::columns::{Columns, column};
 use super::compression_header::CompressionHeader;
