@@ -7,7 +7,6 @@
 
 use crate::framing::uint7;
 use crate::{Codec, Decoder};
-use std::io::Write;
 use std::ops::Range;
 
 /// The most memory that [`Codec::Names`] takes for each byte of its content.
@@ -166,8 +165,14 @@ impl Token {
     fn append(self, out: &mut Vec<u8>) {
         match self {
             Token::Text { start, end } => out.extend_from_within(start as usize..end as usize),
-            Token::Number { value, width } => {
-                write!(out, "{value:0width$}", width = width.into()).expect("a vector can grow")
+            // The formatting of the standard library would take half of all the time.
+            Token::Number { mut value, width } => {
+                let digits = value.checked_ilog10().map_or(1, |power| power as usize + 1);
+                let end = out.len() + digits.max(width.into());
+                out.resize(end, b'0');
+                for digit in out[end - digits..].iter_mut().rev() {
+                    (*digit, value) = (b'0' + (value % 10) as u8, value / 10);
+                }
             }
         }
     }

@@ -93,6 +93,17 @@ impl<'r, L: Lanes> Bases<'r, L> {
         }
     }
 
+    /// The same, but right only for the first eight.
+    #[inline(always)]
+    pub fn few_low(&self, index: usize) -> u64 {
+        match self.qualities {
+            Qualities::Bytes(_) => self.low(index),
+            Qualities::Low { bits, first } => with_bytes!(bits, (first + index) / 8, 2, |bits| {
+                u64::from(u16::from_le_bytes(*bits)) >> ((first + index) % 8)
+            }),
+        }
+    }
+
     /// The bits that say which bases are low, if it has such, and the one for the base `index`.
     #[inline(always)]
     pub fn marks(&self, index: usize) -> Option<(&'r [u8], usize)> {
@@ -157,6 +168,6 @@ impl<'r, L: Lanes> Bases<'r, L> {
     /// That all of a few bases are low is rare, so asking this first makes the branch predictable.
     #[inline(always)]
     fn begins_low_run(&self, index: usize) -> bool {
-        !self.low(index) & first_lanes(MIN_TRIM_BASES) == 0
+        !self.few_low(index) & first_lanes(MIN_TRIM_BASES) == 0
     }
 }

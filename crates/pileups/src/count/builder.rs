@@ -68,9 +68,10 @@ fn capacity_bytes<T>(log: &Vec<T>) -> usize {
 /// Appends the first few entries. Writing them all saves a branch that is hard to predict.
 #[inline(always)]
 fn append<T: Copy, const N: usize>(log: &mut Vec<T>, entries: [T; N], count: usize) {
+    log.reserve(N);
     let length = log.len();
-    log.extend(entries);
-    // SAFETY: this only shortens the log. `truncate` would compare the lengths again.
+    log.spare_capacity_mut()[..N].write_copy_of_slice(&entries);
+    // SAFETY: so many more have just been written.
     unsafe { log.set_len(length + count.min(N)) };
 }
 

@@ -3,8 +3,8 @@
 
 use super::bases::{Bases, first_lanes};
 use super::builder::PileupBuilder;
-use super::kernel::Substitution;
 use super::lanes::{LANES, Lanes};
+use super::plain::Substitution;
 use super::planes::{ReadHoles, WORDS};
 use crate::pileup::{Allele, Change, MAX_SHORT_DELETION, MAX_SHORT_INSERTION, ShortIndel};
 use crate::reference::{PAGE_LEAD, Page};
@@ -203,7 +203,7 @@ pub fn add_substituted(
     }
     for &Substitution { index, code } in substitutions {
         let step = usize::from(index).wrapping_sub(first);
-        let counts = (step < length) & (bases.low(index.into()) & 1 == 0);
+        let counts = (step < length) & (bases.few_low(index.into()) & 1 == 0);
         builder.add_snv_if(
             counts,
             offset.wrapping_add(step) % (1 << 12),

@@ -7,6 +7,7 @@ use super::bases::Bases;
 use super::builder::PileupBuilders;
 use super::interval::{Interval, add_substituted};
 use super::lanes::{Lanes, with_lanes};
+use super::plain::{PlainRead, Run};
 use super::read::{Operation, Qualities, Read};
 use crate::options::PileupOptions;
 use crate::reference::PageCache;
@@ -28,13 +29,6 @@ pub struct Kernel<'a> {
     exclude_spliced: bool,
     pub usual_length: UsualLength,
     cigar: Vec<(Operation, u32)>,
-}
-
-/// A base of a read that is one of `ACGT`, and not the reference's.
-#[derive(Clone, Copy, Default)]
-pub struct Substitution {
-    pub index: u16,
-    pub code: u8,
 }
 
 /// The leading candidate of a running majority vote on the reads' length.
@@ -104,9 +98,8 @@ impl<'a> Kernel<'a> {
             let place = (contig, position);
             // Each arm is compiled for one form of the qualities.
             return with_lanes!(self.builders.simd, |lanes| match read.qualities {
-                Qualities::Bytes(_) => self.add_stretch(lanes, read, stretch, place, sample, None),
-                Qualities::Low { .. } =>
-                    self.add_stretch(lanes, read, stretch, place, sample, None),
+                Qualities::Bytes(_) => self.add_stretch(lanes, read, stretch, place, sample),
+                Qualities::Low { .. } => self.add_stretch(lanes, read, stretch, place, sample),
             });
         }
         self.usual_length.vote(read.length);
@@ -119,20 +112,16 @@ impl<'a> Kernel<'a> {
     }
 
     /// Counts the [sole stretch](Read::sole_stretch) of a read. Most reads are of this kind, and following their
-    /// CIGAR would come to the same. Without `substitutions` it is compared with the reference.
+    /// CIGAR would come to the same.
     #[inline(always)]
-    pub fn add_stretch(
+    fn add_stretch(
         &mut self,
         lanes: impl Lanes,
         read: &Read<'_>,
         Range { mut start, end }: Range<usize>,
         (contig, position): (u32, u32),
         sample: u32,
-        substitutions: Option<&[Substitution]>,
     ) -> Result<()> {
-        if read.length == 0 {
-            unreachable!("a stretch has bases");
-        }
         self.usual_length.vote(read.length);
         let (bases, strand) = (&Bases::of(read, self.min_baseq, lanes), read.strand());
         let (mut window, mut offset) = (Window::of(contig, position), (position % WIDTH) as usize);
@@ -140,20 +129,102 @@ impl<'a> Kernel<'a> {
             let stop = end.min(start + WIDTH as usize - offset);
             let builder = self.builders.get((window, sample), self.usual_length.bases)?;
             let head = bases.low_head(start..stop);
-            let (first, length) = ((offset + head, start + head), stop - start - head);
-            match substitutions {
-                Some(substitutions) => {
-                    add_substituted(bases, strand, builder, first, length, substitutions)
-                }
-                None => Interval::open(bases, strand, builder, self.pages.get(window)?, first)
-                    .close_after_read(length),
-            }
+            Interval::open(
+                bases,
+                strand,
+                builder,
+                self.pages.get(window)?,
+                (offset + head, start + head),
+            )
+            .close_after_read(stop - start - head);
             if stop == end {
                 return Ok(());
             }
             std::hint::cold_path();
             (window.index, offset, start) = (window.index + 1, 0, stop);
         }
+    }
+
+    /// Counts those reads of a run whose bits are set.
+    pub fn add_run(&mut self, run: &Run<'_>, reads: u64) -> Result<()> {
+        // Each arm is compiled for one form of the run.
+        let simd = self.builders.simd;
+        match (run.qualities, run.substitutions) {
+            (Qualities::Low { bits, first }, Some(substitutions)) => with_lanes!(simd, |lanes| {
+                let run = Run {
+                    qualities: Qualities::Low { bits, first },
+                    substitutions: Some(substitutions),
+                    ..*run
+                };
+                self.add_plain(lanes, run, reads)
+            }),
+            (Qualities::Bytes(bytes), _) => with_lanes!(simd, |lanes| {
+                let run = Run { qualities: Qualities::Bytes(bytes), substitutions: None, ..*run };
+                self.add_plain(lanes, run, reads)
+            }),
+            (Qualities::Low { .. }, None) => {
+                run.among(reads).try_for_each(|read| self.add_one_of(run, read))
+            }
+        }
+    }
+
+    #[inline(always)]
+    fn add_plain(&mut self, lanes: impl Lanes, run: Run<'_>, reads: u64) -> Result<()> {
+        let mut reads = run.among(reads);
+        let mut next = reads.next();
+        while let Some(mut plain) = next {
+            let (window, sample) =
+                (Window::of(run.precedent.contig, plain.position), plain.group.sample);
+            let offset_of = |plain: &PlainRead| (plain.position - window.start() as u32) as usize;
+            let fits = |plain: &PlainRead| {
+                offset_of(plain) + (plain.stretch.end - plain.stretch.start) as usize
+                    <= WIDTH as usize
+            };
+            if !fits(plain) {
+                self.add_one_of(&{ run }, plain)?;
+                next = reads.next();
+                continue;
+            }
+            self.builders.advance(window)?;
+            self.usual_length.vote(plain.length as usize);
+            let builder = self.builders.get((window, sample), self.usual_length.bases)?;
+            let page = match run.substitutions {
+                Some(_) => None,
+                None => Some(self.pages.get(window)?),
+            };
+            loop {
+                let read = run.without_cigar(plain);
+                let (bases, strand) = (&Bases::of(&read, self.min_baseq, lanes), read.strand());
+                let (start, end) = (plain.stretch.start as usize, plain.stretch.end as usize);
+                let head = bases.low_head(start..end);
+                let (first, length) = ((offset_of(plain) + head, start + head), end - start - head);
+                if let Some(all) = run.substitutions {
+                    let own =
+                        &all[plain.substitutions.start.into()..plain.substitutions.end.into()];
+                    add_substituted(bases, strand, builder, first, length, own);
+                } else if let Some(page) = page {
+                    Interval::open(bases, strand, builder, page, first).close_after_read(length);
+                }
+                next = reads.next();
+                match next {
+                    Some(other)
+                        if other.group.sample == sample && fits(other) && builder.has_room() =>
+                    {
+                        plain = other
+                    }
+                    _ => break,
+                }
+                self.usual_length.vote(plain.length as usize);
+            }
+        }
+        Ok(())
+    }
+
+    #[inline(never)]
+    fn add_one_of(&mut self, run: &Run<'_>, plain: &PlainRead) -> Result<()> {
+        let place = (run.precedent.contig, plain.position);
+        self.builders.advance(Window::of(place.0, place.1))?;
+        run.with_read(plain, |read| self.add(read, place, plain.group.sample, None))
     }
 
     #[inline(never)]

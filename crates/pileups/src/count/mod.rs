@@ -17,10 +17,9 @@ mod sampling;
 mod tally;
 
 pub use fingerprints::Details;
-pub use kernel::Substitution;
 pub(crate) use lanes::with_lanes;
-pub use lanes::{LANES, Lanes, prefetch, zeros};
-pub use plain::Precedent;
+pub use lanes::{LANES, prefetch, zeros};
+pub use plain::{MAX_RUN, PlainRead, Precedent, Run, Substitution};
 pub use read::{
     GroupTag, MATE_REVERSE, MATE_UNMAPPED, Mate, OPERATIONS, PAIRED, Qualities, REVERSE, Read,
     UNMAPPED, pack, pack_pair,
@@ -209,7 +208,13 @@ impl<'a> Counter<'a> {
                         self.kernel.builders.advance(window)?;
                         self.kernel.add(read, (contig, position), sample, share)?;
                         let end = listed.length.min(u32::MAX.into()) as u32;
-                        let precedent = Precedent { listed: number, contig, end };
+                        let precedent = Precedent {
+                            listed: number,
+                            contig,
+                            start: 0,
+                            end,
+                            allows_ungrouped: false,
+                        };
                         self.precedent =
                             (!self.options.pileup.count_mates_once).then_some(precedent);
                     } else {

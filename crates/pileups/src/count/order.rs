@@ -29,6 +29,11 @@ impl ReadOrder {
         }
     }
 
+    /// The window of the last read that has a place, while they are in order.
+    pub fn front(&self) -> Option<Window> {
+        self.last_placed.filter(|_| !self.went_back)
+    }
+
     pub fn is_ascending(&self) -> bool {
         !self.went_back
     }

@@ -1,34 +1,131 @@
-//! Counts plain reads, which are nearly all of a sorted file of short reads.
+//! Counts runs of plain reads, which are nearly all of a sorted file of short reads.
 //!
-//! A read is *plain* if it is one stretch of bases on the contig of the last read counted, keeps the order, and is of
-//! a known read group. Nothing about such a read can be wrong, so this path reports no bad input. A read that it
-//! declines has added nothing, and is given to [`Counter::add`].
+//! A read is *plain* if it is one stretch of bases that its [`Precedent`] admits. Nothing about such a read can be wrong.
+//! A reader collects a few dozen, and they are then fingerprinted in one loop and counted in another. One loop for all
+//! of that took twice the instructions, since its values did not fit the registers.
 
-use super::kernel::Substitution;
-use super::lanes::{Lanes, with_lanes};
-use super::read::{GroupTag, Read, UNMAPPED};
-use super::{Counter, Outcome};
-use crate::input::Group;
+use super::lanes::with_lanes;
+use super::read::{GroupTag, Qualities, Read};
+use super::sampling::has_equals_sign;
+use super::{Counter, Details, Outcome};
+use crate::input::{Group, Samples};
+use crate::options::PileupOptions;
 use crate::simd::Simd;
-use crate::window::Window;
 use sluice_mapreduce::Result;
 use std::ops::Range;
 
-/// The contig of the last read counted, which has been found to be the reference's.
+/// The most reads of a run. A word has a bit for each.
+pub const MAX_RUN: usize = u64::BITS as usize;
+
+/// What a plain read has in common with the last one counted, whose contig has been found to be the reference's.
 #[derive(Clone, Copy)]
 pub struct Precedent {
-    /// Its index in the header, and in the reference.
+    /// The contig's index in the header, and in the reference.
     pub listed: u32,
     pub contig: u32,
-    /// A plain read ends at or before this position.
+    /// A plain read lies within these positions, and does not begin before the one before it.
+    pub start: u32,
     pub end: u32,
+    /// Whether it may lack a read group.
+    pub allows_ungrouped: bool,
 }
+
+impl Precedent {
+    /// The group of a read, unless that keeps it from being plain.
+    #[inline(always)]
+    pub fn group(&self, tag: GroupTag<'_>, samples: &Samples) -> Option<Group> {
+        match tag {
+            GroupTag::Missing => self.allows_ungrouped.then_some(Group::UNKNOWN),
+            tag => tag.find_in(samples),
+        }
+    }
+}
+
+/// A base of a read that is one of `ACGT`, and not the reference's.
+#[derive(Clone, Copy, Default)]
+pub struct Substitution {
+    pub index: u16,
+    pub code: u8,
+}
+
+/// A mapped read of a [`Run`].
+#[derive(Clone)]
+pub struct PlainRead {
+    pub position: u32,
+    pub flags: u16,
+    pub mapq: u8,
+    pub group: Group,
+    pub length: u32,
+    /// Its bases between the soft clips, of which there are some.
+    pub stretch: Range<u32>,
+    /// Where its parts lie among the run's.
+    pub packed: u32,
+    pub qualities: u32,
+    pub substitutions: Range<u16>,
+    /// By this its reader finds its name.
+    pub name: u32,
+}
+
+/// At most [`MAX_RUN`] plain reads, in order.
+#[derive(Clone, Copy)]
+pub struct Run<'a> {
+    pub precedent: Precedent,
+    pub reads: &'a [PlainRead],
+    pub packed: &'a [u8],
+    pub qualities: Qualities<'a>,
+    /// A reader that knows how the reads differ from the reference saves their comparison with it. None has `=` then.
+    pub substitutions: Option<&'a [Substitution]>,
+}
+
+impl<'a> Run<'a> {
+    /// One of its reads, without its name and its CIGAR.
+    #[inline(always)]
+    pub fn without_cigar(&self, read: &PlainRead) -> Read<'a> {
+        let qualities = match self.qualities {
+            Qualities::Bytes(bytes) => Qualities::Bytes(&bytes[read.qualities as usize..]),
+            Qualities::Low { bits, first } => {
+                Qualities::Low { bits, first: first + read.qualities as usize }
+            }
+        };
+        Read {
+            name: b"*",
+            flags: read.flags,
+            mapq: read.mapq,
+            place: Some((self.precedent.listed, read.position)),
+            mate: None,
+            cigar: &[],
+            length: read.length as usize,
+            packed: &self.packed[read.packed as usize..],
+            qualities,
+            group: GroupTag::Listed(read.group),
+        }
+    }
+
+    /// Lends one of its reads, without its name.
+    pub fn with_read<T>(&self, read: &PlainRead, work: impl FnOnce(&Read<'_>) -> T) -> T {
+        const SOFT_CLIP: u32 = 4;
+        let Range { start, end } = read.stretch;
+        let cigar =
+            [start << 4 | SOFT_CLIP, (end - start) << 4, (read.length - end) << 4 | SOFT_CLIP];
+        work(&Read { cigar: &cigar.map(u32::to_le_bytes), ..self.without_cigar(read) })
+    }
+}
+
+/// Gives what is seldom needed of a plain read.
+pub type DetailsOf<'a> = &'a mut dyn FnMut(&PlainRead, &Read<'_>) -> Result<Details>;
 
 impl Counter<'_> {
     /// Present if the next read may be plain.
     #[inline(always)]
     pub fn precedent(&self) -> Option<Precedent> {
-        self.precedent.filter(|_| self.order.is_ascending())
+        let (precedent, last) = self.precedent.zip(self.order.front())?;
+        let allows_ungrouped = self.declares_ungrouped && self.saw_ungrouped;
+        let start = last.start() as u32;
+        (last.contig == precedent.listed).then_some(Precedent {
+            start,
+            allows_ungrouped,
+            ..precedent
+        })
     }
 
     #[inline(always)]
@@ -36,90 +133,122 @@ impl Counter<'_> {
         self.kernel.builders.simd
     }
 
-    /// Counts as many plain reads as these begin with, and returns the rest.
+    /// Counts the reads of a run, as [`Counter::add_unnamed`] would.
+    #[inline(never)]
+    pub fn add_run(&mut self, run: &Run<'_>, details: DetailsOf<'_>) -> Result<()> {
+        let Some(last) = run.reads.last() else { return Ok(()) };
+        assert!(run.reads.len() <= MAX_RUN && run.reads[0].position >= run.precedent.start);
+        self.order.observe(Some((run.precedent.listed, last.position)));
+        let mut wanted = u64::MAX >> (MAX_RUN - run.reads.len());
+        if self.options.regions.is_some() || !self.header.samples.left_out.is_empty() {
+            for (index, plain) in run.reads.iter().enumerate() {
+                let mut read = run.without_cigar(plain);
+                if plain.group.number == Group::UNKNOWN.number {
+                    read.group = GroupTag::Missing;
+                }
+                let is_wanted = self.is_in_regions(&read, plain.stretch.len() as u64)
+                    && !self.leaves_out(&read);
+                wanted ^= u64::from(!is_wanted) << index;
+            }
+        }
+        let counted = self.filter(run.reads, wanted);
+        with_lanes!(self.simd(), |_lanes| self.add_counted_reads(run, counted, details))?;
+        with_lanes!(self.simd(), |_lanes| self.add_dropped_reads(run, wanted & !counted, details))?;
+        self.kernel.add_run(run, counted)
+    }
+
+    /// Notes the outcomes of some reads, and returns those that count.
+    fn filter(&mut self, reads: &[PlainRead], wanted: u64) -> u64 {
+        let PileupOptions { exclude_flags, min_mapq, .. } = self.options.pileup;
+        let (mut flagged, mut low) = (0, 0);
+        for read in reads.iter().rev() {
+            flagged = 2 * flagged + u64::from(read.flags & exclude_flags != 0);
+            low = 2 * low + u64::from(read.mapq < min_mapq);
+        }
+        let counted = wanted & !flagged & !low;
+        let outcomes = [
+            (Outcome::Counted, counted),
+            (Outcome::Flagged, wanted & flagged),
+            (Outcome::LowMapq, wanted & !flagged & low),
+        ];
+        for (outcome, reads) in outcomes {
+            self.outcomes[outcome as usize] += u64::from(reads.count_ones());
+        }
+        counted
+    }
+
+    /// Does what [`Counter::add_counted`] does, and leaves to it only the reads that need more than their bases.
     #[inline(always)]
-    pub fn add_plain_reads<'r, R: Iterator<Item = Read<'r>> + Clone>(
+    fn add_counted_reads(
         &mut self,
-        reads: R,
-    ) -> Result<R> {
-        let Some(precedent) = self.precedent() else { return Ok(reads) };
-        with_lanes!(self.simd(), |lanes| self.add_run(lanes, precedent, reads))
+        run: &Run<'_>,
+        reads: u64,
+        details: DetailsOf<'_>,
+    ) -> Result<()> {
+        for plain in run.among(reads) {
+            let (read, place) = (run.without_cigar(plain), (run.precedent.contig, plain.position));
+            let span = plain.stretch.end - plain.stretch.start;
+            if run.substitutions.is_some() || !has_equals_sign(&read) {
+                let content = self.sampling.content_of(&read, place, plain.group);
+                if !self.sampling.wants(&content, span)
+                    && self.fingerprints.add(&read, place, plain.group, true, || Err(())).is_ok()
+                {
+                    self.sampling.count(&content);
+                    continue;
+                }
+            }
+            self.add_in_detail(run, plain, true, details)?;
+        }
+        Ok(())
     }
 
     #[inline(always)]
-    fn add_run<'r, R: Iterator<Item = Read<'r>> + Clone>(
+    fn add_dropped_reads(
         &mut self,
-        lanes: impl Lanes,
-        precedent: Precedent,
-        mut reads: R,
-    ) -> Result<R> {
-        loop {
-            let mut rest = reads.clone();
-            let Some(read) = rest.next() else { break };
-            let Some(stretch) = read.sole_stretch() else { break };
-            if !self.add_plain(lanes, precedent, &read, stretch, None)? {
-                break;
+        run: &Run<'_>,
+        reads: u64,
+        details: DetailsOf<'_>,
+    ) -> Result<()> {
+        for plain in run.among(reads) {
+            let (read, place) = (run.without_cigar(plain), (run.precedent.contig, plain.position));
+            if self.fingerprints.add(&read, place, plain.group, false, || Err(())).is_err() {
+                self.add_in_detail(run, plain, false, details)?;
             }
-            reads = rest;
         }
-        Ok(reads)
+        Ok(())
     }
 
-    /// Counts a read that has this [sole stretch](Read::sole_stretch), if it is plain. A reader that knows all
-    /// `substitutions` in the stretch saves its comparison with the reference.
-    #[inline(always)]
-    pub fn add_plain(
+    #[cold]
+    #[inline(never)]
+    fn add_in_detail(
         &mut self,
-        lanes: impl Lanes,
-        precedent: Precedent,
-        read: &Read<'_>,
-        stretch: Range<usize>,
-        substitutions: Option<&[Substitution]>,
-    ) -> Result<bool> {
-        let Some((listed, position)) = read.place else { return Ok(false) };
-        let span = stretch.len() as u64;
-        if listed != precedent.listed
-            || u64::from(position) + span > precedent.end.into()
-            || read.flags & UNMAPPED != 0
-        {
-            return Ok(false);
-        }
-        // Observing a read twice does no harm.
-        self.order.observe(read.place);
-        if !self.order.is_ascending() {
-            return Ok(false);
-        }
-        if !self.is_in_regions(read, span) || self.leaves_out(read) {
-            return Ok(true);
-        }
-        let group = match read.group {
-            GroupTag::Missing => {
-                (self.declares_ungrouped && self.saw_ungrouped).then_some(Group::UNKNOWN)
+        run: &Run<'_>,
+        plain: &PlainRead,
+        counts: bool,
+        details: DetailsOf<'_>,
+    ) -> Result<()> {
+        let (place, span) = ((run.precedent.contig, plain.position), plain.stretch.len() as u32);
+        run.with_read(plain, |read| match counts {
+            true => self.add_counted(read, place, span, plain.group, || details(plain, read)),
+            false => {
+                self.fingerprints.add(read, place, plain.group, false, || details(plain, read))
             }
-            tag => tag.find_in(&self.header.samples),
-        };
-        let Some(group) = group else { return Ok(false) };
-        let options = &self.options.pileup;
-        let outcome = Outcome::by_filters(read, options.exclude_flags, options.min_mapq);
-        let place = (precedent.contig, position);
-        // A lane's earliest reads, and the sampled ones, need details that only their reader can give.
-        if outcome == Outcome::Counted {
-            let reference = |from, count, codes: &mut Vec<u8>| {
-                self.kernel.pages.append(precedent.contig, from, count, codes)
-            };
-            let content = self.sampling.content(read, place, group, reference)?;
-            if self.sampling.wants(&content, span as u32)
-                || self.fingerprints.add(read, place, group, true, || Err(())).is_err()
-            {
-                return Ok(false);
-            }
-            self.sampling.count(&content);
-            self.kernel.builders.advance(Window::of(precedent.contig, position))?;
-            self.kernel.add_stretch(lanes, read, stretch, place, group.sample, substitutions)?;
-        } else if self.fingerprints.add(read, place, group, false, || Err(())).is_err() {
-            return Ok(false);
-        }
-        self.outcomes[outcome as usize] += 1;
-        Ok(true)
+        })
+    }
+}
+
+impl<'a> Run<'a> {
+    /// The reads whose bits are set.
+    #[inline(always)]
+    pub(super) fn among(&self, mut bits: u64) -> impl Iterator<Item = &'a PlainRead> {
+        let reads = self.reads;
+        std::iter::from_fn(
+            #[inline(always)]
+            move || {
+                let read = reads.get(bits.trailing_zeros() as usize);
+                bits &= bits.wrapping_sub(1);
+                read
+            },
+        )
     }
 }

@@ -2,7 +2,7 @@
 //!
 //! A read's holes are then added to 256 positions at once, by a few steps of `xor` and `and`.
 
-use super::lanes::{LANES, Lanes};
+use super::lanes::{LANES, Lanes, Portable};
 use crate::window::WIDTH;
 
 /// The words of one read's holes.
@@ -96,9 +96,9 @@ impl Planes {
     }
 
     #[inline(always)]
-    pub fn add(&mut self, ReadHoles { masks: mut carry, word }: ReadHoles) {
+    pub fn add(&mut self, lanes: impl Lanes, ReadHoles { masks: mut carry, word }: ReadHoles) {
         for plane in &mut self.usual {
-            carry = add_to_plane(plane, word.into(), carry);
+            carry = lanes.add_bits(words_of(plane, word.into()), carry);
         }
         if carry != [0; WORDS] {
             self.add_higher(word.into(), carry);
@@ -111,7 +111,7 @@ impl Planes {
             if number == self.higher.len() {
                 self.higher.push([0; _]);
             }
-            carry = add_to_plane(&mut self.higher[number], word, carry);
+            carry = Portable.add_bits(words_of(&mut self.higher[number], word), carry);
             if carry == [0; WORDS] {
                 return;
             }
@@ -157,12 +157,7 @@ impl Planes {
     }
 }
 
-/// Adds bits to some words of a plane, and returns those that are carried.
 #[inline(always)]
-fn add_to_plane(plane: &mut Plane, word: usize, mut bits: [u64; WORDS]) -> [u64; WORDS] {
-    let words: &mut [u64; WORDS] = plane[word..].first_chunk_mut().expect("a plane has a margin");
-    for (word, bits) in words.iter_mut().zip(&mut bits) {
-        (*word, *bits) = (*word ^ *bits, *word & *bits);
-    }
-    bits
+fn words_of(plane: &mut Plane, first: usize) -> &mut [u64; WORDS] {
+    plane[first..].first_chunk_mut().expect("a plane has a margin")
 }

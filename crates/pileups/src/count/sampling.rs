@@ -71,28 +71,41 @@ impl Sampling {
     pub fn content(
         &mut self,
         read: &Read<'_>,
-        (contig, position): (u32, u32),
+        place: (u32, u32),
         group: Group,
         reference: impl ReferenceCodes,
     ) -> Result<ReadContent> {
-        let mut packed = read.packed;
-        if has_equals_sign(read) {
-            self.spell_out(read, position, reference)?;
-            packed = &self.packed;
+        if !has_equals_sign(read) {
+            return Ok(self.content_of(read, place, group));
         }
-        self.anchors.search(packed, read.length, read.flags & REVERSE != 0);
-        Ok(ReadContent {
+        self.spell_out(read, place.1, reference)?;
+        let packed = std::mem::take(&mut self.packed);
+        let content = self.content_of(&Read { packed: &packed, ..*read }, place, group);
+        self.packed = packed;
+        Ok(content)
+    }
+
+    /// The same for a read that has no `=`.
+    #[inline(always)]
+    pub fn content_of(
+        &mut self,
+        read: &Read<'_>,
+        (contig, position): (u32, u32),
+        group: Group,
+    ) -> ReadContent {
+        self.anchors.search(read.packed, read.length, read.flags & REVERSE != 0);
+        ReadContent {
             owner: self.owners[group.number as usize],
             place: ReadPlace { contig: self.ranks[contig as usize], position },
             is_reverse: read.flags & REVERSE != 0,
             hash: hash_of_content(
                 read,
                 REVERSE,
-                packed,
+                read.packed,
                 u64::from(contig) << 32 | u64::from(position),
             ),
             bases: read.length,
-        })
+        }
     }
 
     /// Packs the read's bases, with the reference's for each `=`, as `samtools calmd -e` writes them.
@@ -168,7 +181,7 @@ impl Sampling {
 }
 
 #[inline(always)]
-fn has_equals_sign(read: &Read<'_>) -> bool {
+pub fn has_equals_sign(read: &Read<'_>) -> bool {
     const ONES: u64 = u64::MAX / 15;
     let pairs = &read.packed[..read.length / 2];
     // The highest bit of some half byte is set exactly if any half byte is zero.

@@ -145,7 +145,7 @@ impl Tally {
                 log,
                 #[inline(always)]
                 |holes| {
-                    self.planes.add(holes);
+                    self.planes.add(lanes, holes);
                     touched[usize::from(holes.word)..][..WORDS].fill(1);
                 },
             );

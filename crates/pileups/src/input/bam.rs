@@ -47,6 +47,7 @@ pub fn map(
         check_chunks(split, &header, &chunks, &counter)?;
     }
     let mut count = || {
+        let mut plain = Vec::new();
         let contigs = header.contigs.len();
         let first = known.map_or_else(
             || split_guesser::first_record(&mut reader, split.range.start, contigs),
@@ -57,7 +58,7 @@ pub fn map(
             first,
             next: for_each_read(&mut reader, first, &chunks, contigs, |read, place, rest| {
                 counter.add(read, place)?;
-                counter.add_plain_reads(rest)
+                rest.count_plain(&mut counter, &header.samples, &mut plain)
             })?,
         })
     };

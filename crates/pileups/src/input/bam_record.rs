@@ -1,6 +1,10 @@
 //! Validates a BAM record and parses it without copying.
 
-use crate::count::{GroupTag, Mate, Qualities, Read, prefetch, zeros};
+use super::Samples;
+use crate::count::{
+    Counter, Details, GroupTag, MAX_RUN, Mate, PlainRead, Precedent, Qualities, Read, Run,
+    UNMAPPED, prefetch, zeros,
+};
 use std::ops::Range;
 
 /// The size of a record's length field and its fixed-size fields.
@@ -91,6 +95,70 @@ impl<'a> Records<'a> {
     /// Where in the buffer the next begins.
     pub fn offset(&self) -> usize {
         self.starts.start
+    }
+
+    /// Counts as many plain reads as it begins with, and returns the rest. `reads` is a buffer.
+    #[inline(always)]
+    pub fn count_plain(
+        mut self,
+        counter: &mut Counter<'_>,
+        samples: &Samples,
+        reads: &mut Vec<PlainRead>,
+    ) -> sluice_mapreduce::Result<Records<'a>> {
+        let padded = self.padded;
+        let mut details = |plain: &PlainRead, _: &Read<'_>| {
+            let read = parse(&padded[plain.name as usize..]).expect("it has been parsed before");
+            Ok(Details::named(read.name))
+        };
+        while let Some(precedent) = counter.precedent().filter(|_| padded.len() < 1 << 32) {
+            self.take_plain(precedent, samples, reads);
+            let qualities = Qualities::Bytes(padded);
+            let run = Run { precedent, reads, packed: padded, qualities, substitutions: None };
+            counter.add_run(&run, &mut details)?;
+            if reads.len() < MAX_RUN {
+                break;
+            }
+        }
+        Ok(self)
+    }
+
+    /// Replaces `reads` with a run of those that come next.
+    #[inline(never)]
+    fn take_plain(
+        &mut self,
+        mut precedent: Precedent,
+        samples: &Samples,
+        reads: &mut Vec<PlainRead>,
+    ) {
+        let mut records = self.clone();
+        reads.clear();
+        while reads.len() < MAX_RUN {
+            let Some(read) = records.next() else { break };
+            let Some(((contig, position), stretch)) = read.place.zip(read.sole_stretch()) else {
+                break;
+            };
+            let is_plain = contig == precedent.listed
+                && position >= precedent.start
+                && u64::from(position) + stretch.len() as u64 <= precedent.end.into()
+                && read.flags & UNMAPPED == 0;
+            let Some(group) = precedent.group(read.group, samples).filter(|_| is_plain) else {
+                break;
+            };
+            let packed = self.padded.len() - read.packed.len();
+            reads.push(PlainRead {
+                position,
+                flags: read.flags,
+                mapq: read.mapq,
+                group,
+                length: read.length as u32,
+                stretch: stretch.start as u32..stretch.end as u32,
+                packed: packed as u32,
+                qualities: (packed + read.length.div_ceil(2)) as u32,
+                substitutions: 0..0,
+                name: self.starts.start as u32,
+            });
+            (self.starts.start, precedent.start) = (records.starts.start, position);
+        }
     }
 }
 

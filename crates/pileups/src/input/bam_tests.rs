@@ -154,7 +154,7 @@ fn count(
             counter.add(&read, &"").unwrap();
         }
         if way == Way::InRuns {
-            records = counter.add_plain_reads(records).unwrap();
+            records = records.count_plain(&mut counter, &header.samples, &mut Vec::new()).unwrap();
         }
     }
     assert_eq!(records.offset(), end);

@@ -36,6 +36,7 @@ pub use sketch::{ReadSketch, ReadSketcher};
 
 use crate::RecordTotals;
 use serde::{Deserialize, Serialize};
+use std::cell::Cell;
 use std::collections::{BTreeMap, BTreeSet};
 use xxhash_rust::xxh3::xxh3_64;
 
@@ -253,6 +254,8 @@ pub struct ReadSampler {
     by_name: Vec<Owned>,
     /// No later key belongs among those.
     last_name: NameKey,
+    /// From this place to its contig's end, this owner's reads are wanted only for their ranks.
+    settled: Cell<Option<(u64, ReadPlace)>>,
     /// Those that are no longer wanted are dropped when there are so many.
     prune_at: usize,
 }
@@ -271,16 +274,46 @@ impl ReadSampler {
     }
 
     fn under(ceiling: u64) -> ReadSampler {
-        let (totals, contigs, owners, reads, by_name) = Default::default();
+        let (totals, contigs, owners, reads, by_name, settled) = Default::default();
         let last_name = (u32::MAX, u32::MAX, u32::MAX);
-        ReadSampler { totals, ceiling, contigs, owners, reads, by_name, last_name, prune_at: FIRST }
+        ReadSampler {
+            totals,
+            ceiling,
+            contigs,
+            owners,
+            reads,
+            by_name,
+            last_name,
+            settled,
+            prune_at: FIRST,
+        }
     }
 
     /// Whether the read may belong in the sample.
     #[inline(always)]
     pub fn wants(&self, read: &ReadContent) -> bool {
-        self.includes((read.place, read.rank(), read.owner))
-            || name_key(read.place, 0) <= self.last_name
+        let is_settled = self.settled.get().is_some_and(|(owner, from)| {
+            (owner, from.contig) == (read.owner, read.place.contig)
+                && from.position <= read.place.position
+        });
+        read.rank() <= self.ceiling || !is_settled && self.wants_at_a_start(read)
+    }
+
+    /// Whether the read is among the first of its contig or its owner, or lies where reads are chosen by name.
+    #[inline(never)]
+    fn wants_at_a_start(&self, read: &ReadContent) -> bool {
+        let wants = |rank: u64| {
+            let key = (read.place, rank, read.owner);
+            self.contigs.include(read.place.contig.into(), key)
+                || self.owners.include(read.owner, key)
+                || name_key(read.place, 0) <= self.last_name
+        };
+        // Those limits only ever fall.
+        if !wants(0) {
+            self.settled.set(Some((read.owner, read.place)));
+            return false;
+        }
+        wants(read.rank())
     }
 
     #[inline(always)]

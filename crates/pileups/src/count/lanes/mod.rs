@@ -35,6 +35,15 @@ pub trait Lanes: Copy {
         }
     }
 
+    /// Adds bits to a [plane](super::planes), and returns those that are carried.
+    #[inline(always)]
+    fn add_bits(self, plane: &mut [u64; 4], mut bits: [u64; 4]) -> [u64; 4] {
+        for (word, bits) in plane.iter_mut().zip(&mut bits) {
+            (*word, *bits) = (*word ^ *bits, *word & *bits);
+        }
+        bits
+    }
+
     /// Lists the counters that are not zero, numbered from `first`, and returns how many they are.
     /// The rest of the lists may be overwritten.
     #[inline(always)]
@@ -157,6 +166,10 @@ mod tests {
             assert_eq!(has(lanes.different(&packed, &codes), lane), code != codes[lane]);
             assert_eq!(after[lane], before[lane] + u8::from(has(mask, lane)));
         }
+        let (mut plane, bits) = ([mask, !mask, 0, 1], bytemuck::cast::<_, [u64; 4]>(packed));
+        let mut expected = plane;
+        assert_eq!(lanes.add_bits(&mut plane, bits), Plain.add_bits(&mut expected, bits));
+        assert_eq!(plane, expected);
         let used = (640..).zip(before).filter(|(_, count)| *count > 0);
         assert_eq!(listed(lanes, &before), Vec::from_iter(used));
     }

@@ -130,6 +130,16 @@ impl Lanes for Avx2 {
     }
 
     #[inline(always)]
+    fn add_bits(self, plane: &mut [u64; 4], bits: [u64; 4]) -> [u64; 4] {
+        let (before, bits) = (cast(*plane), cast(bits));
+        // SAFETY: `self` proves that the processor has the instructions.
+        unsafe {
+            *plane = cast(x86::_mm256_xor_si256(before, bits));
+            cast(x86::_mm256_and_si256(before, bits))
+        }
+    }
+
+    #[inline(always)]
     fn list(self, counters: &[u8; LANES], first: u16, lists: Lists<'_>) -> usize {
         let used = !self.below(counters, 1);
         if used.count_ones() as usize <= 2 * BITS_AT_ONCE {
@@ -201,6 +211,11 @@ impl Lanes for Avx512 {
         // SAFETY: `self` proves that the processor has the instructions.
         let after = unsafe { x86::_mm512_mask_add_epi8(before, mask, before, cast([1u8; LANES])) };
         *counters = cast(after);
+    }
+
+    #[inline(always)]
+    fn add_bits(self, plane: &mut [u64; 4], bits: [u64; 4]) -> [u64; 4] {
+        Avx2(()).add_bits(plane, bits)
     }
 
     #[inline(always)]

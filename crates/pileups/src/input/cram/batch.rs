@@ -52,12 +52,11 @@ pub struct BatchReader<'a> {
     simd: Simd,
     max_bytes: usize,
     scratch: Scratch,
-    has_counted: bool,
 }
 
 impl<'a> BatchReader<'a> {
     pub fn new(slices: SliceCounter<'a>, simd: Simd, max_bytes: usize) -> BatchReader<'a> {
-        BatchReader { slices, simd, max_bytes, scratch: Scratch::default(), has_counted: false }
+        BatchReader { slices, simd, max_bytes, scratch: Scratch::default() }
     }
 
     /// Counts the split's containers from the one at `next` on, and returns where the last one ends.
@@ -167,14 +166,11 @@ impl<'a> BatchReader<'a> {
         let (mut requests, mut contents) = (Vec::new(), Vec::new());
         let min_quality = self.slices.options().min_baseq;
         for (number, slice) in slices.iter().enumerate() {
-            // The fingerprints need the true qualities of each read group's first reads.
-            let is_first = !std::mem::replace(&mut self.has_counted, true);
             let qualities = slice.quality_block();
             for (index, block) in slice.needed_blocks().enumerate() {
                 let Some(codec) = codecs::rans(block) else { continue };
                 let (data, size) = (block.data, block.raw_bytes);
-                let first_bytes = if is_first { size / 16 } else { 0 };
-                let marks = Wanted::Marks { min_quality, first_bytes };
+                let marks = Wanted::Marks { min_quality };
                 let wanted = if Some(index) == qualities { marks } else { Wanted::Bytes };
                 requests.push((Request { codec, data, size, wanted }, (number, index)));
             }

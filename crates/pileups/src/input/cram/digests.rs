@@ -106,18 +106,23 @@ fn add_block(
     let words = words.as_flattened();
     let [mut a, mut b, mut c, mut d] =
         [cpu.load(&state[0]), cpu.load(&state[1]), cpu.load(&state[2]), cpu.load(&state[3])];
-    for (step, sine) in sines.iter().enumerate() {
-        let (mixed, word, rotations) = match step / 16 {
-            0 => (d ^ b & (c ^ d), step, &[7, 12, 17, 22]),
-            1 => (c ^ d & (b ^ c), 5 * step + 1, &[5, 9, 14, 20]),
-            2 => (b ^ c ^ d, 3 * step + 5, &[4, 11, 16, 23]),
-            _ => (c ^ (b | d ^ cpu.splat(u32::MAX)), 7 * step, &[6, 10, 15, 21]),
-        };
-        let (sum, bits) =
-            (a + cpu.splat(*sine) + words[word % 16] + mixed, rotations[step % 4] % 32);
-        let rotated = sum << cpu.splat(bits) | sum >> cpu.splat((32 - bits) % 32);
-        (a, b, c, d) = (d, b + rotated, b, c);
+    // Written out, so that each step's word and rotation are constants.
+    macro_rules! steps {
+        ($($first:literal)+) => {$(
+            for step in $first..$first + 4usize {
+                let (mixed, word, rotations) = match step / 16 {
+                    0 => (d ^ b & (c ^ d), step, [7, 12, 17, 22]),
+                    1 => (c ^ d & (b ^ c), 5 * step + 1, [5, 9, 14, 20]),
+                    2 => (b ^ c ^ d, 3 * step + 5, [4, 11, 16, 23]),
+                    _ => (c ^ (b | d ^ cpu.splat(u32::MAX)), 7 * step, [6, 10, 15, 21]),
+                };
+                let (sum, bits) = (a + cpu.splat(sines[step]) + words[word % 16] + mixed, rotations[step % 4]);
+                let rotated = sum << cpu.splat(bits) | sum >> cpu.splat(32 - bits);
+                (a, b, c, d) = (d, b + rotated, b, c);
+            }
+        )+};
     }
+    steps!(0 4 8 12 16 20 24 28 32 36 40 44 48 52 56 60);
     for (lanes, added) in state.iter_mut().zip([a, b, c, d]) {
         (cpu.load(lanes) + added).store(lanes);
     }

@@ -109,18 +109,31 @@ fn find_container(file: &mut SplitReader<'_>) -> Result<u64> {
         if offset > range.end + MAX_OVERSCAN_BYTES {
             return Err(corrupt(file, offset));
         }
-        let bytes = file.read_at_least(offset, STEP_BYTES + USUAL_HEADER_BYTES)?;
-        let is_header = |at: &usize| {
-            let header = &bytes[*at..bytes.len().min(at + USUAL_HEADER_BYTES)];
-            // The length alone rules out most places, and is quick to test.
-            Cursor(header).u32_le().is_some_and(|length| u64::from(length) < max_bytes)
-                && Container::parse(header).is_some()
-        };
-        if let Some(at) = (0..bytes.len().min(STEP_BYTES)).find(is_header) {
+        let bytes = file.read_at_least(offset, STEP_BYTES + USUAL_HEADER_BYTES + 3)?;
+        let bytes = &bytes[..bytes.len().min(STEP_BYTES + USUAL_HEADER_BYTES + 3)];
+        if let Some(at) = first_header(bytes, max_bytes).filter(|at| *at < STEP_BYTES) {
             return Ok(offset + at as u64);
         }
     }
     Ok(file_bytes)
+}
+
+/// Where the first container header in some bytes begins, of a container under `max_bytes`.
+fn first_header(bytes: &[u8], max_bytes: u64) -> Option<usize> {
+    // A header is followed by a block that is stored or gzipped, of the kind 1 and with the ID 0. Hardly any other
+    // place is. A container without that is missed, which costs its split a second attempt.
+    let kinds = memchr::memmem::find_iter(bytes, &[1, 0]);
+    let mut ends =
+        kinds.filter_map(|kind| kind.checked_sub(1)).filter(|method| bytes[*method] <= 1);
+    ends.find_map(|end| {
+        (end.saturating_sub(USUAL_HEADER_BYTES)..end).find(|start| {
+            let header = &bytes[*start..end];
+            #[cfg(test)]
+            tests::TRIED_HEADERS.with(|headers| headers.update(|headers| headers + 1));
+            Cursor(header).u32_le().is_some_and(|length| u64::from(length) < max_bytes)
+                && Container::parse(header).is_some_and(|found| found.header_bytes == header.len())
+        })
+    })
 }
 
 fn container_at(file: &mut SplitReader<'_>, offset: u64) -> Result<Container> {

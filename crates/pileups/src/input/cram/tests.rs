@@ -1,7 +1,9 @@
 //! Compares CRAM's fast paths with the general one, and with the same reads in SAM.
 
 use super::container::{Block, Container, Cursor};
-use super::{FILE_DEFINITION_BYTES, map_with};
+use super::qualities::{ExactQualities, QualityBlock};
+use super::rans::{self, Request, Wanted};
+use super::{END_MARKER, FILE_DEFINITION_BYTES, codecs, first_header, map_with};
 use crate::input::bam_tests::Said;
 use crate::input::split_reader::SplitReader;
 use crate::input::{HeaderCache, Mapper};
@@ -20,6 +22,8 @@ thread_local! {
     pub static MARKED_SLICES: Cell<usize> = const { Cell::new(0) };
     /// How many of those were decoded again, to bytes.
     pub static SECOND_DECODINGS: Cell<usize> = const { Cell::new(0) };
+    /// At how many places a container's header was sought.
+    pub static TRIED_HEADERS: Cell<usize> = const { Cell::new(0) };
 }
 
 const BASES: usize = 20_000;
@@ -56,7 +60,7 @@ fn random_line(rng: &mut StdRng, letters: &[u8], position: usize, levels: &[u8])
 fn prepare(
     folder: &Path,
     rng: &mut StdRng,
-    reads: usize,
+    (reads, line): (usize, fn(&mut StdRng, &[u8], usize, &[u8]) -> String),
     levels: &[u8],
     format: &str,
 ) -> LazyReference {
@@ -64,7 +68,7 @@ fn prepare(
     let mut positions = Vec::from_iter((0..reads).map(|_| rng.random_range(0..BASES - 340)));
     positions.sort_unstable();
     let mut sam = format!("@SQ SN:a LN:{BASES}\n@RG ID:1 SM:s\n@RG ID:2 SM:s\n@RG ID:3 SM:s\n");
-    sam.extend(positions.into_iter().map(|position| random_line(rng, &letters, position, levels)));
+    sam.extend(positions.into_iter().map(|position| line(rng, &letters, position, levels)));
     let fasta = folder.canonicalize().unwrap().join("ref.fa");
     std::fs::write(&fasta, [b">a\n", &letters[..], b"\n"].concat()).unwrap();
     std::fs::write(folder.join("s.sam"), sam.replace(' ', "\t")).unwrap();
@@ -108,7 +112,8 @@ fn every_width_gives_the_pileups_and_fingerprints_of_the_same_reads_in_sam() {
         let (minor, slices) = (seed % 2, 1 + seed / 6 * 2);
         let format =
             format!("cram,version=3.{minor},seqs_per_slice=400,slices_per_container={slices}");
-        let reference = &prepare(folder.path(), rng, READS, levels[seed as usize % 3], &format);
+        let reference =
+            &prepare(folder.path(), rng, (READS, random_line), levels[seed as usize % 3], &format);
         let [sam, cram] =
             ["s.sam", "s.cram"].map(|name| std::fs::read(folder.path().join(name)).unwrap());
         for memory_bytes in [1 << 20, 64 << 20] {
@@ -133,7 +138,8 @@ fn damaged_records_give_the_same_with_and_without_the_plain_loop() {
         return;
     }
     let (folder, rng) = (tempfile::tempdir().unwrap(), &mut StdRng::seed_from_u64(1));
-    let reference = &prepare(folder.path(), rng, 600, b"#$-.7<AF", "cram,version=3.0,level=0");
+    let reference =
+        &prepare(folder.path(), rng, (600, random_line), b"#$-.7<AF", "cram,version=3.0,level=0");
     let sound = std::fs::read(folder.path().join("s.cram")).unwrap();
     let mut start = FILE_DEFINITION_BYTES as usize;
     start += Container::parse(&sound[start..]).unwrap().bytes();
@@ -159,4 +165,81 @@ fn damaged_records_give_the_same_with_and_without_the_plain_loop() {
         refused += usize::from(plain.is_err());
     }
     assert!((100..900).contains(&refused) && PLAIN_READS.get() > 100_000, "{refused}");
+}
+
+#[test]
+fn a_container_is_found_after_a_megabyte_of_noise_by_trying_few_places() {
+    let mut bytes = vec![0; 1 << 20];
+    StdRng::seed_from_u64(1).fill(&mut bytes[..]);
+    bytes.extend(END_MARKER);
+    assert_eq!(first_header(&bytes, u64::MAX), Some(1 << 20));
+    assert!(TRIED_HEADERS.get() < 1000, "{}", TRIED_HEADERS.get());
+}
+
+/// A line of SAM as a sequencer's reads give them: of one length, mostly good, and with few differences.
+fn usual_line(rng: &mut StdRng, letters: &[u8], position: usize, levels: &[u8]) -> String {
+    let (head, tail) = *[(0, 0), (0, 0), (0, 0), (9, 0), (0, 20), (3, 4)].choose(rng).unwrap();
+    let bases = String::from_iter((0..150usize).map(|index| {
+        let own = index.checked_sub(head).map(|step| letters[position + step]);
+        char::from(own.filter(|_| rng.random_bool(0.997)).unwrap_or(*b"ACGT".choose(rng).unwrap()))
+    }));
+    let mut level = || if rng.random_bool(0.9) { b'F' } else { *levels.choose(rng).unwrap() };
+    let qualities = String::from_iter((0..150).map(|_| char::from(level())));
+    let clip = |bases: usize| if bases == 0 { String::new() } else { format!("{bases}S") };
+    let cigar = format!("{}{}M{}", clip(head), 150 - head - tail, clip(tail));
+    let (flags, position) = ([0, 16, 0, 16, 1024].choose(rng).unwrap(), position + 1);
+    format!("r{position} {flags} a {position} 60 {cigar} * 0 0 {bases} {qualities} RG:Z:1\n")
+}
+
+#[test]
+fn usual_reads_are_plain_even_if_clipped() {
+    const READS: usize = 6000;
+    if !sluice_testing::has_tool("command -v samtools") {
+        return;
+    }
+    for (minor, levels) in [(0, &b"#,:F"[..]), (0, b"#$-.7<AF"), (1, b"#,:F"), (1, b"#$-.7<AF")] {
+        let (folder, rng) = (tempfile::tempdir().unwrap(), &mut StdRng::seed_from_u64(minor));
+        let format = format!("cram,version=3.{minor},seqs_per_slice=500");
+        let reference = &prepare(folder.path(), rng, (READS, usual_line), levels, &format);
+        let [sam, cram] =
+            ["s.sam", "s.cram"].map(|name| std::fs::read(folder.path().join(name)).unwrap());
+        let expected = said(reference, &sam, None, 64 << 20).unwrap();
+        for simd in Simd::available() {
+            assert!(
+                said(reference, &cram, Some(simd), 64 << 20).unwrap() == expected,
+                "{format} {simd:?}"
+            );
+            let plain = PLAIN_READS.take();
+            assert!(plain > READS * 9 / 10, "{format} {simd:?}: {plain} were plain");
+        }
+    }
+}
+
+#[test]
+fn a_few_reads_get_their_qualities_without_a_second_decoding_of_the_block() {
+    let rng = &mut StdRng::seed_from_u64(1);
+    let qualities =
+        Vec::from_iter((0..1_500_000).map(|_| *b"#,:FFFFFFFFFFFFFFFF".choose(rng).unwrap()));
+    // Order 1 with 4 or 32 states, and then also packed, and with runs.
+    for (method, flags) in [(4, 1), (5, 1), (5, 5), (5, 0x85), (5, 0xc5)] {
+        let mut block = Block { id: 1, method, raw_bytes: qualities.len(), data: &[] };
+        let codec = codecs::rans(&block).unwrap();
+        let data = sluice_htscodecs::encode_rans(codec, flags, &qualities).unwrap();
+        block.data = &data;
+        let wanted = Wanted::Marks { min_quality: b'.' };
+        let requests = [Request { codec, data: &data, size: qualities.len(), wanted }; 4];
+        for simd in Simd::available().skip(1) {
+            let content =
+                rans::decode(simd, &requests, &mut Default::default(), 64 << 20).remove(0).unwrap();
+            let mut exact = ExactQualities::new(QualityBlock::new(&block, &content));
+            let mut check = |read: usize| {
+                let range = 150 * read..150 * read + 150;
+                assert_eq!(exact.get(range.clone()).unwrap(), qualities[range], "{flags} {read}");
+            };
+            [3, 4, 5, 6, 2499, 2500, 7777, 12].into_iter().for_each(&mut check);
+            assert_eq!(SECOND_DECODINGS.get(), 0, "{method} {flags}");
+            (0..10_000).for_each(check);
+            assert!(SECOND_DECODINGS.take() <= 1);
+        }
+    }
 }

@@ -1,6 +1,6 @@
 //! Compares the decoder with htscodecs, for the tests and for the fuzzer.
 
-use super::{Content, Request, Scratch, Wanted, decode};
+use super::{Content, Excerpts, Request, Scratch, Wanted, decode};
 use crate::simd::Simd;
 use sluice_htscodecs::{Codec, Decoder};
 
@@ -19,8 +19,8 @@ pub fn check_rans(blocks: &[(Codec, &[u8], usize)], min_quality: u8) -> usize {
     }));
     // Three requests for each block are enough company for it.
     let requests = Vec::from_iter(blocks.iter().flat_map(|&(codec, data, size)| {
-        let marks = |first_bytes| Wanted::Marks { min_quality, first_bytes };
-        [Wanted::Bytes, marks(0), marks(size / 3)].map(|wanted| Request {
+        let marks = |min_quality| Wanted::Marks { min_quality };
+        [Wanted::Bytes, marks(min_quality), marks(min_quality / 2)].map(|wanted| Request {
             codec,
             data,
             size,
@@ -37,15 +37,19 @@ pub fn check_rans(blocks: &[(Codec, &[u8], usize)], min_quality: u8) -> usize {
             let expected = &expected[index / 3][..];
             match (&content, requests[index].wanted) {
                 (Content::Bytes(bytes), Wanted::Bytes) => assert!(bytes == expected, "{simd:?}"),
-                (Content::Marks(marks), Wanted::Marks { first_bytes, .. }) => {
-                    let Request { data, size, .. } = requests[index];
-                    let first_bytes = if marks.checkpoints.is_some() { 0 } else { first_bytes };
-                    assert!(marks.first == expected[..first_bytes], "{simd:?}");
-                    for start in [0, 1, 3, 4, 7].map(|eighth| eighth * (size / 4) / 2) {
-                        let range = start..start + size / 16;
-                        let excerpt = marks.excerpt(data, size, range.clone());
-                        assert!(excerpt.is_some() || marks.checkpoints.is_none() || size < 64);
-                        assert!(excerpt.is_none_or(|bytes| bytes == expected[range]), "{simd:?}");
+                (Content::Marks(marks), Wanted::Marks { min_quality }) => {
+                    let mut excerpts = Excerpts::open(requests[index], marks);
+                    assert_eq!(excerpts.is_some(), marks.trail.is_some());
+                    // They go back and forth, and some have symbols of two states.
+                    for sixteenths in [7, 0, 3, 13, 14] {
+                        let start = (sixteenths * expected.len() + expected.len() / 2) / 16;
+                        let range = start..start + (expected.len() / 24).min(100);
+                        let excerpt = excerpts.as_mut().map(|excerpts| excerpts.get(range.clone()));
+                        assert!(sixteenths != 7 || expected.len() < 64 || excerpt != Some(None));
+                        assert!(
+                            excerpt.flatten().is_none_or(|bytes| bytes == expected[range]),
+                            "{simd:?}"
+                        );
                     }
                     for (index, quality) in expected.iter().enumerate() {
                         let is_set = |bitmap: &Vec<u8>| bitmap[index / 8] >> (index % 8) & 1 == 1;
@@ -119,19 +123,20 @@ mod tests {
 
     #[test]
     fn qualities_of_few_levels_give_their_marks_and_excerpts_even_if_damaged() {
+        let (mut all, mut taken) = (0, 0);
         for seed in 0..210 {
             let rng = &mut StdRng::seed_from_u64(seed);
             let (levels, count) = (2 + seed as u8 % 7, rng.random_range(1..12));
             let mut blocks = Vec::from_iter((0..count).map(|_| qualities(rng, levels)));
             let min_quality = rng.random_range(0..45);
-            let taken = check(&blocks, min_quality);
-            assert!(!has_vectors() || 2 * taken >= count, "{seed}: {taken} of {count}");
+            (all, taken) = (all + count, taken + check(&blocks, min_quality));
             for (_, data, _) in &mut blocks {
                 let at = rng.random_range(0..data.len());
                 data[at] ^= 1 << rng.random_range(0..8);
             }
             check(&blocks, min_quality);
         }
+        assert!(!has_vectors() || taken * 10 > all * 8, "{taken} of {all}");
     }
 
     #[test]

@@ -61,13 +61,9 @@ const CHUNK: usize = 64;
 pub const SLACK_BYTES: usize = 2 * CHUNK;
 
 impl Symbols<'_> {
-    /// The first `count` bytes of the content.
-    pub fn expand(
-        &self,
-        cpu: impl Instructions,
-        count: usize,
-        buffers: &mut Buffers,
-    ) -> Option<Vec<u8>> {
+    /// The content.
+    pub fn expand(&self, cpu: impl Instructions, buffers: &mut Buffers) -> Option<Vec<u8>> {
+        let count = self.size;
         let symbols = self.undo_runs(cpu, |symbol| symbol, buffers)?;
         let (width, mut bytes) = (self.packing.bytes_per_symbol(), buffers.take(count + 8));
         if width == 1 {

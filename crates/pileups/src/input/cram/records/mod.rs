@@ -1,15 +1,16 @@
 //! Decodes a slice's records one at a time, taking from the reference only the bases under each.
 
+mod differences;
 mod plain;
 
-pub use plain::Bases;
+pub use plain::{Bases, DROPPED_NAME};
 
 use super::columns::{Columns, column};
 use super::compression_header::CompressionHeader;
 use super::container::{AlignmentSpan, MULTI_REFERENCE};
 use super::encoding::Streams;
 use super::mates::{self, FromMate, MateLink, Place};
-use super::qualities::QualityBlock;
+use super::qualities::{ExactQualities, QualityBlock};
 use crate::count::{GroupTag, Read, UNMAPPED};
 use crate::input::bam_record::long_cigar;
 use crate::input::header::Header;
@@ -91,7 +92,8 @@ pub struct RecordDecoder<'a> {
     header: &'a Header,
     groups: &'a [GroupTag<'a>],
     columns: Columns<'a>,
-    pub qualities: Option<&'a QualityBlock<'a>>,
+    pub qualities: Option<QualityBlock<'a>>,
+    exact_qualities: Option<ExactQualities<'a>>,
     /// How many of those the records so far have taken.
     taken_qualities: usize,
     pub proved: ProvedBases<'a>,
@@ -122,7 +124,7 @@ impl<'a> RecordDecoder<'a> {
     pub fn new(
         compression: &'a CompressionHeader,
         (header, groups): (&'a Header, &'a [GroupTag<'a>]),
-        (streams, qualities): (Streams<'a>, Option<&'a QualityBlock<'a>>),
+        (streams, qualities): (Streams<'a>, Option<QualityBlock<'a>>),
         span: &AlignmentSpan,
     ) -> RecordDecoder<'a> {
         let (contig, position) = (span.contig, span.start);
@@ -133,6 +135,7 @@ impl<'a> RecordDecoder<'a> {
             groups,
             columns: Columns::new(compression, streams),
             qualities,
+            exact_qualities: qualities.map(ExactQualities::new),
             taken_qualities: 0,
             proved: ProvedBases::default(),
             contig,
@@ -187,7 +190,7 @@ impl<'a> RecordDecoder<'a> {
             self.builder.qualities.clear();
             if let Some(block) = self.qualities {
                 let first = self.take_qualities(block, length)?;
-                qualities = if has_bases { block.of_read(first) } else { None };
+                qualities = (has_bases && block.are_given(first)).then(|| block.from(first));
             } else {
                 let series = self.compression.series(b"QS");
                 series.bytes(length, &mut self.columns.streams, &mut self.builder.qualities)?;
@@ -208,7 +211,7 @@ impl<'a> RecordDecoder<'a> {
 
     /// Returns where in their block the next `count` qualities begin.
     #[inline(always)]
-    fn take_qualities(&mut self, block: &QualityBlock<'_>, count: usize) -> Option<usize> {
+    fn take_qualities(&mut self, block: QualityBlock<'_>, count: usize) -> Option<usize> {
         self.taken_qualities += count;
         (self.taken_qualities <= block.len()).then_some(self.taken_qualities - count)
     }
@@ -406,7 +409,8 @@ impl<'a> RecordDecoder<'a> {
                 let first = self.take_qualities(block, 1)?;
                 // If all of the read's qualities follow, they replace this one.
                 let is_replaced = cram_flags & HAS_QUALITIES != 0 || length == 0;
-                self.unused.push(if is_replaced { 0 } else { block.exact(first..first + 1)?[0] });
+                let exact = self.exact_qualities.as_mut()?;
+                self.unused.push(if is_replaced { 0 } else { exact.get(first..first + 1)?[0] });
             }
             _ => self.compression.series(b"QS").bytes(
                 1,
