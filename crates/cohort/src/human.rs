@@ -1,4 +1,4 @@
-//! Sparse reads on a reference of human size: gene panels, exomes and low-pass genomes.
+//! Reads on a reference of human size: gene panels, exomes, low-pass genomes and whole chromosomes.
 //!
 //! Counts for every base of such a genome would not fit in memory, so a contig is made in pieces.
 //! Each piece is sequenced and counted as a small genome of its own, and no read spans two.
@@ -39,15 +39,29 @@ pub enum Assay {
     Exome,
     /// All of the genome at 0.5×.
     LowPass,
+    /// Chromosome 20 at 30×.
+    Chromosome,
+    /// Chromosomes 1 to 4 at 30×, which make a CRAM file of about 3 GB.
+    QuarterGenome,
 }
 
 impl Assay {
+    /// Whether the contig of this number, from 0, has reads.
+    fn covers(self, contig: usize) -> bool {
+        match self {
+            Assay::Chromosome => contig == 19,
+            Assay::QuarterGenome => contig < 4,
+            Assay::Panel | Assay::Exome | Assay::LowPass => true,
+        }
+    }
+
     /// Draws the depth of one window.
     fn depth(self, rng: &mut SmallRng) -> f64 {
         let (target_share, on_target, off_target) = match self {
             Assay::Panel => (1.3e-5, 500.0, 1.3e-4),
             Assay::Exome => (0.012, 40.0, 0.16),
             Assay::LowPass => return 0.5,
+            Assay::Chromosome | Assay::QuarterGenome => return 30.0,
         };
         match rng.random_bool(target_share) {
             true => on_target * rng.random_range(0.3..1.7),
@@ -59,12 +73,16 @@ impl Assay {
 /// What to generate. The reference is the same for every assay.
 #[derive(Clone, Copy, Debug)]
 pub struct Human {
-    /// The length of the genome. The contigs and the reads shrink in step with it.
+    /// The length of the genome. The reads shrink in step with it.
     pub bases: u64,
+    /// How many contigs it has, though never fewer than its chromosomes.
+    pub contigs: usize,
     /// How many people. Each has one sorted file.
     pub samples: usize,
     /// How they are sequenced.
     pub assay: Assay,
+    /// One that gives pairs of 150 bases.
+    pub platform: Platform,
     /// Decides everything else.
     pub seed: u64,
 }
@@ -82,11 +100,18 @@ impl Human {
     /// The length of the real genome.
     pub const BASES: u64 = 3_100_000_000;
 
+    /// Binned qualities, and contigs in step with the genome's length.
+    pub fn new(bases: u64, samples: usize, assay: Assay, seed: u64) -> Human {
+        let contigs = (CONTIGS * bases / Human::BASES) as usize;
+        Human { bases, contigs, samples, assay, platform: Platform::Binned, seed }
+    }
+
     /// Writes `reference.fa`, the BAM files and `expected.vcf` into `folder`, on all cores. It
     /// holds up to as much memory as it writes.
     pub fn generate(&self, folder: &Path) -> Result<Cohort> {
         ensure!(self.samples > 0, "a cohort needs at least one sample");
         ensure!(self.bases <= 4 * Human::BASES, "chromosomes that long do not fit a BAM file");
+        ensure!(self.platform.paired_bases() == Some(READ_BASES), "its reads have another length");
         let write = || {
             std::fs::create_dir_all(folder)?;
             self.write(folder)
@@ -112,6 +137,7 @@ impl Human {
                 let mut piece = self.piece(name, start, PIECE_BASES.min(length - start));
                 let sequenced = match start / PIECE_BASES % GAP_EVERY == GAP_EVERY / 2 {
                     true => Sequenced::gap(&mut piece.contigs[0]),
+                    false if !self.assay.covers(number) => Sequenced::default(),
                     false => self.sequence(&piece, number, start, &headers)?,
                 };
                 let offset = offsets[number] + start + start / FASTA_LINE;
@@ -149,7 +175,7 @@ impl Human {
         let chromosomes = CHROMOSOMES.iter().zip(1..).map(|(share, number)| {
             (format!("chr{number}"), (self.bases * share / whole).max(1000) as usize)
         });
-        let scaffolds = (CHROMOSOMES.len() as u64..CONTIGS * self.bases / Human::BASES)
+        let scaffolds = (CHROMOSOMES.len()..self.contigs)
             .map(|number| (format!("chrUn_{number}"), rng.random_range(1000..9000)));
         chromosomes.chain(scaffolds).collect()
     }
@@ -171,7 +197,7 @@ impl Human {
         headers: &[Header],
     ) -> io::Result<Sequenced> {
         let contig = &piece.contigs[0];
-        let (mut sequencer, mut record) = (Sequencer::new(Platform::Binned), Vec::new());
+        let (mut sequencer, mut record) = (Sequencer::new(self.platform), Vec::new());
         let (mut sequenced, mut pileups) = (Sequenced::default(), Vec::new());
         for (sample, header) in headers.iter().enumerate() {
             let rng = &mut stream(self.seed, &format!("{} {start} {sample}", contig.name));

@@ -259,6 +259,16 @@ fn sparse_reads_on_a_long_reference_count_right() {
     assert!(number(&figures, "cpu_over_inflate") > 0.0, "{figures}");
 }
 
+#[test]
+fn whole_chromosomes_count_right_in_every_format_and_on_a_cluster() {
+    let figures = bench("genomes", "--genome-size 4MB");
+    for kind in ["four_levels_3_1", "eight_levels_3_0", "bam", "exome", "large"] {
+        assert!(number(&figures, &format!("{kind}_rows")) > 20.0, "{figures}");
+        assert!(number(&figures, &format!("{kind}_samtools_s")) > 0.0, "{figures}");
+    }
+    assert!(number(&figures, "night_s") > 0.0, "{figures}");
+}
+
 /// Runs the customer's 400 workers on 16 cores or more, and 25 for each core on a smaller host.
 #[test]
 fn the_largest_cluster_that_the_host_can_run_counts_right_within_the_slots() {

@@ -20,7 +20,7 @@ pub(super) fn run(options: &Options, scratch: &Path) -> Result<Figures> {
     {
         // Each assay's files replace the last one's, to spare the disk.
         eprintln!("generating the reference and the {name} reads");
-        let human = Human { bases, samples, assay, seed: options.seed };
+        let human = Human::new(bases, samples, assay, options.seed);
         let mut cohort = human.generate(&scratch.join("cohort"))?;
         let (first, second) = count_twice(&mut runner, &cohort)?;
         let inflate_cpu_s = cpu_for_each(&["bgzip", "-t"], &cohort.files)?;

@@ -16,6 +16,7 @@ mod exchange;
 mod failures;
 mod fast_port;
 mod forecast;
+mod genomes;
 mod growing_cohort;
 mod human;
 mod kernel;
@@ -91,6 +92,7 @@ impl Figures {
                     | Name::LookUps
                     | Name::Failures
                     | Name::Questions
+                    | Name::Genomes
             ) || self.number("wall_s")? >= self.number("bound_s")?,
             "the job beat its lower bound, so the bound or the lab's limits are wrong"
         );
@@ -161,6 +163,7 @@ impl Options {
             Name::FastPort => fast_port::run(&self, scratch),
             Name::Slots => slots::run(&self),
             Name::Cram => cram::run(&self, scratch),
+            Name::Genomes => genomes::run(&self, scratch),
             Name::Human => human::run(&self, scratch),
             Name::Kernel => kernel::run(&self, scratch),
         };

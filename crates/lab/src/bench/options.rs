@@ -97,6 +97,9 @@ pub enum Name {
     /// `variants` on this machine alone, with a reference of human size: a gene panel, an exome and
     /// a low-pass genome, against `bgzip -t`.
     Human,
+    /// People at 30× on whole chromosomes and exomes, in CRAM and BAM, with a reference of 3.2 Gb: on one core against
+    /// samtools and mosdepth, and a night on 3 workers. It needs 25 GB of disk and 16 GB of memory.
+    Genomes,
     /// `nightly`, while 20 analysts submit 99 small jobs.
     Night,
     /// `variants` on 5 GB against warm Spark: 32 workers of half a core, 4 slots of 50 Mbit/s.
@@ -283,7 +286,7 @@ pub struct Options {
     /// The size of the input.
     #[arg(long, help_heading = "Shape", value_parser = parse_bytes)]
     pub(super) size: Option<u64>,
-    /// The length of the reference of `human` or `growing-cohort`, such as 100MB for a hundred million bases.
+    /// The length of the reference of `human`, `genomes` or `growing-cohort`, such as 100MB for a hundred million bases.
     #[arg(long, help_heading = "Shape", value_parser = parse_bytes, value_name = "SIZE")]
     pub(super) genome_size: Option<u64>,
     /// How many people the cohort has.

@@ -23,7 +23,7 @@ pub struct Generate {
     only: Vec<usize>,
     #[command(flatten)]
     variation: Variation,
-    /// Sequence sparsely on a reference of human size, which decides the size of the files.
+    /// Sequence on a reference of human size, which decides the size of the files.
     // Shows the cost of a large reference, which small genomes hid: a panel took 9.95 s of CPU
     // before that was mended, and now 0.20 s once the reference is packed (single runs, busy
     // machine). It is off since the reference has 3.1 Gb. Turn it on after a change to how
@@ -125,7 +125,7 @@ impl Generate {
         let is_wanted = |number| only.is_empty() || only.contains(&number);
         let bases = genome_size.unwrap_or(Human::BASES);
         let cohort = match human {
-            Some(assay) => Human { bases, samples, assay, seed }.generate(&output)?,
+            Some(assay) => Human::new(bases, samples, assay, seed).generate(&output)?,
             None => {
                 let shape = variation.of(Shape::new(size, samples, seed));
                 Cohort::generate_some(&output, shape, is_wanted)?

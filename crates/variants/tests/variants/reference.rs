@@ -9,7 +9,7 @@ use std::path::PathBuf;
 
 /// Reads on a `ref.fa` that is long enough to be cached.
 fn sparse_cohort(bench: &mut Bench) -> Cohort {
-    let human = Human { bases: 6_000_000, samples: 1, assay: Assay::Exome, seed: 1 };
+    let human = Human::new(6_000_000, 1, Assay::Exome, 1);
     let cohort = human.generate(&bench.path("")).unwrap();
     bench.shell("mv reference.fa ref.fa; mv S00001.bam s.bam");
     bench.cache = Some(Cache::open(&bench.path("cache")).unwrap());
