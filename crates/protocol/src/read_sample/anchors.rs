@@ -32,6 +32,17 @@ const KEYS: usize = 16;
 const CAGCTG: u32 = 0x21_42_84;
 /// The hashes of the anchors that have `CAGCTG` are under this.
 const END_OF_FIRST: u64 = 1 << 52;
+/// Those with `AGCT`, and those with only `GC`, have hashes from these on.
+const START_OF_SECOND: u64 = END_OF_FIRST << 1;
+const START_OF_THIRD: u64 = END_OF_FIRST << 5;
+/// The bases of [`CAGCTG`] that each of the three kinds has.
+const ALL_SIX: u32 = 0xff_ff_ff;
+const INNER_FOUR: u32 = 0x0f_ff_f0;
+const INNER_TWO: u32 = 0x00_ff_00;
+/// The bases of an anchor before those six.
+const BEFORE_MIDDLE: usize = (BASES - 6) / 2;
+/// So many bytes are searched at once.
+const STEP: usize = 32;
 
 /// Keeps the order of hashes, and 18 significant bits of them.
 fn rank_of(hash: u64) -> u32 {
@@ -133,9 +144,32 @@ impl AnchorSampler {
     #[inline(always)]
     pub fn search(&mut self, packed: &[u8], bases: usize, is_reverse: bool) {
         self.found.clear();
-        let packed = &packed[..bases.div_ceil(2)];
-        if self.last_rank() > rank_of(END_OF_FIRST) || has_cagctg(packed) {
-            self.search_closely(packed, bases, is_reverse);
+        // Only those middles are sought that may still rank low enough.
+        match self.last_rank() {
+            last if last < rank_of(START_OF_SECOND) => {
+                self.search_for::<ALL_SIX>(packed, bases, is_reverse)
+            }
+            last if last < rank_of(START_OF_THIRD) => {
+                self.search_for::<INNER_FOUR>(packed, bases, is_reverse)
+            }
+            _ => self.search_for::<INNER_TWO>(packed, bases, is_reverse),
+        }
+    }
+
+    /// Finds those whose middle has these bases of `CAGCTG`.
+    #[inline(always)]
+    fn search_for<const MASK: u32>(&mut self, packed: &[u8], bases: usize, is_reverse: bool) {
+        let Some(last_start) = bases.checked_sub(BASES) else { return };
+        let mut first = BEFORE_MIDDLE / 2;
+        while 2 * first <= last_start + BEFORE_MIDDLE {
+            let hits = match packed[first..].first_chunk() {
+                Some(bytes) => middles::<MASK>(bytes),
+                None => middles::<MASK>(&padded(&packed[first..])),
+            };
+            if hits.iter().fold(0, |any, hit| any | hit) != 0 {
+                self.take_hits(&hits, first, (packed, last_start), is_reverse);
+            }
+            first += STEP;
         }
     }
 
@@ -149,23 +183,33 @@ impl AnchorSampler {
         self.by_qualities.last_rank().max(self.by_names.last_rank())
     }
 
+    /// Takes the anchors whose [middles] were found from the byte `first` on.
     #[inline(never)]
-    fn search_closely(&mut self, packed: &[u8], bases: usize, is_reverse: bool) {
-        let last_rank = self.last_rank();
-        // The bases up to the end of the byte at hand.
-        let mut recent = 0u128;
-        let mut take = |kmer: u128, end: usize| {
-            if (kmer >> (2 * BASES - 4)) as u8 == 0x42 && (BASES..=bases).contains(&end) {
-                let rank = rank_of(hash_of(kmer, is_reverse));
-                if rank <= last_rank {
-                    self.found.push(Found { rank, start: end - BASES });
+    fn take_hits(
+        &mut self,
+        hits: &[u8; STEP],
+        first: usize,
+        (packed, last_start): (&[u8], usize),
+        is_reverse: bool,
+    ) {
+        for (eight, first) in hits.as_chunks().0.iter().zip((first..).step_by(8)) {
+            let mut hits = u64::from_le_bytes(*eight);
+            while hits != 0 {
+                let bit = hits.trailing_zeros() as usize;
+                hits &= hits - 1;
+                let start = (2 * (first + bit / 8) + bit % 8).wrapping_sub(BEFORE_MIDDLE);
+                if start > last_start {
+                    continue;
+                }
+                let bytes = &packed[start / 2..];
+                let word = u128::from_be_bytes(
+                    bytes.first_chunk().copied().unwrap_or_else(|| padded(bytes)),
+                );
+                let rank = rank_of(hash_of(word >> (128 - 4 * (BASES + start % 2)), is_reverse));
+                if rank <= self.last_rank() {
+                    self.found.push(Found { rank, start });
                 }
             }
-        };
-        for (index, pair) in packed.iter().enumerate() {
-            recent = recent << 8 | u128::from(*pair);
-            take(recent >> 4, 2 * index + 1);
-            take(recent, 2 * index + 2);
         }
     }
 
@@ -209,32 +253,28 @@ impl AnchorSampler {
     }
 }
 
-/// Whether packed bases have `CAGCTG`. It may say so of short reads that do not.
+/// For each of so many packed bytes, 1 if the bases of `CAGCTG` in the mask begin with its first base, and 2 if with its
+/// second. Without branches, this becomes a few vector instructions.
 #[inline(always)]
-fn has_cagctg(packed: &[u8]) -> bool {
-    const STEP: usize = 32;
-    // Without branches, this becomes a few vector instructions.
-    let is_in = |bytes: &[u8; STEP + 3]| {
-        let mut hits = 0;
-        for index in 0..STEP {
-            let [first, second, third, fourth] = [0, 1, 2, 3].map(|step| bytes[index + step]);
-            let even = (first ^ 0x21) | (second ^ 0x42) | (third ^ 0x84);
-            let odd = (first & 15 ^ 2) | (second ^ 0x14) | (third ^ 0x28) | (fourth & 0xf0 ^ 0x40);
-            hits |= u8::from(even.min(odd) == 0);
-        }
-        hits != 0
-    };
-    // An anchor has seven more bases on each side.
-    let Some(inner) = packed.get(3..packed.len().saturating_sub(2)) else { return false };
-    let Some(last) = inner.last_chunk() else { return true };
-    let mut rest = inner;
-    while let Some(bytes) = rest.first_chunk().filter(|_| rest.len() > STEP + 3) {
-        if is_in(bytes) {
-            return true;
-        }
-        rest = &rest[STEP..];
+fn middles<const MASK: u32>(bytes: &[u8; STEP + 3]) -> [u8; STEP] {
+    let mut hits = [0; STEP];
+    for (index, hit) in hits.iter_mut().enumerate() {
+        let begins = |shift: u32| {
+            let (motif, mask) = ((CAGCTG << shift).to_be_bytes(), (MASK << shift).to_be_bytes());
+            let differs = |step: usize| (bytes[index + step] ^ motif[step]) & mask[step];
+            u8::from(differs(0) | differs(1) | differs(2) | differs(3) == 0)
+        };
+        *hit = begins(8) | begins(4) << 1;
     }
-    is_in(last)
+    hits
+}
+
+/// Fewer bytes than an array has, and then zeros.
+#[cold]
+fn padded<const N: usize>(bytes: &[u8]) -> [u8; N] {
+    let mut array = [0; N];
+    array[..bytes.len()].copy_from_slice(bytes);
+    array
 }
 
 /// The hash of the anchor in the lowest bits of `kmer`. About one in 2⁶⁴ ÷ n of all k-mers has one under n.
@@ -245,10 +285,10 @@ fn hash_of(kmer: u128, is_reverse: bool) -> u64 {
     let highest = if is_reverse { kmer.reverse_bits() } else { kmer << SPARE_BITS };
     let kmer = highest >> SPARE_BITS;
     let hash = xxh3_64(&kmer.to_le_bytes());
-    match (kmer >> (2 * BASES - 12)) as u32 & 0xff_ff_ff {
+    match (kmer >> (2 * BASES - 12)) as u32 & ALL_SIX {
         CAGCTG => hash >> 12,
-        middle if (middle ^ CAGCTG) & 0x0f_ff_f0 == 0 => (END_OF_FIRST << 1) + (hash >> 8),
-        _ => (END_OF_FIRST << 5) + (hash >> 4),
+        middle if (middle ^ CAGCTG) & INNER_FOUR == 0 => START_OF_SECOND + (hash >> 8),
+        _ => START_OF_THIRD + (hash >> 4),
     }
 }
 
@@ -260,4 +300,39 @@ fn mark_of(mut qualities: [u8; BASES], is_reverse: bool) -> u16 {
         ..MIN_CHANGES => Token::UNMARKED,
         _ => Token::mark_of(xxh3_64(&qualities)),
     }
+}
+
+#[cfg(test)]
+#[test]
+fn the_search_finds_every_anchor_that_ranks_low_enough() {
+    let mut found = 0;
+    for seed in 0..3000u64 {
+        let random = |index: usize| xxh3_64(&(seed << 32 | index as u64).to_le_bytes()) as usize;
+        let pieces = [&[1u8][..], &[2], &[4], &[8], &[15], &[1, 4, 2, 8], &[2, 1, 4, 2, 8, 4]];
+        let codes = Vec::from_iter((1..150).flat_map(|index| pieces[random(index) % 7]).copied());
+        let (bases, is_reverse) = (random(0) % codes.len(), seed % 2 == 1);
+        // Bases that are not the read's may follow it.
+        let given = &codes[..if seed % 4 < 2 { bases } else { codes.len() }];
+        let packed =
+            Vec::from_iter(given.chunks(2).map(|pair| pair[0] << 4 | pair[pair.len() - 1]));
+        let hash = [END_OF_FIRST / 2, START_OF_THIRD / 2, u64::MAX / 2][seed as usize % 3];
+        let draft = || TallyDraft::new(Token::new(rank_of(hash), Token::UNMARKED), 1);
+        let mut sampler = AnchorSampler {
+            found: Vec::new(),
+            bare: draft(),
+            by_qualities: draft(),
+            by_names: draft(),
+        };
+        sampler.search(&packed, bases, is_reverse);
+        let anchors =
+            codes[..bases].windows(BASES).enumerate().filter(|(_, kmer)| kmer[9..11] == [4, 2]);
+        let ranked = anchors.map(|(start, kmer)| {
+            let kmer = kmer.iter().fold(0, |word, code| word << 4 | u128::from(*code));
+            (rank_of(hash_of(kmer, is_reverse)), start)
+        });
+        let expected = ranked.filter(|(rank, _)| *rank <= sampler.last_rank());
+        assert!(sampler.found.iter().map(|found| (found.rank, found.start)).eq(expected), "{seed}");
+        found += sampler.found.len();
+    }
+    assert!(found > 10_000, "{found}");
 }
