@@ -48,7 +48,8 @@ impl Sampling {
         owners.extend(read_groups.iter().zip(samples.by_group(read_groups)).map(owner));
         // Nothing tells how much of the file lies in the regions.
         let counted_bytes = if options.regions.is_some() { 0 } else { file_bytes };
-        let sampler = ReadSampler::new(counted_bytes, format.bits_per_base());
+        let sampler =
+            ReadSampler::new(counted_bytes, header.bits_per_base.unwrap_or(format.bits_per_base()));
         let costly_positions = matches!(format, Format::Cram).then(|| reference.bases());
         Sampling {
             sampler,

@@ -92,6 +92,8 @@ pub struct Header {
     ids: NameIndex,
     /// Where the first record begins, as record boundaries give it.
     pub end: u64,
+    /// Less than its [format's](super::Format::bits_per_base), if the first reads show that they take far fewer.
+    pub bits_per_base: Option<u64>,
     /// Whether it says that the reads are sorted by coordinate.
     says_sorted: bool,
     has_reference_order: OnceLock<bool>,
@@ -137,7 +139,16 @@ impl Header {
         let says_sorted =
             lines(text, b"@HD\t").any(|line| tag(line, b"SO:") == Some(b"coordinate"));
         let has_reference_order = OnceLock::new();
-        Ok(Header { contigs, samples, read_groups, ids, end, says_sorted, has_reference_order })
+        Ok(Header {
+            contigs,
+            samples,
+            read_groups,
+            ids,
+            end,
+            bits_per_base: None,
+            says_sorted,
+            has_reference_order,
+        })
     }
 
     /// Whether it says that the reads are sorted, and lists its contigs in the reference's order.

@@ -10,7 +10,9 @@
 //! The bytes depend only on the contigs' names and bases, so their hash identifies the reference
 //! however its FASTA is compressed or its lines are broken.
 
+use crate::count::with_lanes;
 use crate::names::{NameIndex, Named};
+use crate::simd::Simd;
 use crate::storage::Storage;
 use md5::{Digest, Md5};
 use serde::{Deserialize, Serialize};
@@ -162,6 +164,17 @@ impl<'a> Packer<'a> {
     }
 }
 
+/// Fills `out` with the bases that some bytes have in this plane, as `spelled` gives the [`BASES`].
+#[inline(always)]
+fn unpack(bytes: &[u8], plane: usize, spelled: [u8; 4], out: &mut [u8]) {
+    let (low, high) = (1 << (2 * plane), 2 << (2 * plane));
+    for (out, byte) in out.iter_mut().zip(bytes) {
+        let even = if byte & high == 0 { spelled[0] } else { spelled[2] };
+        let odd = if byte & high == 0 { spelled[1] } else { spelled[3] };
+        *out = if byte & low == 0 { even } else { odd };
+    }
+}
+
 fn write_checked(out: &mut dyn Write, bytes: &[u8], seed: u64) -> io::Result<()> {
     out.write_all(bytes)?;
     out.write_all(&xxh3_64_with_seed(bytes, seed).to_le_bytes())
@@ -228,6 +241,7 @@ impl Packed {
         let (mut out, beyond) = out.split_at_mut(inside as usize);
         beyond.fill(spell(b'N'));
         let (mut at, spelled) = (contig.start + position, BASES.map(&spell));
+        let simd = Simd::chosen();
         while !out.is_empty() {
             let block = self.block(last, at / BLOCK_BASES as u64)?;
             let (within, length) = (at as usize % BLOCK_BASES, out.len());
@@ -238,12 +252,8 @@ impl Packed {
                 part.iter_mut().zip(&block[within..]).for_each(|(out, it)| *out = spell(*it));
                 continue;
             }
-            let (low, high) = (1 << (within / PLANE * 2), 2 << (within / PLANE * 2));
-            for (out, byte) in part.iter_mut().zip(&block[within % PLANE..]) {
-                let even = if byte & high == 0 { spelled[0] } else { spelled[2] };
-                let odd = if byte & high == 0 { spelled[1] } else { spelled[3] };
-                *out = if byte & low == 0 { even } else { odd };
-            }
+            let bytes = &block[within % PLANE..];
+            with_lanes!(simd, |_lanes| unpack(bytes, within / PLANE, spelled, part));
         }
         Ok(())
     }

@@ -54,6 +54,12 @@ const MAX_OVERSCAN_BYTES: u64 = 4 << 20;
 /// This holds a whole batch of slices of long reads.
 const MAX_BATCH_BYTES: usize = 128 << 20;
 
+/// A smaller file has too few slices for [`bits_per_base`] to save any.
+const MIN_ESTIMATED_BYTES: u64 = 64 << 20;
+const MIN_TELLING_BASES: usize = 500_000;
+/// However well the first reads were compressed, the others may take so much.
+const MIN_BITS_PER_BASE: u64 = 2;
+
 pub fn map(
     job: &Mapper<'_>,
     file: SplitReader<'_>,
@@ -160,8 +166,25 @@ pub fn check_end(file: &mut SplitReader<'_>) -> Result<()> {
 
 pub fn read_header(job: &Mapper<'_>, file: &mut SplitReader<'_>) -> Result<Header> {
     let (text, end) = header_text(file)?;
-    let header = Header::new(Some(&job.options), file, &text, None, end)?;
-    check_group_numbers(file, &header).map(|()| header)
+    let mut header = Header::new(Some(&job.options), file, &text, None, end)?;
+    check_group_numbers(file, &header)?;
+    header.bits_per_base = bits_per_base(file, end)?;
+    Ok(header)
+}
+
+/// What a base of a large file is unlikely to exceed, going by the container at `first`.
+///
+/// The splits sample reads as if the file had only as many bases as that allows, and each sampled read costs a slice's
+/// names. Binned qualities take a fifth of what the format may.
+fn bits_per_base(file: &mut SplitReader<'_>, first: u64) -> Result<Option<u64>> {
+    if file.split.file_bytes < MIN_ESTIMATED_BYTES {
+        return Ok(None);
+    }
+    let container = Container::parse(file.read_at_least(first, USUAL_HEADER_BYTES)?);
+    let container = container.filter(|container| container.bases >= MIN_TELLING_BASES);
+    let bits =
+        container.map(|container| (3 * 8 * container.bytes() / 2).div_ceil(container.bases) as u64);
+    Ok(bits.map(|bits| bits.clamp(MIN_BITS_PER_BASE, super::Format::Cram.bits_per_base())))
 }
 
 /// The header's text, and where the first container of reads begins.
