@@ -16,6 +16,8 @@ pub const NAME_BYTES_PER_BYTE: usize =
 /// A name of one digit has two bytes, and takes eleven in the streams.
 const STREAM_BYTES_PER_BYTE: usize = 8;
 const MAX_COLUMNS: usize = 128;
+/// Writing so many bytes, and dropping some again, is faster than writing just a token's.
+const SHORT_BYTES: usize = 16;
 
 /// The streams of a column. The first holds kinds, which are the numbers of the others.
 const KINDS: u8 = 0;
@@ -39,8 +41,8 @@ const IS_COPY: u8 = 0x40;
 enum Token {
     /// These bytes of the content.
     Text { start: u32, end: u32 },
-    /// Zeros fill it to this width.
-    Number { value: u32, width: u8 },
+    /// Zeros fill it to this width. Its text begins at `start`.
+    Number { value: u32, width: u8, start: u32, length: u8 },
 }
 
 /// What has yet to be read of a column's streams.
@@ -133,47 +135,55 @@ impl<'a> Column<'a> {
     }
 
     /// Reads a token of this kind, which may refer to the one `above`, and appends its text.
+    #[inline(always)]
     fn append(&mut self, kind: u8, above: Option<Token>, out: &mut Vec<u8>) -> Option<Token> {
         let mut text = |bytes: &[u8]| {
             out.extend(bytes);
             Some(Token::Text { start: (out.len() - bytes.len()) as u32, end: out.len() as u32 })
         };
-        let token = match (kind, above) {
+        let (value, width) = match (kind, above) {
+            (SAME_TOKEN, above) => return above.inspect(|token| token.append(out)),
             (NOTHING, _) => return text(&[]),
             (LETTER, _) => return text(&[self.byte(LETTER)?]),
             (WORD, _) => {
                 let length = self.stream(WORD).iter().position(|byte| *byte == 0)?;
                 return text(&self.stream(WORD).split_off(..=length)?[..length]);
             }
-            (NUMBER, _) => Token::Number { value: word(self.stream(NUMBER))?, width: 0 },
-            (PADDED, _) => {
-                Token::Number { value: word(self.stream(PADDED))?, width: self.byte(WIDTH)? }
+            (NUMBER, _) => (word(self.stream(NUMBER))?, 0),
+            (PADDED, _) => (word(self.stream(PADDED))?, self.byte(WIDTH)?),
+            (STEP | PADDED_STEP, Some(Token::Number { value, width, .. })) => {
+                (value.checked_add(self.byte(kind)?.into())?, if kind == STEP { 0 } else { width })
             }
-            (STEP | PADDED_STEP, Some(Token::Number { value, width })) => Token::Number {
-                value: value.checked_add(self.byte(kind)?.into())?,
-                width: if kind == STEP { 0 } else { width },
-            },
-            (SAME_TOKEN, above) => above?,
             _ => return None,
         };
-        token.append(out);
-        Some(token)
+        // The formatting of the standard library would take half of all the time.
+        let (start, digits) =
+            (out.len(), value.checked_ilog10().map_or(1, |power| power as u8 + 1));
+        let length = digits.max(width);
+        out.extend_from_slice(&[b'0'; SHORT_BYTES]);
+        out.resize(start + usize::from(length), b'0');
+        let mut rest = value;
+        for digit in out[start + usize::from(length - digits)..].iter_mut().rev() {
+            (*digit, rest) = (b'0' + (rest % 10) as u8, rest / 10);
+        }
+        Some(Token::Number { value, width, start: start as u32, length })
     }
 }
 
 impl Token {
+    /// Appends its text once more.
+    #[inline(always)]
     fn append(self, out: &mut Vec<u8>) {
-        match self {
-            Token::Text { start, end } => out.extend_from_within(start as usize..end as usize),
-            // The formatting of the standard library would take half of all the time.
-            Token::Number { mut value, width } => {
-                let digits = value.checked_ilog10().map_or(1, |power| power as usize + 1);
-                let end = out.len() + digits.max(width.into());
-                out.resize(end, b'0');
-                for digit in out[end - digits..].iter_mut().rev() {
-                    (*digit, value) = (b'0' + (value % 10) as u8, value / 10);
-                }
+        let (start, length) = match self {
+            Token::Text { start, end } => (start as usize, (end - start) as usize),
+            Token::Number { start, length, .. } => (start as usize, length.into()),
+        };
+        match out[start..].first_chunk::<SHORT_BYTES>() {
+            Some(&bytes) if length <= SHORT_BYTES => {
+                out.extend_from_slice(&bytes);
+                out.truncate(out.len() - SHORT_BYTES + length);
             }
+            _ => out.extend_from_within(start..start + length),
         }
     }
 }

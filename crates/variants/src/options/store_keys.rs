@@ -8,9 +8,9 @@ use crate::ploidy::Ploidy;
 use sluice_mapreduce::ContentHash;
 use sluice_pileups::selection::{Compressed, hash};
 
-/// A store outlives the job's revision. Raise this in any release that makes other pileups or other
-/// fingerprints of the same file. Its jobs then fill a new store, but must still read the old one's
-/// versions.
+/// This is part of every store's name, and is never raised: a store under another name would be filled from the read
+/// files, which may be archived. A new encoding of pileups, or a new fingerprint, is read beside the old ones instead.
+/// See journal/real-genomes.md.
 const PILEUPS_REVISION: u32 = 1;
 /// Raise this if the same pileups are to give other sums or rows.
 const SUMS_REVISION: u32 = 1;

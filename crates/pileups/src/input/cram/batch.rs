@@ -170,7 +170,7 @@ impl<'a> BatchReader<'a> {
             for (index, block) in slice.needed_blocks().enumerate() {
                 let Some(codec) = codecs::rans(block) else { continue };
                 let (data, size) = (block.data, block.raw_bytes);
-                let marks = Wanted::Marks { min_quality };
+                let marks = Wanted::Marks { min_quality, keeps_symbols: self.slices.demand > 0 };
                 let wanted = if Some(index) == qualities { marks } else { Wanted::Bytes };
                 requests.push((Request { codec, data, size, wanted }, (number, index)));
             }

@@ -89,7 +89,7 @@ fn map_with(
         &Workspace { memory_bytes: memory_bytes - batch_bytes, ..split.workspace.clone() };
     let rest = InputSplit { range: split.range.clone(), workspace, ..*split };
     let counter = Counter::new(&job.options, reference, &header, &rest, super::Format::Cram, out);
-    let slices = SliceCounter::new(job, reference, &header, counter);
+    let slices = SliceCounter::new(job, reference, &header, counter, split.file_bytes);
     let mut reader = BatchReader::new(slices, simd, batch_bytes);
     let known = split.first.or((split.range.start <= header.end).then_some(header.end));
     let mut count = || {

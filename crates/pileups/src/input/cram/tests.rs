@@ -192,7 +192,7 @@ fn usual_line(rng: &mut StdRng, letters: &[u8], position: usize, levels: &[u8]) 
 }
 
 #[test]
-fn usual_reads_are_plain_even_if_clipped() {
+fn usual_reads_are_plain_even_if_clipped_and_a_small_file_is_decoded_once() {
     const READS: usize = 6000;
     if !sluice_testing::has_tool("command -v samtools") {
         return;
@@ -209,6 +209,7 @@ fn usual_reads_are_plain_even_if_clipped() {
                 said(reference, &cram, Some(simd), 64 << 20).unwrap() == expected,
                 "{format} {simd:?}"
             );
+            assert_eq!(SECOND_DECODINGS.get(), 0, "{format} {simd:?}");
             let plain = PLAIN_READS.take();
             assert!(plain > READS * 9 / 10, "{format} {simd:?}: {plain} were plain");
         }
@@ -226,7 +227,7 @@ fn a_few_reads_get_their_qualities_without_a_second_decoding_of_the_block() {
         let codec = codecs::rans(&block).unwrap();
         let data = sluice_htscodecs::encode_rans(codec, flags, &qualities).unwrap();
         block.data = &data;
-        let wanted = Wanted::Marks { min_quality: b'.' };
+        let wanted = Wanted::Marks { min_quality: b'.', keeps_symbols: false };
         let requests = [Request { codec, data: &data, size: qualities.len(), wanted }; 4];
         for simd in Simd::available().skip(1) {
             let content =

@@ -17,10 +17,10 @@ pub fn check_rans(blocks: &[(Codec, &[u8], usize)], min_quality: u8) -> usize {
             content
         })
     }));
-    // Three requests for each block are enough company for it.
+    // Four requests for each block are enough company for it.
     let requests = Vec::from_iter(blocks.iter().flat_map(|&(codec, data, size)| {
-        let marks = |min_quality| Wanted::Marks { min_quality };
-        [Wanted::Bytes, marks(min_quality), marks(min_quality / 2)].map(|wanted| Request {
+        let marks = |keeps_symbols| Wanted::Marks { min_quality, keeps_symbols };
+        [Wanted::Bytes, marks(false), marks(false), marks(true)].map(|wanted| Request {
             codec,
             data,
             size,
@@ -31,13 +31,13 @@ pub fn check_rans(blocks: &[(Codec, &[u8], usize)], min_quality: u8) -> usize {
         (Scratch { always_gathers: true, ..Scratch::default() }, Vec::new());
     for simd in Simd::available().filter(|simd| *simd != Simd::PORTABLE) {
         let contents = decode(simd, &requests, &mut scratch, 64 << 20);
-        taken.push(contents.iter().flatten().count() / 3);
+        taken.push(contents.iter().flatten().count() / 4);
         for (index, content) in contents.into_iter().enumerate() {
             let Some(content) = content else { continue };
-            let expected = &expected[index / 3][..];
+            let expected = &expected[index / 4][..];
             match (&content, requests[index].wanted) {
                 (Content::Bytes(bytes), Wanted::Bytes) => assert!(bytes == expected, "{simd:?}"),
-                (Content::Marks(marks), Wanted::Marks { min_quality }) => {
+                (Content::Marks(marks), Wanted::Marks { .. }) => {
                     let mut excerpts = Excerpts::open(requests[index], marks);
                     assert_eq!(excerpts.is_some(), marks.trail.is_some());
                     // They go back and forth, and some have symbols of two states.

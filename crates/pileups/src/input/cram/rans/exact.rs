@@ -12,8 +12,8 @@ use crate::simd::Simd;
 use sluice_htscodecs::Decoder;
 use std::ops::Range;
 
-/// One symbol takes as long here as the library takes for so many.
-const LIBRARY_SYMBOLS: usize = 5;
+/// Excerpts may decode one in so many of a block's symbols, which takes half as long as the library takes for all.
+const SYMBOLS_SHARE: usize = 12;
 
 pub enum Excerpts<'a> {
     /// The stream stays where the last excerpt ended, since sampled reads come in stacks.
@@ -31,7 +31,7 @@ impl<'a> Excerpts<'a> {
         let Block { stream, packing, .. } = Block::open(request, &mut Decoder::default())?;
         match marks.trail.as_ref()? {
             Trail::Checkpoints(checkpoints) => {
-                let symbols_left = request.size / LIBRARY_SYMBOLS + (1 << 15);
+                let symbols_left = request.size / SYMBOLS_SHARE + (1 << 15);
                 Some(Excerpts::Resumed { stream: stream.into(), checkpoints, symbols_left })
             }
             Trail::Symbols { ranks, runs } => {

@@ -64,19 +64,20 @@ impl Symbols<'_> {
     /// The content.
     pub fn expand(&self, cpu: impl Instructions, buffers: &mut Buffers) -> Option<Vec<u8>> {
         let count = self.size;
-        let symbols = self.undo_runs(cpu, |symbol| symbol, buffers)?;
-        let (width, mut bytes) = (self.packing.bytes_per_symbol(), buffers.take(count + 8));
+        let mut symbols = self.undo_runs(cpu, |symbol| symbol, buffers)?;
+        let width = self.packing.bytes_per_symbol();
         if width == 1 {
-            bytes[..count].copy_from_slice(&symbols[..count]);
-        } else {
-            let mut words = [[0; 8]; 256];
-            for &symbol in self.alphabet {
-                let word = words[usize::from(symbol)].iter_mut();
-                word.zip(self.packing.unpack(symbol)).for_each(|(place, byte)| *place = byte);
-            }
-            for (index, symbol) in (0..count).step_by(width).zip(&symbols) {
-                bytes[index..][..8].copy_from_slice(&words[usize::from(*symbol)]);
-            }
+            symbols.truncate(count);
+            return Some(symbols);
+        }
+        let mut bytes = buffers.take(count + 8);
+        let mut words = [[0; 8]; 256];
+        for &symbol in self.alphabet {
+            let word = words[usize::from(symbol)].iter_mut();
+            word.zip(self.packing.unpack(symbol)).for_each(|(place, byte)| *place = byte);
+        }
+        for (index, symbol) in (0..count).step_by(width).zip(&symbols) {
+            bytes[index..][..8].copy_from_slice(&words[usize::from(*symbol)]);
         }
         bytes.truncate(count);
         buffers.give(symbols);
