@@ -34,6 +34,7 @@ These ten, in this order, explain most of the design. They use today's names and
 - [Hot sites, and cuts inside a window](hot-sites.md)
 - [Mixed ports and uplinks](links.md): admitting transfers by weight, and planning by the links
 - [Convoys](convoys.md): a hand-over without the leader, and why it gained nothing at first
+- [Sweeps](sweeps.md): a slot for a receiver and hundreds of senders, and a new leader that queues as it goes
 - [Kept connections](kept-connections.md): a handshake of 108 bytes, and why a connection must rest
 - [What a small transfer costs](control-traffic.md): compressed sessions, their own threads, and no gain in time
 - [Large options as attachments](attachments.md), and how a broadcast spreads

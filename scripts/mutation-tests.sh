@@ -1,7 +1,7 @@
 #!/bin/bash
 # Checks that the tests can fail. It breaks a copy of HEAD with each patch in scripts/mutations, and
 # demands that the torture test finds a violation, or else the simulator, the model of the counting
-# rules or that of the catalog where the patch says so. It also says how many of the simulator's seeds fail.
+# rules, that of the catalog or the meter where the patch says so. It also says how many of the simulator's seeds fail.
 # SEEDS is how many of each variation are run.
 #
 #   scripts/mutation-tests.sh [NAME...]      the names of the patches; all by default
@@ -24,6 +24,9 @@ for name in "${names[@]}"; do
         env -u SEED cargo test --quiet --release --workspace --test model >"$name/model" 2>&1 || true
     elif is_for "catalog's model"; then
         env -u FIRST_SEED SEEDS="${SEEDS:-2000}" cargo test --quiet --release --workspace --test catalog_model random_histories >"$name/model" 2>&1 || true
+    elif is_for meter; then
+        cargo build --quiet --release --workspace --bin sluice --bin sluice-lab
+        target/release/sluice-lab bench exchange --workers 20 --slots 2 --size 3MB --policy sweeps --untimed >"$name/meter" 2>&1 || true
     else
         # With --workspace and a test, all three commands ask for the same features, and share one build.
         cargo build --quiet --release --workspace --bin sluice --bin sluice-lab --test randomized
@@ -46,6 +49,9 @@ for name in "${names[@]}"; do
         continue
     elif is_for "catalog's model"; then
         grep -E '^broken promises: \{.+\}' "$name/model" || missed=1
+        continue
+    elif is_for meter; then
+        grep 'the meter saw' "$name/meter" || missed=1
         continue
     fi
     echo "simulator: $(grep -o -m1 '[0-9]* seeds failed' "$name/simulator" || grep -m1 'test result' "$name/simulator")"

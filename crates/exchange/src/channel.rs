@@ -11,10 +11,13 @@
 //! caller ◄─ ephemeral key, tag ────────────────────────── callee    48 bytes
 //!        ◄═ length, ciphertext, tag ════════════════════►           18 bytes for each record
 //! ```
+//!
+//! In a sweep the caller has another greeting, and its [`Ask`] follows the 60 bytes. The callee works the ticket out
+//! from that, so the ask is not encrypted. It has only numbers: the ids and sizes of segments, a time and a rate.
 
 use crate::fence::fenced;
 use crate::records::{Cipher, OVERHEAD_BYTES, RECORD_BYTES, TAG_BYTES, rejected};
-use sluice_protocol::{Ticket, Time, TransferId};
+use sluice_protocol::{Ask, Ticket, Time, TransferId};
 use sluice_wire::now;
 use snow::{Builder, HandshakeState};
 use socket2::SockRef;
@@ -33,6 +36,7 @@ const PROTOCOL: &str = "Noise_NNpsk0_25519_AESGCM_SHA256";
 /// The last byte is the version of what crosses the data port. It is not negotiated, and it changes
 /// apart from the version of messages: see `docs/internals/versions.md`.
 const GREETING: [u8; 4] = *b"SLD\x04";
+const ASKING_GREETING: [u8; 4] = *b"SLA\x04";
 const PROLOGUE_BYTES: usize = GREETING.len() + size_of::<TransferId>();
 const HANDSHAKE_BYTES: usize = 32 + TAG_BYTES;
 
@@ -71,16 +75,31 @@ pub struct Channel {
 impl Channel {
     /// Makes the caller's side of the handshake.
     pub async fn open(
-        mut tcp: TcpStream,
+        tcp: TcpStream,
         transfer: TransferId,
         ticket: &Ticket,
     ) -> io::Result<Channel> {
-        SockRef::from(&tcp).set_linger(Some(Duration::ZERO))?;
         let prologue = [&GREETING[..], &transfer.0.to_le_bytes()].concat();
-        let mut handshake = builder(&prologue, ticket)?.build_initiator().map_err(rejected)?;
+        Channel::knock(tcp, &prologue, &[], ticket).await
+    }
+
+    /// The same for the receiver of a sweep. The sender answers when it is ready.
+    pub async fn open_asking(tcp: TcpStream, ask: &Ask, ticket: &Ticket) -> io::Result<Channel> {
+        let prologue = [&ASKING_GREETING[..], &ask.transfer.0.to_le_bytes()].concat();
+        Channel::knock(tcp, &prologue, &ask.to_bytes(), ticket).await
+    }
+
+    async fn knock(
+        mut tcp: TcpStream,
+        prologue: &[u8],
+        ask: &[u8],
+        ticket: &Ticket,
+    ) -> io::Result<Channel> {
+        SockRef::from(&tcp).set_linger(Some(Duration::ZERO))?;
+        let mut handshake = builder(prologue, ticket)?.build_initiator().map_err(rejected)?;
         let mut message = [0; HANDSHAKE_BYTES];
         handshake.write_message(&[], &mut message).map_err(rejected)?;
-        tcp.write_all(&[&prologue[..], &message].concat()).await?;
+        tcp.write_all(&[prologue, &message, ask].concat()).await?;
         tcp.read_exact(&mut message).await?;
         handshake.read_message(&message, &mut []).map_err(rejected)?;
         Channel::new(tcp, handshake, Vec::new())
@@ -236,6 +255,8 @@ impl Channel {
 pub struct Knock {
     /// The transfer whose ticket the caller claims to hold.
     pub transfer: TransferId,
+    /// What it asks for, if it is the receiver of a sweep.
+    pub ask: Option<Ask>,
     tcp: TcpStream,
     message: [u8; PROLOGUE_BYTES + HANDSHAKE_BYTES],
 }
@@ -246,9 +267,20 @@ impl Knock {
         SockRef::from(&tcp).set_linger(Some(Duration::ZERO))?;
         let mut message = [0; PROLOGUE_BYTES + HANDSHAKE_BYTES];
         tcp.read_exact(&mut message).await?;
-        let id = message.strip_prefix(&GREETING).and_then(<[u8]>::first_chunk);
+        let is_asking = message.starts_with(&ASKING_GREETING);
+        let greeting = if is_asking { ASKING_GREETING } else { GREETING };
+        let id = message.strip_prefix(&greeting).and_then(<[u8]>::first_chunk);
         let id = id.ok_or_else(|| io::Error::other("not a call of this version"))?;
-        Ok(Knock { transfer: TransferId(u64::from_le_bytes(*id)), tcp, message })
+        let transfer = TransferId(u64::from_le_bytes(*id));
+        let mut ask = None;
+        if is_asking {
+            let mut head = [0; Ask::HEAD_BYTES];
+            tcp.read_exact(&mut head).await?;
+            let mut rest = vec![0; Ask::bytes_after(&head).ok_or(ErrorKind::InvalidData)?];
+            tcp.read_exact(&mut rest).await?;
+            ask = Some(Ask::from_bytes(transfer, &head, &rest));
+        }
+        Ok(Knock { transfer, ask, tcp, message })
     }
 
     /// Checks that the caller holds `ticket`, which costs no public-key operation if it does not.

@@ -2,7 +2,8 @@
 //!
 //! The caller names the transfer: in the handshake of a new connection, or in one short record on a
 //! kept one. The callee either hands the connection to that transfer or resets it. A transfer takes
-//! one call. Calls that have proved nothing are bounded in number and in time.
+//! one call. In a sweep, the receiver calls and the leader's signature stands for the preparing.
+//! Calls that have proved nothing are bounded in number and in time.
 
 use crate::channel::{Channel, Knock, no_deadline};
 use crate::exchange::Table;
@@ -39,8 +40,14 @@ pub(crate) async fn listen(listener: TcpListener, security: Security, table: Arc
     .await;
 }
 
-async fn answer_new(tcp: TcpStream, table: &Table) -> io::Result<()> {
-    let knock = Knock::read(tcp).await?;
+async fn answer_new(tcp: TcpStream, table: &Arc<Table>) -> io::Result<()> {
+    let mut knock = Knock::read(tcp).await?;
+    if let Some(ask) = knock.ask.take() {
+        let key = table.sweep_key().await;
+        let channel = knock.accept(&ask.sign(&key))?;
+        table.take_turn(key, channel, ask);
+        return Ok(());
+    }
     let transfer = knock.transfer;
     let (ticket, _) = table.expected(transfer).await?;
     table.hand_over(transfer, knock.accept(&ticket)?)

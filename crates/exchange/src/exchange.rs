@@ -9,15 +9,20 @@ use crate::connect;
 use crate::hand_off::HandOff;
 use crate::interrupted::{Interrupted, OpenRecord, Record};
 use crate::lanes::lane_for;
-use crate::lease::{Grantor, lease};
+use crate::lease::{Grantor, lease, lease_until};
 use crate::packing::packed_bytes;
-use crate::pool::{ConnectionPool, MAX_INCOMING, within_file_limit};
+use crate::pool::{
+    ConnectionPool, MAX_INCOMING, MAX_OUTGOING, limit_for_sweeps, within_file_limit,
+};
 use crate::reports::Reports;
-use crate::socket::open_window;
+use crate::sending_port::SendingPort;
+use crate::socket::{DataSocket, open_window};
 use crate::stream::SharedStream;
 use crate::transfer::{ConnectMode, Transfer};
+use crate::{sweep, turn};
 use sluice_protocol::{
-    End, Item, PeerId, Prepare, SocketLimits, Ticket, TransferEvent, TransferId, TransferOrder,
+    Ask, End, Item, PeerId, Prepare, SocketLimits, Sweep, Ticket, TransferEvent, TransferId,
+    TransferOrder,
 };
 use sluice_wire::{Security, Uplink};
 use socket2::{SockRef, Socket};
@@ -71,9 +76,11 @@ impl Exchange {
         if let Some(port) = &self.port {
             open_window(port, &socket_limits);
         }
-        let pool = Arc::<ConnectionPool>::default();
-        let expiring = pool.clone();
-        let expiry = self.runtime.spawn(async move { expiring.expire().await });
+        let pools = [ConnectionPool::of_a_sender(), ConnectionPool::of_a_receiver()].map(Arc::new);
+        let _expiries = pools.clone().map(|pool| {
+            Task(self.runtime.spawn(async move { pool.expire().await }).abort_handle())
+        });
+        let [pool, sweeps_pool] = pools;
         self.detach();
         let reports = Reports::new(uplink);
         self.interrupted.report(&reports);
@@ -85,8 +92,15 @@ impl Exchange {
             transfers: HashMap::new(),
             suspended: HashMap::new(),
             pool,
-            _expiry: Task(expiry.abort_handle()),
+            sweeps_pool,
+            _expiries,
             kept: JoinSet::new(),
+            sweeps: Vec::new(),
+            sweep_key: None,
+            turns: JoinSet::new(),
+            store: self.store.clone(),
+            interrupted: self.interrupted.clone(),
+            runtime: self.runtime.clone(),
         });
     }
 
@@ -111,6 +125,11 @@ impl Exchange {
                     attachment.suspended.insert(transfer, Suspended { stream, _expiry: None });
                 }
             }
+            TransferOrder::Sweep(sweep) => self.sweep(attachment, sweep),
+            TransferOrder::SweepKey(key) => {
+                attachment.sweep_key = Some(key);
+                self.table.prepared.notify_waiters();
+            }
             TransferOrder::Forget(transfer) => self.interrupted.forget(transfer),
             TransferOrder::ResumeAt((transfer, offset)) => {
                 let entry = attachment.transfers.get(&transfer);
@@ -127,6 +146,23 @@ impl Exchange {
     /// How many transfers are prepared or under way.
     pub fn transfers(&self) -> usize {
         self.table.lock().as_ref().map_or(0, |attachment| attachment.transfers.len())
+    }
+
+    fn sweep(&self, attachment: &mut Attachment, sweep: Sweep) {
+        let receiver = sweep::Receiver {
+            security: self.security.clone(),
+            store: self.store.clone(),
+            pool: attachment.sweeps_pool.clone(),
+            reports: attachment.reports.clone(),
+            interrupted: self.interrupted.clone(),
+            socket_limits: attachment.socket_limits,
+        };
+        let segments = sweep.turns.iter().flat_map(|turn| &turn.ask.segments);
+        let bytes = segments.map(|segment| u64::from(segment.bytes)).sum();
+        let lane = lane_for(End::Receiver, bytes, &attachment.socket_limits);
+        let (grantor, grant) = lease_until(sweep.until);
+        let task = lane.as_ref().unwrap_or(&self.runtime).spawn(receiver.run(sweep, grant));
+        attachment.hold_lease(Task(task.abort_handle()), grantor);
     }
 
     fn prepare(&self, attachment: &mut Attachment, mut prepare: Prepare) {
@@ -211,6 +247,7 @@ pub(crate) struct Table {
     attachment: Mutex<Option<Attachment>>,
     /// Wakes the calls that came before their transfer was prepared.
     prepared: Notify,
+    pub port: SendingPort,
 }
 
 struct Attachment {
@@ -222,12 +259,28 @@ struct Attachment {
     suspended: HashMap<TransferId, Suspended>,
     /// The idle connections that this node opened.
     pool: Arc<ConnectionPool>,
-    _expiry: Task,
+    /// The same, of those on which it receives in sweeps.
+    sweeps_pool: Arc<ConnectionPool>,
+    _expiries: [Task; 2],
     /// A task for each idle connection that another node opened.
     kept: JoinSet<io::Result<()>>,
+    /// The sweeps in which this node receives, and its turns in those of others, with their leases.
+    sweeps: Vec<(Task, Grantor)>,
+    sweep_key: Option<Ticket>,
+    /// A task for each idle connection on which it has had a turn.
+    turns: JoinSet<io::Result<()>>,
+    store: Arc<dyn ItemStore>,
+    interrupted: Interrupted,
+    runtime: Handle,
 }
 
 impl Attachment {
+    /// Has an end of a sweep, and its lease, last no longer than the session.
+    fn hold_lease(&mut self, task: Task, grantor: Grantor) {
+        self.sweeps.retain(|(task, _)| !task.0.is_finished());
+        self.sweeps.push((task, grantor));
+    }
+
     /// Ends a transfer, and returns what another could go on with.
     fn take_stream(&mut self, transfer: TransferId) -> Option<SharedStream> {
         let running = self.transfers.remove(&transfer).map(|entry| entry.stream);
@@ -289,6 +342,57 @@ impl Table {
         if kept.len() < within_file_limit(MAX_INCOMING) {
             let table = self.clone();
             kept.spawn(async move { connect::answer_kept(channel, peer, &table).await });
+        }
+    }
+
+    /// Waits until the leader has told this node the key to its turns.
+    pub async fn sweep_key(&self) -> Ticket {
+        loop {
+            let told = self.prepared.notified();
+            if let Some(key) = self.lock().as_ref().and_then(|attachment| attachment.sweep_key) {
+                return key;
+            }
+            told.await;
+        }
+    }
+
+    /// Sends what was asked under this key, unless the key's session has ended.
+    pub fn take_turn(self: &Arc<Self>, key: Ticket, channel: Channel, ask: Ask) {
+        let attachment = &mut *self.lock();
+        let Some(attachment) = attachment.as_mut().filter(|it| it.sweep_key == Some(key)) else {
+            return;
+        };
+        let sender = turn::Sender {
+            table: self.clone(),
+            store: attachment.store.clone(),
+            interrupted: attachment.interrupted.clone(),
+            socket_limits: attachment.socket_limits,
+        };
+        let lane = lane_for(End::Sender, packed_bytes(&ask.items()), &attachment.socket_limits);
+        let (grantor, grant) = lease_until(ask.until);
+        let task = lane.as_ref().unwrap_or(&attachment.runtime).spawn(async move {
+            match sender.send(channel, &ask, grant).await {
+                Ok(Some(socket)) => sender.table.keep_for_turns(key, socket),
+                Ok(None) => {}
+                Err(error) => {
+                    tracing::debug!(transfer = ask.transfer.0, ?error, "a turn ended early")
+                }
+            }
+        });
+        attachment.hold_lease(Task(task.abort_handle()), grantor);
+    }
+
+    /// Keeps a connection for its caller's next ask, if there is room.
+    fn keep_for_turns(self: &Arc<Self>, key: Ticket, mut socket: DataSocket) {
+        let Some(Attachment { turns, .. }) = &mut *self.lock() else { return };
+        while turns.try_join_next().is_some() {}
+        if turns.len() < limit_for_sweeps(MAX_OUTGOING) {
+            let table = self.clone();
+            turns.spawn(async move {
+                let ask = turn::await_ask(&mut socket, &key).await?;
+                table.take_turn(key, socket.into_channel(), ask);
+                Ok(())
+            });
         }
     }
 

@@ -1,5 +1,5 @@
-//! Leases. A [`Grant`] value exists only after the leader has granted the transfer, and there is no
-//! other way to make one. A lease can be extended while it runs; once it has run out it stays so.
+//! Leases. A [`Grant`] value exists only after the leader has granted the transfer, or has
+//! signed its turn in a sweep. A lease can be extended while it runs; once it has run out it stays so.
 //!
 //! It also ends the moment that its [`Grantor`] is dropped. So an aborted transfer begins no further
 //! read or write, even if its task is running on another thread just then.
@@ -15,6 +15,12 @@ use tokio::time::sleep_until;
 pub(crate) fn lease() -> (Grantor, PendingGrant) {
     let (grantor, lease) = watch::channel(None);
     (Grantor(grantor), PendingGrant(lease))
+}
+
+/// A lease that is granted already, and is not renewed.
+pub(crate) fn lease_until(end: Time) -> (Grantor, Grant) {
+    let (grantor, lease) = watch::channel(Some(end));
+    (Grantor(grantor), Grant(lease))
 }
 
 pub(crate) struct Grantor(watch::Sender<Option<Time>>);

@@ -18,6 +18,8 @@
 //! | `channel`, `records` | the handshake and the encryption |
 //! | `pool` | the connections that are kept between transfers |
 //! | `transfer` | what a sender and a receiver do, step by step |
+//! | `sweep`, `turn` | the same in a sweep, where the receiver calls its senders |
+//! | `sending_port` | how a turn gets its sender's port to itself |
 //! | `lease` | where a `Grant` value comes from, and when it ends |
 //! | `hand_off` | how a node passes a slot along a transfer chain |
 //! | `reports` | what the leader is told, and when |
@@ -44,9 +46,12 @@ mod pool;
 mod port_queue;
 mod records;
 mod reports;
+mod sending_port;
 mod socket;
 mod stream;
+mod sweep;
 mod transfer;
+mod turn;
 
 pub use exchange::Exchange;
 pub use item_store::{Incoming, ItemStore, Outgoing};

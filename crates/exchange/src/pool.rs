@@ -22,12 +22,14 @@ pub(crate) const IDLE_TIMEOUT: Duration = Duration::from_secs(120);
 /// The most idle connections that a node keeps as their caller, and as their callee. A reducer is
 /// called by every mapper. When the limit is reached it is the newest that is closed: an all-to-all
 /// goes round its peers in turn, and would always need the oldest next.
-const MAX_OUTGOING: usize = 256;
+pub(crate) const MAX_OUTGOING: usize = 256;
 pub(crate) const MAX_INCOMING: usize = 1024;
 
 /// The idle connections that this node opened.
-#[derive(Default)]
-pub(crate) struct ConnectionPool(Mutex<Connections>);
+pub(crate) struct ConnectionPool {
+    connections: Mutex<Connections>,
+    limit: usize,
+}
 
 #[derive(Default)]
 struct Connections {
@@ -42,10 +44,20 @@ struct Idle {
 }
 
 impl ConnectionPool {
+    /// For the connections on which this node sends.
+    pub fn of_a_sender() -> ConnectionPool {
+        ConnectionPool { connections: Mutex::default(), limit: within_file_limit(MAX_OUTGOING) }
+    }
+
+    /// For those on which it receives in sweeps.
+    pub fn of_a_receiver() -> ConnectionPool {
+        ConnectionPool { connections: Mutex::default(), limit: limit_for_sweeps(MAX_INCOMING) }
+    }
+
     /// Keeps a connection whose last byte the other end has confirmed, if there is room.
     pub fn put(&self, peer: PeerId, socket: DataSocket) {
         let mut connections = self.lock();
-        if connections.count < within_file_limit(MAX_OUTGOING) {
+        if connections.count < self.limit {
             connections.count += 1;
             let idle = Idle { socket, since: Instant::now() };
             connections.by_peer.entry(peer).or_default().push(idle);
@@ -76,8 +88,13 @@ impl ConnectionPool {
     }
 
     fn lock(&self) -> MutexGuard<'_, Connections> {
-        self.0.lock().expect("nothing panics under this lock")
+        self.connections.lock().expect("nothing panics under this lock")
     }
+}
+
+/// Lowers a limit on idle connections to an eighth of the files that the process may open.
+pub(crate) fn limit_for_sweeps(connections: usize) -> usize {
+    within_file_limit(2 * connections) / 2
 }
 
 /// Lowers a limit on idle connections to a quarter of the files that the process may open.

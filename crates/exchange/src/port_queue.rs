@@ -6,6 +6,7 @@
 //! so that the leader is warned even if the sender is then killed.
 
 use crate::exchange::Table;
+use crate::sending_port::PortInUse;
 use crate::socket::DataSocket;
 use sluice_protocol::{SocketLimits, TransferEvent, TransferId};
 use socket2::{SockRef, Socket};
@@ -21,6 +22,7 @@ const FIRST_LOOK: Duration = Duration::from_millis(50);
 /// The socket of a sender that has its grant.
 pub(crate) struct Watched {
     socket: Option<DataSocket>,
+    port: Option<PortInUse>,
     watch: Watch,
 }
 
@@ -36,18 +38,19 @@ struct Watch {
 impl Watched {
     pub fn new(
         socket: DataSocket,
+        port: PortInUse,
         transfer: TransferId,
         table: Arc<Table>,
         socket_limits: SocketLimits,
     ) -> Watched {
         let watch = Watch { transfer, table, socket_limits, has_warned: false };
-        Watched { socket: Some(socket), watch }
+        Watched { socket: Some(socket), port: Some(port), watch }
     }
 
     /// Runs `work` on the socket. Meanwhile the leader is warned whenever the port, at its recent
     /// rate, would need longer for its queue than the margin allows.
     pub async fn with<T>(&mut self, work: impl AsyncFnOnce(&mut DataSocket) -> T) -> T {
-        let Watched { socket, watch } = self;
+        let Watched { socket, watch, .. } = self;
         let socket = socket.as_mut().expect("it is taken only at the end");
         let fd = socket.tcp().as_raw_fd();
         let watching = async {
@@ -84,7 +87,7 @@ impl Drop for Watched {
         if let Ok(runtime) = Handle::try_current()
             && reset(&socket)
         {
-            runtime.spawn(self.watch.clone().until_empty(socket));
+            runtime.spawn(self.watch.clone().until_empty(socket, self.port.take()));
         }
     }
 }
@@ -100,9 +103,12 @@ impl Watch {
         }
     }
 
-    async fn until_empty(mut self, socket: Socket) {
+    async fn until_empty(mut self, socket: Socket, mut port: Option<PortInUse>) {
+        let reset = tokio::time::Instant::now();
         sleep(FIRST_LOOK).await;
         loop {
+            // The leader too keeps a port only for the margin, however long it holds the slot.
+            port.take_if(|_| reset.elapsed() >= self.socket_limits.user_timeout);
             self.report(queued_bytes(socket.as_raw_fd()));
             if !self.has_warned {
                 return self.table.tell_any_leader(self.transfer, TransferEvent::Stopped);

@@ -14,7 +14,7 @@
 
 use crate::channel::{Channel, IO_BYTES, no_deadline};
 use crate::lease::Grant;
-use sluice_protocol::{SocketLimits, TransferId};
+use sluice_protocol::{Ask, SocketLimits, Ticket, TransferId};
 use socket2::{SockRef, Socket};
 use std::io;
 use std::os::fd::AsRawFd;
@@ -41,9 +41,11 @@ const PACKET_BYTES: u64 = 1400;
 /// Ethernet, IP and TCP add this to each packet.
 const HEADER_BYTES: f64 = 66.0;
 
-/// The receiver's only words: once before a chained transfer, and once after any transfer.
+/// The receiver's only words: once before a chained transfer or a turn, and once after any transfer.
 const CLEAR_TO_SEND: &[u8] = b"!";
 const RECEIPT: &[u8] = b"ok";
+/// What a sender says in a sweep, when its port is free.
+const READY: &[u8] = b"?";
 
 pub(crate) struct DataSocket(Channel);
 
@@ -97,6 +99,33 @@ impl DataSocket {
     pub async fn call(&mut self, transfer: TransferId) -> io::Result<()> {
         SockRef::from(self.0.tcp()).set_tcp_quickack(false)?;
         self.0.write(&transfer.0.to_le_bytes(), no_deadline).await
+    }
+
+    /// Asks for a turn on a kept connection.
+    pub async fn ask(&mut self, ask: &Ask, ticket: &Ticket) -> io::Result<()> {
+        let bytes = [&ask.transfer.0.to_le_bytes()[..], &ticket.0, &ask.to_bytes()].concat();
+        self.0.write(&bytes, no_deadline).await
+    }
+
+    /// Reads what [`ask`](Self::ask) has written.
+    pub async fn read_ask(&mut self) -> io::Result<(Ask, Ticket)> {
+        let (mut id, mut ticket, mut head) = ([0; 8], Ticket([0; 32]), [0; Ask::HEAD_BYTES]);
+        for part in [&mut id[..], &mut ticket.0, &mut head] {
+            self.0.read_exact(part, no_deadline).await?;
+        }
+        let mut rest = vec![0; Ask::bytes_after(&head).ok_or(io::ErrorKind::InvalidData)?];
+        self.0.read_exact(&mut rest, no_deadline).await?;
+        Ok((Ask::from_bytes(TransferId(u64::from_le_bytes(id)), &head, &rest), ticket))
+    }
+
+    /// On a new connection, this goes in one packet with the answer to the handshake.
+    pub async fn say_ready(&mut self) -> io::Result<()> {
+        self.0.write(READY, no_deadline).await
+    }
+
+    pub async fn await_ready(&mut self) -> io::Result<()> {
+        SockRef::from(self.0.tcp()).set_tcp_quickack(false)?;
+        self.0.read_exact(&mut [0; READY.len()], no_deadline).await
     }
 
     /// Lets the caller of a new connection finish its handshake.

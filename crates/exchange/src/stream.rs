@@ -129,6 +129,13 @@ impl Inflow {
         Inflow { disk, chunk: Vec::new(), filled: 0, received_bytes: 0 }
     }
 
+    /// Gives the disk the last chunk, and waits until it has kept every item.
+    pub async fn finish(mut self) -> Result<(), TransferError> {
+        self.disk.submit(self.chunk)?;
+        while self.disk.collect().await?.is_some() {}
+        Ok(())
+    }
+
     /// Where the next bytes go.
     pub fn room(&mut self) -> &mut [u8] {
         &mut self.chunk[self.filled..]

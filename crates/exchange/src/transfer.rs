@@ -124,16 +124,19 @@ impl Transfer {
             if outflow.recent.new_bytes() == 0 {
                 self.report_local_error_first(self.read_on(outflow, &mut samples)).await?;
             }
-            tokio::select! {
+            let (socket, grant) = tokio::select! {
                 biased;
                 turn = self.await_turn_to_send(mode, &lease) => turn,
                 Err(error) = self.report_local_error_first(self.read_ahead(outflow)) => Err(error),
-            }
+            }?;
+            let port = async { Ok(self.table.port.for_a_grant().await) };
+            let port = grant.run_until_expiry(port).await?;
+            Ok((socket, grant, port))
         };
         let mut unsent = NothingSent(Some(self));
         let turn = self.unless_skipped(preparing).await;
         unsent.0.take();
-        let Some((socket, grant)) = turn? else {
+        let Some((socket, grant, port)) = turn? else {
             stream.outflow = None;
             return Ok(());
         };
@@ -145,7 +148,8 @@ impl Transfer {
             return Ok(());
         };
         socket.set_pace(self.pace)?;
-        let mut socket = Watched::new(socket, self.id, self.table.clone(), self.socket_limits);
+        let mut socket =
+            Watched::new(socket, port, self.id, self.table.clone(), self.socket_limits);
         let sending = socket.with(async |socket| {
             let (mut offset, lag_bytes) = (first, max_lag_bytes(&self.socket_limits));
             while offset < outflow.recent.end() || self.read_on(outflow, &mut samples).await? {
@@ -300,9 +304,7 @@ impl Transfer {
         };
         grant.run_until_expiry(self.report_local_error_first(receiving)).await?;
         self.is_unfinished.store(false, SeqCst);
-        let Some(Inflow { mut disk, chunk: last, .. }) = stream.inflow.take() else {
-            return Ok(());
-        };
+        let Some(inflow) = stream.inflow.take() else { return Ok(()) };
         let has_successor = self.hand_off.pass(self.id);
         if !has_successor {
             self.tell(TransferEvent::Drained);
@@ -314,11 +316,7 @@ impl Transfer {
             (Ok(()), Some(peer)) => self.table.keep(peer, socket.idle().into_channel()),
             _ => drop(socket),
         }
-        let mut keeping = pin!(async {
-            disk.submit(last)?;
-            while disk.collect().await?.is_some() {}
-            Ok::<_, TransferError>(())
-        });
+        let mut keeping = pin!(inflow.finish());
         let mut kept = None;
         if has_successor {
             // No slot waits for this report, so it may as well go with the next.

@@ -10,7 +10,7 @@ use serde::Serialize;
 use sluice_coordinator::Policies;
 use sluice_protocol::SocketLimits;
 use sluice_sim::rivals::{STRATEGIES, strategy_of};
-use sluice_slots::{Admission, LeaseTerms, Limits, Slotted, TransferCounts};
+use sluice_slots::{Admission, LeaseTerms, Limits, Slotted, Sweeping, TransferCounts};
 use std::process::ExitCode;
 use std::time::Duration;
 
@@ -21,6 +21,8 @@ pub enum Policy {
     /// The shipped scheduler: a freed slot is refilled at once.
     #[value(alias = "slots")]
     Planned,
+    /// The same, but short segments go in sweeps however few they are.
+    Sweeps,
     /// As many transfers as slots, and no more until all of those have ended.
     Rounds,
     /// Each receiver fetches from five senders at a time, as Hadoop's reducers do.
@@ -40,7 +42,7 @@ impl Policy {
     }
 
     pub(crate) fn keeps_to_slots(self) -> bool {
-        matches!(self, Policy::Planned | Policy::Rounds)
+        matches!(self, Policy::Planned | Policy::Sweeps | Policy::Rounds)
     }
 }
 
@@ -64,6 +66,7 @@ impl Scheduler {
         tracing_subscriber::fmt().with_env_filter("info,openraft=off").with_ansi(false).init();
         let admission: fn() -> Box<dyn Admission> = match self.policy {
             Policy::Planned => || Box::new(Slotted),
+            Policy::Sweeps => || Box::new(sluice_sim::rivals::EagerSweeps),
             Policy::Rounds => || Box::new(Rounds),
             Policy::Pull | Policy::Dynamic => || Box::new(Unslotted { into_port: 5 }),
             Policy::Flood => || Box::new(Unslotted { into_port: u32::MAX }),
@@ -78,7 +81,13 @@ struct Rounds;
 impl Admission for Rounds {
     /// The next round connects while this one runs, so that only its rigidity counts against it.
     fn limits(&self, slots: u32) -> Limits {
-        Limits { total: 2 * slots as usize, out_of_port: 1, into_port: 1, chained: 0 }
+        Limits {
+            total: 2 * slots as usize,
+            out_of_port: 1,
+            into_port: 1,
+            chained: 0,
+            sweeping: Sweeping::Never,
+        }
     }
 
     fn ceiling(&self, slots: u32, counts: TransferCounts) -> usize {
@@ -94,7 +103,13 @@ struct Unslotted {
 
 impl Admission for Unslotted {
     fn limits(&self, _slots: u32) -> Limits {
-        Limits { total: usize::MAX, out_of_port: u32::MAX, into_port: self.into_port, chained: 0 }
+        Limits {
+            total: usize::MAX,
+            out_of_port: u32::MAX,
+            into_port: self.into_port,
+            chained: 0,
+            sweeping: Sweeping::Never,
+        }
     }
 
     fn ceiling(&self, _slots: u32, _counts: TransferCounts) -> usize {

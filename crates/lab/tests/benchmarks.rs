@@ -231,6 +231,15 @@ fn a_new_leader_fills_the_slots_again() {
 }
 
 #[test]
+fn a_wide_shuffle_resumes_in_sweeps_under_a_new_leader() {
+    let flags = "--workers 40 --slots 2 --port-rate 2Mbit --policy sweeps";
+    let figures = bench("wide-failover", flags);
+    for name in ["resumed_s", "longest_step_s", "swept_transfers"] {
+        assert!(number(&figures, name) > 0.0, "{figures}");
+    }
+}
+
+#[test]
 fn small_jobs_run_beside_the_nightly_one() {
     let figures = bench("night", &format!("{SMALL_NIGHTLY} --small-jobs 3"));
     for name in ["small_p95_s", "small_alone_s", "wall_s", "alone_wall_s"] {

@@ -474,6 +474,9 @@ pub struct ClusterStatus {
     pub schedulers: Vec<SchedulerStatus>,
     /// Why they are slow to commit, if they are.
     pub slow_commit: Option<String>,
+    /// The longest that the leader has taken over one event in this term. The server fills this in too.
+    #[serde(default)]
+    pub longest_step_s: f64,
 }
 
 /// How the slots' time was spent in this term, by the leader's clock.

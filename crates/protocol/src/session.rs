@@ -357,6 +357,10 @@ impl FromLeader {
                 let common = |a, b| if a == b { a } else { Subject::Private };
                 items.iter().map(job_of).reduce(common).unwrap_or(Subject::Nobody)
             }
+            FromLeader::Transfer(TransferOrder::Sweep(ref sweep)) => {
+                sweep.turns.first().map_or(Subject::Nobody, |turn| Subject::Job(turn.ask.job))
+            }
+            FromLeader::Transfer(TransferOrder::SweepKey(_)) => Subject::Private,
             FromLeader::Heartbeat
             | FromLeader::Transfer(_)
             | FromLeader::Loan(..)

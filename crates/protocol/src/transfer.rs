@@ -22,7 +22,7 @@
 //! behind nothing, which saves it the round trip of `Ready` and `Grant`.
 //!
 //! A grant is not a token that could be forged or replayed: each end hears it from the leader
-//! itself.
+//! itself. When a job's segments are too many for that, they go in [sweeps](crate::Sweep).
 
 use crate::{
     BlobId, ContentHash, ContentId, Failure, JobId, MapOutputId, Partition, PeerId, PlainFile,
@@ -249,6 +249,10 @@ pub enum TransferOrder {
     /// No slot is held for this upload any longer, so its receiver need not tell the next leader
     /// that it was [`Interrupted`](TransferEvent::Interrupted).
     Forget(TransferId),
+    /// Use a slot for these senders in turn.
+    Sweep(crate::Sweep),
+    /// The key under which the leader signs what this worker is [asked](crate::Ask) for, until its session ends.
+    SweepKey(Ticket),
 }
 
 /// A receiver can hold this many blobs open until the last byte has come, and sync them only then.
@@ -292,4 +296,6 @@ pub enum TransferEvent {
     Interrupted(Ticket),
     /// The sender has reset its connection, and its port has nothing of the transfer left.
     Stopped,
+    /// A [sweep](crate::Sweep) is over, and its turns have ended so.
+    Swept(Vec<crate::TurnEnd>),
 }

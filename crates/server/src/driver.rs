@@ -60,6 +60,7 @@ pub struct Driver {
     last_tick: Time,
     /// When commands were last carried out.
     last_commands: Time,
+    longest_step: Duration,
     next_explanation: Time,
     /// The schedulers' addresses as the workers have been told them, and when they were looked up.
     addresses: (Vec<String>, Time),
@@ -97,6 +98,7 @@ impl Driver {
             decoding: FxHashMap::default(),
             last_tick: now(),
             last_commands: now(),
+            longest_step: Duration::ZERO,
             next_explanation,
             pacing,
         }
@@ -176,7 +178,7 @@ impl Driver {
         for (id, heard) in &mut self.decoding {
             if now() - *heard >= HEARTBEAT_INTERVAL {
                 *heard = now();
-                step(&mut self.leader, Event::Receiving(*id));
+                step(&mut self.leader, &mut self.longest_step, Event::Receiving(*id));
             }
         }
         let (last, now) = (self.last_tick, now());
@@ -186,7 +188,7 @@ impl Driver {
         } else if self.pacing.has_held_up_a_thread() {
             self.leader.excuse_silence(now, now - last);
         }
-        step(&mut self.leader, Event::Tick);
+        step(&mut self.leader, &mut self.longest_step, Event::Tick);
     }
 
     fn tell_of_moved_schedulers(&mut self) {
@@ -258,13 +260,13 @@ impl Driver {
 
     fn handle(&mut self, event: Event) {
         let Event::Received(id, ref message) = event else {
-            return step(&mut self.leader, event);
+            return step(&mut self.leader, &mut self.longest_step, event);
         };
         let Some(user) = self.sessions.get(&id).and_then(|it| it.analyst.as_ref()) else {
-            return step(&mut self.leader, event);
+            return step(&mut self.leader, &mut self.longest_step, event);
         };
         let (is_request, began) = (message.is_request(), thread_time());
-        step(&mut self.leader, event);
+        step(&mut self.leader, &mut self.longest_step, event);
         match thread_time() - began {
             took if is_request => self.leader.charge_measured(user, took),
             took => _ = self.pacing.charge(now(), user, took),
@@ -309,6 +311,7 @@ impl Driver {
         if let FromLeader::Reply(_, Ok(Reply::Cluster(cluster))) = &mut message {
             cluster.schedulers = self.scheduler.status().members;
             cluster.slow_commit = self.proposer.slow_commit();
+            cluster.longest_step_s = self.longest_step.as_secs_f64();
         }
         let Some(session) = self.sessions.get_mut(&id) else { return };
         let is_welcome = matches!(message, FromLeader::Welcome { .. });
@@ -331,10 +334,11 @@ impl Driver {
     }
 }
 
-fn step(leader: &mut Leader, event: Event) {
-    let now = now();
-    leader.notice_lapse(now);
-    leader.handle(now, event);
+fn step(leader: &mut Leader, longest: &mut Duration, event: Event) {
+    let began = now();
+    leader.notice_lapse(began);
+    leader.handle(began, event);
+    *longest = (now() - began).max(*longest);
 }
 
 /// Adds a command to the one before it, if both abandon attempts of one worker. A job may give up

@@ -7,7 +7,20 @@
 use sluice_coordinator::{Installments, JobView, MIN_SPLIT_BYTES, Strategy};
 use sluice_plan::{Mapper, one_installment};
 use sluice_protocol::JobSpec;
-use sluice_slots::NodeId;
+use sluice_slots::{Admission, Limits, NodeId, Slotted, Sweeping, TransferCounts};
+
+/// Sweeps whatever can be, so that a small cluster does what only a large one would.
+pub struct EagerSweeps;
+
+impl Admission for EagerSweeps {
+    fn limits(&self, slots: u32) -> Limits {
+        Limits { sweeping: Sweeping::Always, ..Slotted.limits(slots) }
+    }
+
+    fn ceiling(&self, slots: u32, counts: TransferCounts) -> usize {
+        Slotted.ceiling(slots, counts)
+    }
+}
 
 /// The name of Sluice's own strategy, and then those of its rivals.
 pub const STRATEGIES: [&str; 4] = ["installments", "one-installment", "equal", "dynamic"];

@@ -121,6 +121,23 @@ fn every_promise_holds_on_mixed_ports_and_uplinks() {
     check_seeds(Variation::Links, 1500, &rare);
 }
 
+#[test]
+fn every_promise_holds_when_segments_go_in_sweeps() {
+    let rare = [
+        "a sweep had several turns",
+        "a turn broke",
+        "a turn failed",
+        "a turn was not answered",
+        "a turn was postponed",
+        "a sender was cleared too late",
+        "a transfer waited for a turn to end",
+        "corrupt segment was sent",
+        "transfers shared a port",
+        "a transfer stayed in its rack",
+    ];
+    check_seeds(Variation::Sweeps, 5000, &rare);
+}
+
 /// Only one of a machine's two workers has named its rack, and a new leader has met only the other.
 #[test]
 fn a_machine_keeps_its_rack_while_the_worker_that_named_it_is_down() {

@@ -15,6 +15,20 @@ pub struct Limits {
     /// Chained behind a transfer that has a slot. These do not count towards the total, or towards
     /// the limit on the port that they share.
     pub chained: usize,
+    /// When a job's short segments go in sweeps.
+    pub sweeping: Sweeping,
+}
+
+/// When a job's short segments go in sweeps.
+#[derive(Clone, Copy, Debug)]
+pub enum Sweeping {
+    /// Each has a grant of its own.
+    Never,
+    /// When the leader, and not the switch, would be the job's limit.
+    WhenNeeded,
+    /// This saves the leader a third of its time where the switch is the limit, but makes such a job
+    /// 4% slower. It lets tests sweep on a small cluster. See `journal/sweeps.md`.
+    Always,
 }
 
 /// What the transfers that hold ports are doing.
@@ -51,7 +65,13 @@ impl Admission for Slotted {
         // A few more than the slots connect ahead, so that a hand-over is one message. Many more
         // would tie up ports that the transfers of a busy reducer need.
         let slots = slots as usize;
-        Limits { total: slots + slots / 3 + 2, out_of_port: 1, into_port: 1, chained: 6 }
+        Limits {
+            total: slots + slots / 3 + 2,
+            out_of_port: 1,
+            into_port: 1,
+            chained: 6,
+            sweeping: Sweeping::WhenNeeded,
+        }
     }
 
     fn ceiling(&self, slots: u32, _counts: TransferCounts) -> usize {

@@ -7,7 +7,7 @@ use super::room::{BookedUp, Room, Search, pair};
 use super::{Batch, NodeId, Port, Route};
 use crate::tuning::*;
 use rustc_hash::FxHashMap;
-use sluice_protocol::{End, Item, MAX_BLOBS_PER_TRANSFER, TransferId};
+use sluice_protocol::{End, Item, MAX_BLOBS_PER_TRANSFER, Purpose, TransferId};
 use std::collections::{BTreeSet, VecDeque};
 
 #[derive(Debug, Default)]
@@ -20,6 +20,8 @@ pub(super) struct OutputQueues {
     receivers: Side,
     /// The senders that may have a batch for their own racks. Those go early, so they are soon few.
     local_senders: PortSet,
+    /// The receivers whose segments gather for a larger sweep.
+    pub gathering: PortSet,
     /// The ports at which each node has had a batch. A worker has one, but a borrower may have many.
     ports_of: FxHashMap<NodeId, BTreeSet<Port>>,
 }
@@ -56,6 +58,9 @@ impl Side {
 impl OutputQueues {
     /// Adds an item to the last batch for its route, unless that would take it past `max_bytes`.
     pub fn push(&mut self, route: Route, item: Item, max_bytes: u64) {
+        if route.purpose != Purpose::Shuffle {
+            self.gathering.set(route.to.port, false);
+        }
         let bytes = item.bytes();
         let is_blob = item.blob().is_some();
         let max_items = if is_blob { MAX_BLOBS_PER_TRANSFER } else { MAX_ITEMS_PER_TRANSFER };
@@ -78,6 +83,7 @@ impl OutputQueues {
                 resume: None,
                 restarts: Default::default(),
                 preemptions: 0,
+                missed_turns: 0,
             }),
         }
     }
@@ -98,8 +104,12 @@ impl OutputQueues {
 
     /// The next batch for which there is room, and whose ports are in neither set.
     pub fn take(&mut self, room: &Room, full_out: &PortSet, full_in: &PortSet) -> Option<Batch> {
+        if self.batches.is_empty() {
+            return None;
+        }
+        let closed_in = (!self.gathering.is_empty()).then(|| self.gathering.clone().union(full_in));
+        let full_in = closed_in.as_ref().unwrap_or(full_in);
         let anywhere = match room.trunks {
-            _ if self.batches.is_empty() => return None,
             None => self.next_pair(room, full_out, full_in),
             Some(BookedUp { core: true, .. }) => None,
             Some(BookedUp { out_of, into, .. }) => {
@@ -168,7 +178,13 @@ impl OutputQueues {
     /// The next batch that has this end in common with a chain, and can follow it. One
     /// that has failed before is passed over: its ends must show that they can connect before they
     /// get a slot. So is a download, because a client cannot be trusted to take turns.
-    pub fn take_sharing(&mut self, chain: &TransferChain, at: End, room: &Room) -> Option<Batch> {
+    pub fn take_sharing(
+        &mut self,
+        chain: &TransferChain,
+        at: End,
+        room: &Room,
+        is_sweeping: bool,
+    ) -> Option<Batch> {
         let (shared, other_full) = (chain.route.end(at), &room.opposite(at).full);
         let (side, other) = match at {
             End::Sender => (&self.senders, &mut self.receivers),
@@ -178,7 +194,10 @@ impl OutputQueues {
         let is_next = |partner: &Port| {
             room.can_follow(chain.claim, at, *partner)
                 && self.batches[&ports(*partner)].front().is_some_and(|it| {
-                    it.route.end(at) == shared && it.is_fresh() && !it.route.to.node.is_client()
+                    it.route.end(at) == shared
+                        && it.is_fresh()
+                        && !it.route.to.node.is_client()
+                        && !(is_sweeping && it.fits_a_turn(room.topology))
                 })
         };
         let partner =
@@ -199,6 +218,13 @@ impl OutputQueues {
             self.receivers.partners.get(&port)?.after(self.senders.last, full_out).find(is_next)?;
         self.senders.last = from;
         self.pop((from, port))
+    }
+
+    /// Each sender's first batch for this receiver, going round from the one after `last`.
+    pub fn fronts_into(&self, port: Port, last: Port) -> impl Iterator<Item = (Port, &Batch)> {
+        static NONE: PortSet = PortSet::EMPTY;
+        let senders = self.receivers.partners.get(&port).unwrap_or(&NONE).after(last, &NONE);
+        senders.filter_map(move |from| Some((from, self.batches[&(from, port)].front()?)))
     }
 
     /// Whether a batch waits for this receiver.
@@ -231,7 +257,7 @@ impl OutputQueues {
         self.waiting_bytes / self.receivers.ports.len().max(1) as u64
     }
 
-    fn pop(&mut self, ports: (Port, Port)) -> Option<Batch> {
+    pub fn pop(&mut self, ports: (Port, Port)) -> Option<Batch> {
         let queue = self.batches.get_mut(&ports)?;
         let batch = queue.pop_front()?;
         if queue.is_empty() {

@@ -60,12 +60,30 @@ impl PortSpeeds {
 
     /// Notes how long some bytes had their slot to themselves, on a route that should carry `rate`.
     pub fn observe(&mut self, now: Time, route: Route, rate: u64, bytes: u64, took: Duration) {
+        self.observe_in(0, now, route, rate, bytes, took)
+    }
+
+    /// The same for a turn of a sweep. Its receiver has timed it, so it is compared only with other turns.
+    pub fn observe_turn(&mut self, now: Time, route: Route, rate: u64, bytes: u64, took: Duration) {
+        self.observe_in(u64::BITS, now, route, rate, bytes, took)
+    }
+
+    fn observe_in(
+        &mut self,
+        first_class: u32,
+        now: Time,
+        route: Route,
+        rate: u64,
+        bytes: u64,
+        took: Duration,
+    ) {
         if bytes == 0 || route.involves_client() || route.from.port == route.to.port {
             return;
         }
         let needs_s = bytes as f64 / rate as f64;
         let at_full_rate = (needs_s * self.full_rate as f64).round() as u64;
         let class = at_full_rate.min(self.full_rate / 1000 * LONG_TRANSFER_MS).max(1).ilog2() / 2;
+        let class = first_class + class;
         let (from, to, took_s) = (route.from.port, route.to.port, took.as_secs_f64());
         for (end, port, peer) in [(End::Sender, from, to), (End::Receiver, to, from)] {
             if self.slow_rate(now, peer).is_some() {

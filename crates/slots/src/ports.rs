@@ -7,6 +7,8 @@ use crate::{Port, Topology};
 pub(super) struct PortSet(Vec<u64>);
 
 impl PortSet {
+    pub const EMPTY: PortSet = PortSet(Vec::new());
+
     pub fn set(&mut self, Port(port): Port, member: bool) {
         let (word, bit) = (port as usize / 64, 1 << (port % 64));
         if word >= self.0.len() {

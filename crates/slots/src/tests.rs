@@ -2,6 +2,7 @@
 
 mod copies;
 mod links;
+mod sweeps;
 
 use super::*;
 use sluice_protocol::{BlobId, MAX_BLOBS_PER_TRANSFER, Ticket, TransferEvent};
@@ -18,6 +19,8 @@ struct Scenario {
     chained: Vec<(TransferId, TransferId)>,
     /// Whether a transfer has been chained behind nothing.
     at_once: bool,
+    /// The sweeps that have been ordered, with the senders of each.
+    sweeps: Vec<(TransferId, Route, Vec<NodeId>)>,
     outcomes: Vec<Outcome>,
     /// What a receiver says that it has when a transfer is resumed, and what senders were told.
     received_bytes: u64,
@@ -47,6 +50,7 @@ impl Scenario {
             granted: Vec::new(),
             chained: Vec::new(),
             at_once: false,
+            sweeps: Vec::new(),
             outcomes: Vec::new(),
             received_bytes: 0,
             resumed_at: Vec::new(),
@@ -108,6 +112,9 @@ impl Scenario {
                 }
                 Some(Action::Grant(id, route, _)) if !self.granted.contains(&(id, route)) => {
                     self.granted.push((id, route))
+                }
+                Some(Action::Sweep { id, route, turns, .. }) => {
+                    self.sweeps.push((id, route, turns.iter().map(|turn| turn.from.node).collect()))
                 }
                 Some(Action::Report(_, _, outcome)) => self.outcomes.push(outcome),
                 Some(Action::ResumeAt(_, _, offset)) => self.resumed_at.push(offset),

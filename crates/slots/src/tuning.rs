@@ -96,6 +96,30 @@ pub(crate) const COPY_TURN: Duration = Duration::from_secs(2);
 /// How long a job's transfers may leave repair without any slot.
 pub(crate) const REPAIR_PATIENCE: Duration = Duration::from_secs(5);
 
+// Sweeps (`journal/sweeps.md`).
+
+/// A job begins to sweep when so many pairs of ports wait, which a small job never has...
+pub(crate) const SWEEPS_FROM: usize = 1000;
+/// ...and the switch could carry more of its transfers than this, each with so many bytes besides its items.
+pub(crate) const UNSWEPT_TRANSFERS_A_SECOND: u64 = 8000;
+pub(crate) const TURN_OVERHEAD_BYTES: u64 = 400;
+/// It goes on without a backlog while it has so many. After so many in all, it needs none to begin either.
+pub(crate) const BUSY_TRANSFERS_A_SECOND: f64 = 2000.0;
+pub(crate) const LARGE_SHUFFLE: u64 = 20_000;
+/// How long a flow goes on sweeping after it last had so many. Its waves come in bursts.
+pub(crate) const SWEEPING_LASTS: Duration = Duration::from_secs(2);
+/// A transfer that needs this long gains little from a sweep, and other sweeps would wait for its sender.
+pub(crate) const MAX_TURN_MS: u64 = 20;
+/// A sweep takes no more turns once they need this long, or are so many. A small job may have to wait for its port.
+pub(crate) const SWEEP_MS: u64 = 150;
+pub(crate) const MAX_TURNS: usize = 256;
+/// After a sweep of fewer short turns, its receiver's segments gather until the next tick.
+pub(crate) const FEW_TURNS: usize = 32;
+/// A batch whose sender was too late for so many sweeps gets a transfer of its own.
+pub(crate) const MAX_MISSED_TURNS: u32 = 2;
+/// How long a port joins no sweep after another process has had to wait for it.
+pub(crate) const WANTED_PORT_REST: Duration = Duration::from_secs(2);
+
 // Slow ports (`journal/sick-machines.md`).
 
 /// A port is slow if its transfers take this many times as long as is usual.

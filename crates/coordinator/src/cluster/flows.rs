@@ -5,7 +5,7 @@ use super::{Cluster, RequestId};
 use rand::Rng;
 use sluice_catalog::Change;
 use sluice_protocol::*;
-use sluice_slots::{Action, Endpoint, Flow, NodeId, Outcome, Port, Route};
+use sluice_slots::{Action, Endpoint, Flow, NodeId, Outcome, Port, Route, SweptBatch};
 use std::cmp::Reverse;
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -152,6 +152,13 @@ impl Cluster {
                     self.prepare(id, ends, items, behind, resumes, is_test)
                 }
                 Action::Grant(id, route, until) => self.grant(id, route, until),
+                Action::Sweep { id, route, until, is_patient, turns } => {
+                    let turns = turns.into_iter().map(|turn| self.sign_turn(route, until, turn));
+                    let turns = turns.collect();
+                    let until = self.sessions[route.to.node].clock_by(until);
+                    let order = TransferOrder::Sweep(Sweep { id, until, is_patient, turns });
+                    self.send(route.to.node, FromLeader::Transfer(order))
+                }
                 Action::Abort(id, route) => self.stop(route, TransferOrder::Abort(id)),
                 Action::Suspend(id, route) => self.stop(route, TransferOrder::Suspend(id)),
                 Action::ResumeAt(id, route, offset) => {
@@ -195,6 +202,27 @@ impl Cluster {
             let prepare =
                 Prepare { transfer, end, dial, ticket, peer, items, behind, resumes, pace };
             self.send(node, FromLeader::Transfer(TransferOrder::Prepare(prepare)));
+        }
+    }
+
+    /// What a sweep's receiver needs to call one sender. That gets its key ahead of the first such call.
+    fn sign_turn(&mut self, route: Route, until: Time, turn: SweptBatch) -> Turn {
+        let SweptBatch { id: transfer, from, segments } = turn;
+        let Flow::Job(job) = route.flow else { unreachable!("only jobs shuffle") };
+        let key = self.sessions[from.node].sweep_key.unwrap_or_else(|| {
+            let key = Ticket(self.rng.random());
+            self.sessions.set_sweep_key(from.node, key);
+            self.send(from.node, FromLeader::Transfer(TransferOrder::SweepKey(key)));
+            key
+        });
+        let session = &self.sessions[from.node];
+        let pace = self.topology().pace(from.port, route.to.port);
+        let ask = Ask { transfer, until: session.clock_by(until), pace, job, segments };
+        Turn {
+            dial: self.workers[from.node].address.clone(),
+            peer: session.peer.expect("only workers have segments"),
+            ticket: ask.sign(&key),
+            ask,
         }
     }
 

@@ -2,7 +2,9 @@
 
 use crate::tuning::{MAX_EXCUSED, SILENT_SENDER_HOLD};
 use rustc_hash::FxHashMap;
-use sluice_protocol::{FromLeader, HEARTBEAT_INTERVAL, Hello, PeerId, Role, SESSION_TIMEOUT, Time};
+use sluice_protocol::{
+    FromLeader, HEARTBEAT_INTERVAL, Hello, PeerId, Role, SESSION_TIMEOUT, Ticket, Time,
+};
 use sluice_slots::{Flow, NodeId, Port};
 use std::ops::Index;
 use std::time::Duration;
@@ -26,6 +28,8 @@ pub(crate) struct SessionState {
     pub session: SessionId,
     /// What other workers know this session by. A client has none.
     pub peer: Option<PeerId>,
+    /// The key to its turns in sweeps, once it has been told one.
+    pub sweep_key: Option<Ticket>,
     pub role: Role,
     pub name: String,
     /// Whether it has the operators' shared credential, which proves no name.
@@ -55,6 +59,7 @@ impl SessionState {
         SessionState {
             session,
             peer,
+            sweep_key: None,
             role,
             name,
             is_shared: false,
@@ -104,6 +109,10 @@ impl SessionTable {
     pub fn new_client(&mut self) -> NodeId {
         let NodeId(last) = self.last_client.unwrap_or(NodeId::FIRST_CLIENT);
         *self.last_client.insert(NodeId(last.wrapping_add(1)).max(NodeId::FIRST_CLIENT))
+    }
+
+    pub fn set_sweep_key(&mut self, node: NodeId, key: Ticket) {
+        self.by_node.entry(node).and_modify(|state| state.sweep_key = Some(key));
     }
 
     pub fn open(&mut self, node: NodeId, state: SessionState) {

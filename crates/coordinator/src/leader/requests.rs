@@ -768,6 +768,7 @@ impl Leader {
             workers,
             schedulers: Vec::new(),
             slow_commit: None,
+            longest_step_s: 0.0,
         }
     }
 }

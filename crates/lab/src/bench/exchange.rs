@@ -14,7 +14,21 @@ use std::collections::BinaryHeap;
 use std::path::Path;
 use std::time::SystemTime;
 
-const TRANSFER_BYTES: u64 = 15_000;
+/// What a benchmark has unless its flags say otherwise.
+struct Usual {
+    workers: u32,
+    port_rate: u64,
+    partitions_each: u32,
+    transfer_bytes: u64,
+}
+
+const EXCHANGE: Usual =
+    Usual { workers: 400, port_rate: 625_000, partitions_each: 1, transfer_bytes: 15_000 };
+const WIDE: Usual =
+    Usual { workers: 1000, port_rate: 250_000, partitions_each: 4, transfer_bytes: 1000 };
+
+/// A shuffle has resumed when one pair of workers in so many has had a transfer: 10,000 of 1,000².
+const RESUMED_PAIRS_IN: usize = 100;
 
 /// The leader's death, which lies between two readings of the clock.
 struct Death {
@@ -24,11 +38,12 @@ struct Death {
 }
 
 pub fn run(options: &Options, scratch: &Path) -> Result<Figures> {
-    let shape = options.shape(400, 625_000)?;
+    let usual = if options.name == Name::WideFailover { WIDE } else { EXCHANGE };
+    let shape = options.shape(usual.workers, usual.port_rate)?;
     let (workers, slots) = (shape.workers.len() as u64, shape.slots);
-    let options =
-        &Options { reducers: options.reducers.or(Some(workers as u32)), ..options.clone() };
-    let bytes = options.size.unwrap_or(workers * workers * TRANSFER_BYTES);
+    let reducers = options.reducers.or(Some(workers as u32 * usual.partitions_each));
+    let options = &Options { reducers, ..options.clone() };
+    let bytes = options.size.unwrap_or(workers * workers * usual.transfer_bytes);
     let records = Records::generate(
         &scratch.join("records"),
         workers as usize,
@@ -40,13 +55,17 @@ pub fn run(options: &Options, scratch: &Path) -> Result<Figures> {
     // Its output would take an hour to pass one port.
     trial.times_delivery = false;
     let (outcome, death) = trial.time(vec!["sort".into()], &[], |watch| {
-        (options.name == Name::Failover).then(|| kill_leader(&trial, watch, bytes)).transpose()
+        (options.name != Name::Exchange).then(|| kill_leader(&trial, watch, bytes)).transpose()
     })?;
     let correct = is_right(records.check(&trial.output()));
     let figures = trial.figures(&outcome)?.with(json!({ "correct": correct }));
     let Some(Death { before, after, waiting_transfers }) = death else { return Ok(figures) };
     let full_ns = first_full(&outcome.transfers, unix_ns(after), slots as usize);
+    let mut later = outcome.transfers.iter().filter(|transfer| transfer.first_ns > unix_ns(after));
+    let resumed = later.nth((workers.pow(2) as usize / RESUMED_PAIRS_IN).saturating_sub(1));
     Ok(figures.with(json!({
+        "resumed_s": resumed.map(|transfer| (transfer.last_ns - unix_ns(before)) as f64 / 1e9),
+        "longest_step_s": trial.client().cluster()?.longest_step_s,
         "killed_at_s": before.duration_since(outcome.job.submitted)?.as_secs_f64(),
         "outstanding_transfers": waiting_transfers,
         "refill_s": full_ns.map(|full_ns| (full_ns - unix_ns(before)) as f64 / 1e9),

@@ -153,7 +153,7 @@ impl Options {
             Name::AgeingCohort => ageing_cohort::run(&self, scratch),
             Name::BigMachines => big_machines::run(&self, scratch),
             Name::Night => night::run(&self, scratch),
-            Name::Exchange | Name::Failover => exchange::run(&self, scratch),
+            Name::Exchange | Name::Failover | Name::WideFailover => exchange::run(&self, scratch),
             Name::MixedPorts => mixed_ports::run(&self, scratch),
             Name::Skew => skew::run(&self, scratch),
             Name::Plans => plans::run(&self, scratch),

@@ -79,6 +79,8 @@ pub enum Name {
     Exchange,
     /// The same, but the leader dies with 20,000 transfers waiting.
     Failover,
+    /// The same with 1,000 workers, 4,000 partitions and 1 GB, through 120 slots of 2 Mbit/s.
+    WideFailover,
     /// `sort` of 60 MB on 24 workers with 3 slots of 20 Mbit/s: first with equal ports, and then with
     /// half of them at a tenth of that rate.
     MixedPorts,
@@ -431,8 +433,10 @@ impl Options {
     /// How the job's input is shared out.
     pub(super) fn strategy(&self) -> &str {
         self.strategy.unwrap_or(match self.policy {
-            _ if matches!(self.name, Name::Exchange | Name::Failover) => "equal",
-            Policy::Planned => "installments",
+            _ if matches!(self.name, Name::Exchange | Name::Failover | Name::WideFailover) => {
+                "equal"
+            }
+            Policy::Planned | Policy::Sweeps => "installments",
             Policy::Dynamic => "dynamic",
             Policy::Rounds | Policy::Pull | Policy::Flood => "equal",
         })

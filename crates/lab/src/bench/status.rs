@@ -94,6 +94,8 @@ pub struct ClusterStatus {
     #[serde(default)]
     pub answer_bytes: u64,
     pub waiting_transfers: u64,
+    /// Releases up to the seventh do not say.
+    pub longest_step_s: Option<f64>,
     pub workers: Vec<WorkerStatus>,
 }
 

@@ -434,6 +434,7 @@ impl<'a> Trial<'a> {
         let metered = json!({
             "peak_transfers": last_reading.peak_transfers, "transfers": reading.transfers,
             "peak_unweighted": last_reading.peak_unweighted,
+            "swept_transfers": reading.swept_transfers,
             "slot_use": outcome.shuffle_rate(load).map(|rate| rate / long_transfers),
             "slot_use_overall": reading.goodput_bytes_per_s / long_transfers,
             "metered_bytes": reading.payload_bytes, "resent_bytes": reading.resent_bytes,

@@ -31,6 +31,7 @@ pub struct Totals {
     pub payload_bytes: u64,
     pub left_out_bytes: u64,
     pub hand_offs: u64,
+    pub turns: u64,
     pub resent_bytes: u64,
     pub other_bytes: u64,
 }
@@ -178,9 +179,14 @@ impl Count {
         } else {
             self.totals.left_out_bytes += new_bytes;
             self.totals.hand_offs += u64::from(payload == Payload::ClearToSend);
+            self.totals.turns += u64::from(matches!(connection.dialogue, Dialogue::Cleared));
         }
         match payload {
             Payload::Call => self.ended.extend(direction.transfer.take()),
+            Payload::Ask => {
+                let sender = connection.directions[usize::from(!way)].as_mut();
+                self.ended.extend(sender.and_then(|direction| direction.transfer.take()))
+            }
             Payload::ClearToSend => {
                 connection.cleared =
                     Some(Transfer { bytes: requests::CLEAR_TO_SEND_BYTES, ..opening })
@@ -309,6 +315,30 @@ mod tests {
         assert_eq!(peak_of(&[first, (0, 26), other, first]), 2, "a call alone");
         assert_eq!(peak_of(&[first, (0, -20), other, (0, 26), first, other]), 2, "begun early");
         assert_eq!(peak_of(&[first, (1, -19), first, (1, 20)]), 2, "a download of one byte");
+    }
+
+    #[test]
+    fn each_turn_of_a_sweep_is_a_transfer_even_if_it_has_the_size_of_a_signal() {
+        let (transfers, totals) =
+            count_dialogue(&[101, -67, 19, -19, 20, 115, -19, 19, -20, 20, 99, -19, 19, -99, 20]);
+        assert_eq!(transfers, [19, 20, 99]);
+        assert_eq!((totals.left_out_bytes, totals.turns), (537, 3));
+        assert_eq!(count_dialogue(&[101, -67, -500]).0, [500], "sent without being cleared");
+        assert_eq!(count_dialogue(&[60, -48, 500, -20, 99]).0, [500, 99], "no sweep's connection");
+        for bytes in [101, 99, -67, -19, 19, 20] {
+            let (_, totals) = count_dialogue(&[[101].as_slice(), &[bytes; 100]].concat());
+            assert!(totals.left_out_bytes <= 101 + 67, "{bytes}: {totals:?}");
+        }
+    }
+
+    #[test]
+    fn two_senders_in_one_sweep_overlap_and_those_that_take_turns_do_not() {
+        let ready = [(0, 101), (1, 101), (0, -67), (1, -67), (0, 19), (0, -900)];
+        let peak_of = |rest: &[_]| peak(&[&ready, rest].concat());
+        let again = [(0, 20), (1, 19), (1, -900), (1, 20), (0, 99), (0, -19), (0, 19), (0, -900)];
+        assert_eq!(peak_of(&again), 1);
+        assert_eq!(peak_of(&[(1, 19), (1, -900), (0, -900)]), 2);
+        assert_eq!(peak_of(&[(0, 20), (1, 19), (1, -900), (0, -900)]), 2, "a receipt alone");
     }
 
     #[test]

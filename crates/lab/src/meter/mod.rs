@@ -94,6 +94,7 @@ impl Meter {
             other_bytes,
             left_out_bytes,
             hand_offs,
+            swept_transfers: totals.turns,
             resent_bytes,
             ..timeline::summarize(&transfers, &self.shape)
         })

@@ -75,6 +75,8 @@ pub struct Reading {
     /// transfer chain.
     #[serde(rename = "cues")]
     pub hand_offs: u64,
+    /// Those of them that began a turn in a sweep.
+    pub swept_transfers: u64,
     /// Payload that crossed the core more than once.
     pub resent_bytes: u64,
     /// Packets that crossed the core.

@@ -10,6 +10,18 @@ const ANSWER_BYTES: u64 = 48;
 const CALL_BYTES: u64 = 26;
 pub const CLEAR_TO_SEND_BYTES: u64 = 19;
 const RECEIPT_BYTES: u64 = 20;
+const READY_BYTES: u64 = 19;
+/// In a sweep, the knock and the call have so many bytes, and more for each segment that they ask for.
+const ASKING_KNOCK_BYTES: u64 = 85;
+const ASKING_CALL_BYTES: u64 = 83;
+const ASKED_SEGMENT_BYTES: u64 = 16;
+const MAX_ASKED_SEGMENTS: u64 = 64;
+
+fn is_ask(bytes: u64, head_bytes: u64) -> bool {
+    let listed_bytes = bytes.saturating_sub(head_bytes);
+    listed_bytes.is_multiple_of(ASKED_SEGMENT_BYTES)
+        && (1..=MAX_ASKED_SEGMENTS).contains(&(listed_bytes / ASKED_SEGMENT_BYTES))
+}
 
 /// On another system's port, no request has this many bytes in a packet...
 const FOREIGN_PACKET_BYTES: u64 = 1000;
@@ -25,12 +37,15 @@ pub enum Payload {
     ClearToSend,
     /// The request that names a connection's next transfer, after the receipt for its last.
     Call,
+    /// The same in a sweep, where it is the receiver that calls.
+    Ask,
 }
 
 /// How far a connection on Sluice's data port has come in its dialogue.
 ///
 /// ```text
 /// knock ─► answer ─► [clear-to-send] ─► items ─► receipt ─► call ─► [clear-to-send] ─► items ...
+/// in a sweep:   ask ─► ready ─► clear-to-send ─► items ─► receipt ─► ask ...
 /// ```
 ///
 /// A packet is a request only if it has the size of the signal that is due, and comes from the end
@@ -53,6 +68,14 @@ pub enum Dialogue {
         by_caller: bool,
     },
     Idle,
+    /// A sweep's receiver has asked, and the callee may say in so many bytes that it is ready.
+    Asked {
+        ready_bytes: u64,
+    },
+    Ready,
+    Cleared,
+    TakingTurn,
+    BetweenTurns,
 }
 
 impl Dialogue {
@@ -69,6 +92,18 @@ impl Dialogue {
             (Self::Opened, true, KNOCK_BYTES) => {
                 (Self::Called { reply_bytes: BOTH_BYTES, is_first: true }, Payload::Request)
             }
+            (Self::Opened, true, _) if is_ask(bytes, ASKING_KNOCK_BYTES) => {
+                (Self::Asked { ready_bytes: ANSWER_BYTES + READY_BYTES }, Payload::Request)
+            }
+            (Self::BetweenTurns, true, _) if is_ask(bytes, ASKING_CALL_BYTES) => {
+                (Self::Asked { ready_bytes: READY_BYTES }, Payload::Ask)
+            }
+            (Self::Asked { ready_bytes }, false, _) if bytes == ready_bytes => {
+                (Self::Ready, Payload::Request)
+            }
+            (Self::Ready, true, CLEAR_TO_SEND_BYTES) => (Self::Cleared, Payload::ClearToSend),
+            (Self::Cleared | Self::TakingTurn, false, _) => (Self::TakingTurn, Payload::Data),
+            (Self::TakingTurn, true, RECEIPT_BYTES) => (Self::BetweenTurns, Payload::Request),
             (Self::Idle, true, CALL_BYTES) => {
                 (Self::Called { reply_bytes: CLEAR_TO_SEND_BYTES, is_first: false }, Payload::Call)
             }

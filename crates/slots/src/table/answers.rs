@@ -37,7 +37,11 @@ impl SlotTable {
                     && !claim.trunks().any(|link| trunks.is_booked_up(topology, link, limits.total))
             };
             match queue.take_into(port, &out_of.full, can_connect) {
-                Some(batch) => self.begin_connecting(now, batch),
+                Some(batch) => {
+                    if let Some(batch) = self.unless_listed(now, batch) {
+                        self.begin_connecting(now, batch)
+                    }
+                }
                 None => _ = self.answered.pop(),
             }
         }

@@ -71,9 +71,11 @@ impl GracePeriod {
 }
 
 /// One slot.
-struct Hold {
+pub(super) struct Hold {
     /// The sender, or the borrower that answers for it.
     sender: NodeId,
+    /// If it was a sweep's, the others that may have been the sender.
+    others: Vec<NodeId>,
     /// The sender's port, unless the transfer was an earlier leader's.
     port: Option<Port>,
     loads: Loads,
@@ -92,11 +94,33 @@ struct Hold {
 }
 
 impl Hold {
+    /// For a sweep whose lease and margin are over. It lasts at least until `until`.
+    pub(super) fn of_sweep(sweep: &sweeps::Leased, until: Time) -> Hold {
+        let (first, others) = sweep.senders.split_first().expect("one of them may be sending");
+        Hold {
+            sender: first.node,
+            others: others.iter().map(|sender| sender.node).collect(),
+            port: Some(first.port),
+            loads: Loads::of(sweep.place.claim),
+            routes: sweep.routes().collect(),
+            payer: None,
+            upload: None,
+            since: sweep.free_at,
+            until,
+            believed_until: sweep.free_at + WORKER_QUEUE_HOLD,
+        }
+    }
+
+    fn senders(&self) -> impl Iterator<Item = NodeId> {
+        std::iter::once(self.sender).chain(self.others.iter().copied())
+    }
+
     /// For a transfer of an earlier leader, whose route is not known.
     fn inherited(topology: &Topology, sender: NodeId, now: Time, believed_until: Time) -> Hold {
         let (loads, since, until) = (Loads::of_unknown_route(topology), now, now);
         Hold {
             sender,
+            others: Vec::new(),
             port: None,
             loads,
             routes: Vec::new(),
@@ -154,8 +178,10 @@ impl Holds {
     /// A port sends one packet at a time, so its rate is enough for all that it has queued.
     /// Returns an upload for which this hold's own now stands.
     fn add(&mut self, topology: &Topology, mut hold: Hold) -> Option<Upload> {
-        let same = self.held.extract_if(.., |it| (it.sender, it.port) == (hold.sender, hold.port));
-        let same = same.last();
+        let is_same = |other: &mut Hold| {
+            other.port == hold.port && hold.others.is_empty() && other.senders().eq([hold.sender])
+        };
+        let same = self.held.extract_if(.., is_same).last();
         if let Some(Hold { loads, routes, .. }) = &same {
             hold.routes.retain(|route| !routes.contains(route));
             hold.routes.extend(routes);
@@ -203,6 +229,10 @@ impl SlotTable {
         self.count_holds();
     }
 
+    pub(super) fn hold(&mut self, hold: Hold) {
+        self.actions.extend(self.holds.add(&self.topology, hold).map(Upload::forget));
+    }
+
     /// Brings the sum of the holds up to date. It includes whatever a granted transfer would now claim
     /// beyond what it did, because something else has been stated since.
     pub(super) fn count_holds(&mut self) {
@@ -221,6 +251,18 @@ impl SlotTable {
             let new = self.topology.claim([old.from, old.to]);
             for link in new.trunks().filter(|_| new != old) {
                 *held.on_mut(link) += new.weight.saturating_sub(Loads::of(old).on(link));
+            }
+        }
+        for sweep in self.sweeps.leased.values().filter(|sweep| sweep.is_reshaped) {
+            let old = Loads::of(sweep.place.claim);
+            let mut most = old.clone();
+            for claim in sweep.routes().map(|ports| self.topology.claim(ports)) {
+                claim
+                    .trunks()
+                    .for_each(|link| *most.on_mut(link) = most.on(link).max(claim.weight));
+            }
+            for link in all_trunks(&self.topology) {
+                *held.on_mut(link) += most.on(link) - old.on(link);
             }
         }
         self.trunks.held = held;
@@ -249,7 +291,11 @@ impl SlotTable {
     /// Whether a slot is kept empty for bytes that this worker, which has left, sent or was sent.
     pub fn keeps_a_slot_for(&self, worker: NodeId) -> bool {
         self.grace_periods.iter().any(|grace| grace.route.touches(worker))
-            || self.holds.held.iter().any(|hold| hold.sender == worker)
+            || self.sweeps.leased.values().any(|sweep| {
+                sweep.place.route.to.node == worker
+                    || sweep.senders.iter().any(|sender| sender.node == worker)
+            })
+            || self.holds.held.iter().any(|hold| hold.senders().any(|sender| sender == worker))
             || self.unsettled_uploads().any(|upload| upload.receiver == worker)
     }
 
@@ -317,7 +363,13 @@ impl SlotTable {
         for grace in &mut self.grace_periods {
             grace.is_sender_silent = is_silent(grace.route.from.node, grace.until);
         }
-        for hold in self.holds.held.iter_mut().filter(|it| is_silent(it.sender, it.since)) {
+        for sweep in self.sweeps.leased.values_mut().filter(|sweep| sweep.free_at <= now) {
+            sweep.is_a_sender_silent =
+                sweep.senders.iter().any(|sender| is_silent(sender.node, sweep.free_at));
+        }
+        let has_silent_sender =
+            |hold: &&mut Hold| hold.senders().any(|sender| is_silent(sender, hold.since));
+        for hold in self.holds.held.iter_mut().filter(has_silent_sender) {
             hold.until = (now + margin).min(hold.since + SILENT_SENDER_HOLD);
         }
     }
@@ -351,6 +403,7 @@ impl SlotTable {
                 &self.topology,
                 Hold {
                     sender,
+                    others: Vec::new(),
                     port: Some(port),
                     loads: Loads::of(grace.claim),
                     routes: vec![[grace.claim.from, grace.claim.to]],
@@ -370,7 +423,9 @@ impl SlotTable {
             !awaited.is_empty()
         });
         let lasts = |it: &Hold| {
-            now < it.until || (now < it.believed_until && empty_by.contains_key(&it.sender))
+            now < it.until
+                || (now < it.believed_until
+                    && it.senders().any(|sender| empty_by.contains_key(&sender)))
         };
         settled.extend(held.extract_if(.., |it| !lasts(it)).filter_map(|it| it.upload));
         self.actions.extend(settled.into_iter().map(Upload::forget));

@@ -35,7 +35,7 @@ impl SlotTable {
 
     /// Notes a round of grants. A slot that nothing waits for is unneeded rather than idle.
     pub(super) fn time_grants(&mut self, now: Time) {
-        self.timing.count_busy(now, self.chains.len());
+        self.timing.count_busy(now, self.chains.len() + self.sweeps.leased.len());
         if !self.timing.freed.is_empty()
             && self.connecting + self.ready.len() == 0
             && self.waiting_pairs() == 0
