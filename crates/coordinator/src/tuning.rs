@@ -110,6 +110,9 @@ pub const WORKERS_TOLD_AT_ONCE: usize = 64;
 pub const ROSTER_NEWS_PAUSE_PER_WORKER: Duration = Duration::from_millis(1);
 /// One event starts stage maps for about so many sources, at about 5 µs each. The next review goes on with the rest.
 pub const SOURCES_PER_STEP: usize = 16_384;
+/// Nor does one queue many more segments than this. A new leader may find millions that have yet to cross, and
+/// the first of them can do so while it queues the rest (`journal/sweeps.md`).
+pub const SEGMENTS_PER_STEP: usize = 25_000;
 /// One tick ends at most so many silent sessions. In the largest clusters each takes up to a millisecond.
 pub const DEPARTURES_PER_TICK: usize = 128;
 /// A leader that has taken in no event for this long, not even a tick, has had a lapse.

@@ -42,6 +42,8 @@ pub(super) struct JobCore {
     pub reconcile_at: Option<Time>,
     /// How many sources have been given to stage maps during the present event.
     pub sources_started: usize,
+    /// The segments whose transfers it has asked for in the present step.
+    pub segments_queued: usize,
     pub waits: Waits,
     pub absentees: Absentees,
     pub faults: Faults,

@@ -187,6 +187,7 @@ fn running_job() -> JobCore {
         crew: Default::default(),
         reconcile_at: None,
         sources_started: 0,
+        segments_queued: 0,
         waits: Default::default(),
         absentees: Default::default(),
         faults: Default::default(),

@@ -12,6 +12,9 @@ use sluice_slots::NodeId;
 use std::ops::{Index, Range};
 use xxhash_rust::xxh3::xxh3_64;
 
+/// So many segments are moved, or searched one by one, in no time.
+const FEW_SEGMENTS: usize = 32;
+
 pub(in crate::job) struct PartitionTable {
     partitions: Vec<Rechecked<PartitionEntry>>,
     /// How many partitions each reducer has. There is no entry of zero.
@@ -29,8 +32,9 @@ pub(in crate::job) struct PartitionEntry {
     pub was_placed: bool,
     /// Whether its pieces have taken its place.
     pub is_divided: bool,
-    /// Its segments, by ascending map output, and the wrapping sum of their sizes.
+    /// Its segments, and the wrapping sum of their sizes. The first so many are by ascending map output.
     pub segments: Vec<SegmentEntry>,
+    sorted: usize,
     pub bytes: u64,
     /// How many of them are not at the reducer, and the size of the others.
     pub undelivered: usize,
@@ -60,12 +64,54 @@ pub(in crate::job) enum SegmentState {
 }
 
 impl PartitionEntry {
-    fn find(&self, map_output: MapOutputId) -> Result<usize, usize> {
-        self.segments.binary_search_by_key(&map_output, |segment| segment.map_output)
+    fn find(&self, map_output: MapOutputId) -> Option<usize> {
+        let (sorted, rest) = self.segments.split_at(self.sorted);
+        if rest.last().is_some_and(|last| last.map_output == map_output) {
+            return Some(self.segments.len() - 1);
+        }
+        let found = sorted.binary_search_by_key(&map_output, |segment| segment.map_output).ok();
+        let is_this = |segment: &SegmentEntry| segment.map_output == map_output;
+        found.or_else(|| Some(self.sorted + rest.iter().position(is_this)?))
+    }
+
+    /// The same, but later searches will be fast too.
+    fn sort_and_find(&mut self, map_output: MapOutputId) -> Option<usize> {
+        let is_last = self.segments.last().is_some_and(|last| last.map_output == map_output);
+        if !is_last && self.segments.len() - self.sorted > FEW_SEGMENTS {
+            self.sort();
+        }
+        self.find(map_output)
+    }
+
+    fn sort(&mut self) {
+        self.segments.sort_by_key(|segment| segment.map_output);
+        self.sorted = self.segments.len();
+    }
+
+    /// A new leader hears of the map outputs in any order. To put each segment in its place at once would
+    /// move half of all the others.
+    fn insert(&mut self, segment: SegmentEntry) {
+        let near_the_end = self.segments.len().saturating_sub(FEW_SEGMENTS);
+        let is_earlier = |other: &SegmentEntry| other.map_output < segment.map_output;
+        if self.sorted < self.segments.len()
+            || near_the_end > 0 && !is_earlier(&self.segments[near_the_end - 1])
+        {
+            return self.segments.push(segment);
+        }
+        let at = near_the_end + self.segments[near_the_end..].partition_point(is_earlier);
+        self.segments.insert(at, segment);
+        self.sorted += 1;
+    }
+
+    /// The map outputs of its segments, in ascending order.
+    pub fn map_outputs(&self) -> Vec<MapOutputId> {
+        let mut ids = Vec::from_iter(self.segments.iter().map(|segment| segment.map_output));
+        ids.sort();
+        ids
     }
 
     pub fn segment(&self, map_output: MapOutputId) -> Option<SegmentEntry> {
-        self.find(map_output).ok().map(|at| self.segments[at])
+        self.find(map_output).map(|at| self.segments[at])
     }
 
     /// Whether this map output's segment is on its way to this worker, which is still the reducer.
@@ -81,7 +127,10 @@ impl PartitionEntry {
 
     fn check(&self) {
         let segments = || self.segments.iter();
-        assert!(self.segments.is_sorted_by(|a, b| a.map_output < b.map_output));
+        assert!(self.segments[..self.sorted].is_sorted_by(|a, b| a.map_output < b.map_output));
+        assert!(
+            self.sorted == self.segments.len() || self.map_outputs().is_sorted_by(|a, b| a < b)
+        );
         assert_eq!(self.digest, sum(segments().map(|segment| hash(segment.map_output))));
         assert_eq!(
             self.undelivered,
@@ -159,16 +208,14 @@ impl PartitionTable {
         self.placed.len()
     }
 
+    /// Enters a segment that the partition does not have.
     pub fn add_segment(
         &mut self,
         map_output: MapOutputId,
         Segment { partition, bytes, totals }: Segment,
     ) {
         let entry = &mut *self.partitions[partition as usize];
-        let Err(at) = entry.find(map_output) else { return };
-        entry
-            .segments
-            .insert(at, SegmentEntry { map_output, bytes, totals, state: SegmentState::AtMapper });
+        entry.insert(SegmentEntry { map_output, bytes, totals, state: SegmentState::AtMapper });
         entry.undelivered += 1;
         entry.unsent += 1;
         entry.totals += totals;
@@ -181,7 +228,8 @@ impl PartitionTable {
     pub fn remove_segment(&mut self, map_output: MapOutputId, partition: Partition) {
         self.set_state(map_output, partition, SegmentState::AtMapper);
         let entry = &mut *self.partitions[partition as usize];
-        let Ok(at) = entry.find(map_output) else { return };
+        let Some(at) = entry.find(map_output) else { return };
+        entry.sorted -= usize::from(at < entry.sorted);
         let SegmentEntry { bytes, totals, .. } = entry.segments.remove(at);
         entry.totals += RecordTotals {
             records: totals.records.wrapping_neg(),
@@ -201,7 +249,8 @@ impl PartitionTable {
         partition: Partition,
         state: SegmentState,
     ) -> bool {
-        self[partition].find(map_output).map(|at| self.set_state_at(partition, at, state)).is_ok()
+        let found = self.partitions[partition as usize].sort_and_find(map_output);
+        found.map(|at| self.set_state_at(partition, at, state)).is_some()
     }
 
     fn set_state_at(&mut self, partition: Partition, at: usize, state: SegmentState) {
@@ -296,6 +345,26 @@ mod tests {
         };
         assert_eq!(digest(&[1, 2]), digest(&[2, 9, 1]));
         assert_ne!(digest(&[1, 2]), digest(&[3]));
+    }
+
+    #[test]
+    fn segments_that_come_in_any_order_are_all_found() {
+        let mut table = PartitionTable::new(1);
+        let ids = Vec::from_iter((0..500).map(|nth| MapOutputId(nth * 211 % 500)));
+        table.place(0, Some(NodeId(0)));
+        for (nth, id) in ids.iter().enumerate() {
+            table.add_segment(*id, SEGMENT);
+            assert!(table[0].segment(ids[nth / 2]).is_some());
+            if nth % 100 == 99 {
+                assert!(table.set_state(ids[nth - 3], 0, SegmentState::AtReducer));
+            }
+            table.check();
+        }
+        ids[..400].iter().for_each(|id| table.remove_segment(*id, 0));
+        table.check();
+        let mut left = ids[400..].to_vec();
+        left.sort();
+        assert_eq!((table[0].map_outputs(), table[0].undelivered), (left, 99));
     }
 
     #[test]

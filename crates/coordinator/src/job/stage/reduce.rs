@@ -197,7 +197,7 @@ impl Stage {
             (TaskId::Reduce(blob), FromLeader::Reduce(job, task))
         } else {
             let (output, step) = (MapOutputId(cx.cluster.fresh_id()), StageStep::Reduce(partition));
-            let inputs = entry.segments.iter().map(|segment| segment.map_output).collect();
+            let inputs = entry.map_outputs();
             let broadcasts = broadcasts.iter().copied().filter(|it| it.0 == partition).collect();
             let base = BaseInput { part: self.base_part(partition), ..BaseInput::default() };
             let task = StageTask {
@@ -230,13 +230,13 @@ impl Stage {
 
     /// The task that makes a partition's part.
     pub(super) fn last_task(&self, cx: &Context, partition: Partition, blob: BlobId) -> ReduceTask {
-        let (wave, segments) = (self.wave(partition), &self.partitions[partition].segments);
+        let wave = self.wave(partition);
         let settled =
             wave.broadcast.as_ref().and_then(|it| Some(it.base.as_ref()?.settled().clone()));
         let cohort = cx.job.goal.task(cx.cluster.meta(), partition);
         ReduceTask {
             partition,
-            map_outputs: segments.iter().map(|segment| segment.map_output).collect(),
+            map_outputs: self.partitions[partition].map_outputs(),
             labels: if cohort.is_some() { Default::default() } else { self.labels.clone() },
             broadcast: wave.broadcast.as_ref().and_then(|it| Some(it.segment_of(partition)?.0)),
             is_direct: wave.forwards(),

@@ -12,7 +12,7 @@ use crate::job::context::Context;
 use crate::job::policy::placement::{self, Placement};
 use crate::job::policy::sites;
 use crate::job::waits::Need;
-use crate::tuning::{RETRY_CUT_EVERY, RETRY_DELAY};
+use crate::tuning::{RETRY_CUT_EVERY, RETRY_DELAY, SEGMENTS_PER_STEP};
 use sluice_protocol::*;
 use sluice_slots::{NodeId, Outcome, Route};
 use std::time::Duration;
@@ -88,11 +88,16 @@ impl Stage {
         }
         let item = Item::Segment { job: cx.job.id, map_output, partition, bytes: segment.bytes };
         cx.transfer(Purpose::Shuffle, from, to, item);
+        cx.job.segments_queued += 1;
         self.partitions.set_state(map_output, partition, SegmentState::Sent);
     }
 
+    /// Asks for all of a partition's transfers, unless this step has asked for its share. Then a later one does.
     fn send_all(&mut self, cx: &mut Context, partition: Partition) {
         let entry = &self.partitions[partition];
+        if entry.unsent > 0 && cx.job.segments_queued >= SEGMENTS_PER_STEP {
+            return cx.reconcile_in(Duration::ZERO);
+        }
         let unsent =
             entry.segments.iter().filter(|segment| segment.state == SegmentState::AtMapper);
         for id in Vec::from_iter(unsent.take(entry.unsent).map(|segment| segment.map_output)) {
