@@ -31,6 +31,16 @@ fn a_job_without_faults_does_not_go_over_its_input_at_every_tick() {
     assert!(listings <= 3 && tick_steps / ticks < blocks / 4, "{:?}", result.leader_work);
 }
 
+/// A transfer of its own costs the leader two events at least.
+#[test]
+fn the_leader_has_hardly_more_events_than_a_night_of_short_transfers_has_transfers() {
+    let night = NightlyJob::named("customer-16").unwrap().scaled_to(100);
+    let result = NightlyJob { switch: Switch { slots: 24, ..night.switch }, ..night }.run(1);
+    let transfers = result.report.transfers[&Purpose::Shuffle];
+    assert!(transfers > 100_000, "its waves have few reducers: {transfers}");
+    assert!(2 * result.leader_work.events < 3 * transfers, "{:?}", result.leader_work);
+}
+
 #[test]
 fn a_report_does_not_revisit_the_waves_that_it_does_not_concern() {
     let night = NightlyJob { mean_speed: 163e6, threads: 2, ..night(32) };
