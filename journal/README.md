@@ -75,6 +75,7 @@ These ten, in this order, explain most of the design. They use today's names and
 - [`--overwrite` keeps the old folder](overwrite-keeps-the-old-folder.md), and [workers keep a trash](trash.md)
 - [A blob says what it holds](blob-labels.md): labels, and the one rule of deletion
 - [The cohort store](cohort-store.md), and [the design of its next format](next-store-format.md)
+- [Layers](store-layers.md): sums that cost what changed, old versions without sums, and the index of calls
 - [Pileups by person](pileups-by-person.md): pooling when they are read, renaming without the files, and the stored format
 - [A cohort's sums are stored, and its cells are not](sums-and-cells.md)
 - [The homes of a cohort store's ranges](homes.md)

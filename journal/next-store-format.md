@@ -1,6 +1,6 @@
 # The next format of the cohort store
 
-This is a design. Only what [the last section](#what-exists) names is built. Sizes are calculated from measurements of 9f91f8c7, and none of the new layouts has been timed.
+This is a design, and [the last section](#what-exists) says what was built and how that differs. Its sizes are calculated from measurements of 9f91f8c7. [Layers](store-layers.md) has what was measured since.
 
 ## The problem
 
@@ -131,7 +131,16 @@ If both sides have added members since the last exchange, their numbers may clas
 
 ## What exists
 
-The catalog has lanes and persons, blobs have labels, and a store keeps two persons' reads apart. Batches are still `SLBATCH1` and summaries `VarSums1`, with names in them.
-So a renaming [copies the member](pileups-by-person.md), and a pooled job has a store of its own.
+Layers, sums that share unchanged windows, old versions without sums, the index of calls and the keys of equal reads are built. [Layers](store-layers.md) has the reasons for these differences:
 
-The rest can be built side by side, once the layer's trailer and the catalog's list of layers are there. Those two come first, from one hand.
+| Designed | Built |
+|---|---|
+| Eight kinds of layer | Three: a batch, a summary and an index. The facts and the keys are sections of a batch's blob in the ledger's range. |
+| `contents` in JSON, with the range, the members and the lanes | The encoding, the kind and the sections, in postcard. Members are a section, and lanes are in the blob's label. |
+| A delta that is added to a base | A summary that replaces some windows of those under it |
+| `letters` as a layer | Letters stay in the sums, but only around reads. Making old sums again needs the reference. |
+| Generations, and `AC` and `AN` in the sums | A digest of each sample's members. `AC` is in each layer of the index, and `AN` follows from the sums or from its stretches. |
+| `calls` written by the night | Written in idle time |
+| Batches of 256 | Merged batches of 512. A round of files still makes one of up to 1,024. |
+
+`extents`, a second encoding of pileups, gained contigs, mates and units without names are not built. So a renaming still [copies the member](pileups-by-person.md), and a pooled job has a store of its own.

@@ -50,7 +50,7 @@ impl Shelf<'_> {
     /// A summary, the batches that are to be `read`, and perhaps an earlier version's summary.
     fn layers<'l>(&'l self, read: &BatchesRead, earlier: Option<&'l Layers>) -> Vec<&'l Layers> {
         let members = match read {
-            BatchesRead::All => self.members.clone(),
+            BatchesRead::All | BatchesRead::Indexed => self.members.clone(),
             BatchesRead::Fresh => self.fresh.clone(),
             BatchesRead::Of(some) => some.intersection(self.members),
             BatchesRead::None => Members::default(),

@@ -132,7 +132,7 @@ impl<'a> Night<'a> {
                 )))
             }
             Review::Doubtful(members) => self.want_files(&members).map(|_| None),
-            Review::Carved(_) => unreachable!("only a copy reports that"),
+            Review::Carved(_) | Review::Indexed(_) => unreachable!("only a copy reports that"),
         }
     }
 

@@ -6,7 +6,7 @@ use crate::conversion::Subject;
 use crate::value::{Name, Result, Value};
 use serde::Serialize;
 use sluice_catalog::MetaState;
-use sluice_catalog::cohort::{StoreId, Summed, Sums, Units};
+use sluice_catalog::cohort::{Index, StoreId, Summed, Sums, Units};
 use sluice_protocol::{BlobId, Judged, MemberId, Members};
 use sluice_v7 as v7;
 use std::collections::BTreeMap;
@@ -24,12 +24,15 @@ pub fn reshape(name: Name, new: &mut Value) -> Result<()> {
         "Store" => {
             new.set("judged", &Judged::default())?;
             new.set("sums", &Vec::<Sums>::new())?;
+            new.set("index", &Vec::<Index>::new())?;
             new.set("units", &MemberUnits::default())
         }
         "Version" => {
             new.set("judged", &Judged::default())?;
             new.set("under", &Vec::<BlobId>::new())
         }
+        // Only `variants` had stores, and this is the floor of its default thresholds.
+        "CohortSpec" => new.set("index_floor", &Some(3u64)),
         _ => Ok(()),
     }
 }

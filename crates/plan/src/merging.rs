@@ -2,17 +2,19 @@
 //!
 //! Batches of about one size form a *tier*, and are merged when there are [`MERGE_FAN_IN`] of them. So a
 //! member is rewritten once for each tier, however many nights follow, and few batches are ever small. No
-//! batch has more than [`MAX_BATCH_MEMBERS`], which bounds what the erasure of one member rewrites.
+//! merged batch has more than [`MAX_MERGED_MEMBERS`], which bounds what the erasure of one member rewrites.
 
 /// A batch has at most so many members. Erasing one rewrites her batch, and a change of leader costs the
 /// batch that was being made. Reading a position opens one blob of each, so they should not be far smaller.
 pub const MAX_BATCH_MEMBERS: usize = 1024;
+/// Nobody waits for a merge, so it need not make a batch as large as a round of files may.
+pub const MAX_MERGED_MEMBERS: usize = 512;
 /// So many batches of about one size are merged. A member is then rewritten five times at most.
 pub const MERGE_FAN_IN: usize = 4;
 
 /// Whether a batch of so many members is ever merged with others.
 pub fn is_small(members: usize) -> bool {
-    members <= MAX_BATCH_MEMBERS / 2
+    members <= MAX_MERGED_MEMBERS / 2
 }
 
 /// The places of the batches to merge, given how many members each has.
@@ -23,7 +25,7 @@ pub fn next_merge(sizes: &[usize]) -> Option<Vec<usize>> {
     small.chunk_by(|one, other| tier(one) == tier(other)).find_map(|batches| {
         let (mut chosen, mut members) = (Vec::new(), 0);
         for &batch in batches {
-            if members + sizes[batch] <= MAX_BATCH_MEMBERS {
+            if members + sizes[batch] <= MAX_MERGED_MEMBERS {
                 members += sizes[batch];
                 chosen.push(batch);
             }
@@ -42,7 +44,7 @@ fn years_of_nights_leave_few_small_batches_and_rewrite_each_member_a_few_times()
             while let Some(chosen) = next_merge(&sizes) {
                 let merged: usize =
                     chosen.iter().map(|batch| std::mem::take(&mut sizes[*batch])).sum();
-                assert!(merged <= MAX_BATCH_MEMBERS);
+                assert!(merged <= MAX_MERGED_MEMBERS);
                 sizes.retain(|members| *members > 0);
                 sizes.push(merged);
                 rewritten += merged;

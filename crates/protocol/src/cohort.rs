@@ -54,6 +54,8 @@ pub struct CohortSpec {
     pub is_worth_filling: bool,
     /// What neither key stands for, and yet can change a label's results.
     pub remarks: Arc<Remarks>,
+    /// The [`IndexOrder::floor`] that its look-ups need, if its kind keeps an index.
+    pub index_floor: Option<u64>,
 }
 
 /// What a job's options say of single labels, such as a sample's sex. A label has [changed](Changes)
@@ -230,6 +232,10 @@ pub enum CohortStep {
     Review(ReviewOrder),
     /// Make the summary of any other range.
     Summarize(SummaryOrder),
+    /// Report the [`Findings`] by which a version's other summaries are made again. Its blob is of no use.
+    Recall(RecallOrder),
+    /// Make a layer of the store's index.
+    Index(IndexOrder),
 }
 
 /// What each blob of a merged or carved batch says of itself, so that a catalog which has never had it can take it in.
@@ -302,6 +308,15 @@ impl ReviewOrder {
     }
 }
 
+/// A [`CohortStep::Recall`]. It judges nothing, since the version was found sound when it was made.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct RecallOrder {
+    /// The version's summary of the [`LEDGER`], which is in the worker's store.
+    pub summary: BasePart,
+    /// As [`ReviewOrder::earlier`].
+    pub earlier: Members,
+}
+
 /// A [`CohortStep::Summarize`]. It reads the members of `touched` and of `fresh`.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct SummaryOrder {
@@ -339,6 +354,22 @@ pub enum Review {
     Sound(Box<Findings>),
     /// What a [`CohortStep::Carve`] has found.
     Carved(Vec<KeptUnits>),
+    /// The [`IndexOrder::labels`].
+    Indexed(Subset),
+}
+
+/// A [`CohortStep::Index`]. An *index* is a cache from which some look-ups are answered without the records. Each
+/// layer of it has some labels, and serves every version in which those have the same members.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct IndexOrder {
+    /// The members of a version.
+    pub members: Members,
+    /// Those of them whose labels the layer is to have.
+    pub covers: Members,
+    /// How much it may leave out. It serves the jobs whose own floor is no lower.
+    pub floor: u64,
+    /// Those labels. Only the [`LEDGER`] can tell, so its task has none, and reports them for the others.
+    pub labels: Option<Subset>,
 }
 
 /// A [`CohortStep::Carve`].

@@ -102,6 +102,8 @@ pub enum BatchesRead {
     /// Every one.
     #[default]
     All,
+    /// Every one, and the layers of the store's [index](crate::IndexOrder) that the worker has.
+    Indexed,
     /// Those that have a label which is new or has changed.
     Fresh,
     /// Those that have any of these members.

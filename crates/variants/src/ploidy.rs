@@ -365,6 +365,13 @@ impl Ploidy {
         self.sexes.get(sample).map(String::as_str)
     }
 
+    /// Every sex that [`Ploidy::sex_of`] gives, in ascending order.
+    pub fn sexes(&self) -> Vec<&str> {
+        let mut sexes = BTreeSet::from(["F"]);
+        self.sexes.values().for_each(|sex| _ = sexes.insert(sex));
+        sexes.into_iter().collect()
+    }
+
     /// `position` counts from 1.
     pub fn at(&self, contig: &str, position: u64, sex: &str) -> u8 {
         let applies = |rule: &&Rule| {

@@ -113,7 +113,11 @@ impl MetaState {
 
     /// The blobs of its data sets, outputs and stores. This goes over them all.
     pub fn blobs_in_use(&self) -> BTreeSet<BlobId> {
-        let of_files = self.datasets.values().flat_map(|entry| blocks(entry.kept_files()));
+        let of_files = self
+            .datasets
+            .keys()
+            .filter_map(|name| self.plain_entry(name))
+            .flat_map(|entry| blocks(entry.kept_files()));
         let of_stores = self.stores.values().flat_map(|store| store.parts());
         let of_files = of_files.map(|(_, block)| block.blob);
         of_files.chain(of_stores.map(|part| part.blob)).collect()

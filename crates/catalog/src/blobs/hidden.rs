@@ -6,6 +6,7 @@
 
 use super::spans::blobs_of;
 use super::{Departure, Standing};
+use crate::cohort::Layer;
 use crate::{Entry, MetaState, Origin};
 use serde::{Deserialize, Serialize};
 use sluice_protocol::{Attachment, BlobId, JobId, KEEP_TRASH, Lanes, OnDemand, id_ranges};
@@ -61,12 +62,13 @@ impl MetaState {
         if self.holds_up_an_erasure(job, &lanes) {
             return Departure::Removed;
         }
-        let mut ids = id_ranges(blobs_of(&output.dataset.files));
-        if let Some((store, version)) = self.version_of(job) {
-            for under in store.stack(version).iter().skip(1) {
-                ids.extend(id_ranges(under.blobs().iter().map(|part| part.blob)));
+        let mut ids = match self.version_of(job) {
+            Some((store, version)) => {
+                let layers = Vec::from_iter(version.layers().take(1).chain(store.stack(version)));
+                id_ranges(layers.iter().flat_map(Layer::blobs).map(|part| part.blob))
             }
-        }
+            None => id_ranges(blobs_of(&output.dataset.files)),
+        };
         let mut kind = String::new();
         if let Origin::Job { program, .. } = &output.origin {
             kind.clone_from(&program.kind);

@@ -3,16 +3,16 @@
 
 use super::lifetime::Release;
 use super::{
-    Batch, BatchId, MAX_STORES, MemberKey, Placement, Store, StoreId, Units, Version, cohort_of,
-    dataset_of,
+    Batch, BatchId, Index, MAX_STORES, MemberKey, Placement, Store, StoreId, Units, Version,
+    cohort_of, dataset_of,
 };
 use crate::Departure;
 use crate::{Change, Ending, MetaState};
 use rustc_hash::FxHashSet;
 use serde::{Deserialize, Serialize};
 use sluice_protocol::{
-    BasePart, BatchLabel, Block, DataFile, JobId, JobSpec, Legend, Location, MemberId, Members,
-    Partition, Refusal,
+    BasePart, BatchLabel, BlobId, Block, DataFile, JobId, JobSpec, Legend, Location, MemberId,
+    Members, Partition, Refusal,
 };
 use std::sync::Arc;
 
@@ -56,6 +56,10 @@ pub enum StoreChange {
     Strike(Members),
     /// Lets go of members that were to be [carved](Store::to_carve), and of which some ranges are lost.
     Abandon(Members),
+    /// Gives the version of an output its summaries of all ranges but the ledger again, or with none takes them away.
+    Sums { job: JobId, blobs: Vec<BasePart>, under: Vec<BlobId> },
+    /// Takes some layers out of the index, and perhaps adds one.
+    Index { dropped: Vec<BlobId>, added: Option<Arc<Index>> },
 }
 
 impl StoreChange {
@@ -73,9 +77,11 @@ impl Change {
                 StoreChange::Append { blobs, .. }
                 | StoreChange::Merge { blobs, .. }
                 | StoreChange::Found { blobs, .. }
+                | StoreChange::Sums { blobs, .. }
                 | StoreChange::Rename { blobs, .. }
                 | StoreChange::Carve { blobs, .. } => blobs,
                 StoreChange::Head(version) => &version.summaries,
+                StoreChange::Index { added: Some(added), .. } => &added.blobs,
                 _ => &[],
             },
             _ => &[],
@@ -229,6 +235,18 @@ impl MetaState {
                 }
             }
             StoreChange::Head(version) => self.check_version(store, version),
+            StoreChange::Sums { job, blobs, under } => {
+                let is_whole = blobs.is_empty() || blobs.len() + 1 == store.range_count() as usize;
+                require(is_whole, "each range needs one blob")?;
+                let are_new = blobs.iter().all(|part| self.may_commit(part.blob));
+                require(are_new, "these blobs were committed before, or are erased")?;
+                store.with_sums(*job, blobs, under).map(drop)
+            }
+            StoreChange::Index { added: Some(added), .. } => {
+                let erased = added.members.difference(&store.held);
+                require(erased.is_empty(), "a member has left the store meanwhile")?;
+                self.check_new_blobs(store, &added.blobs)
+            }
             StoreChange::Strike(members) => {
                 require(members.difference(&store.unneeded()).is_empty(), "a member is needed")?;
                 let mut left = store.batches_of(members).map(|old| old.members.difference(members));
@@ -309,6 +327,9 @@ impl MetaState {
             self.record_member_lanes(id, &found, &keys, None);
         }
         self.follow_batches(id, &batches, &held);
+        let dropped =
+            if let StoreChange::Index { dropped, .. } = change { &dropped[..] } else { &[] };
+        self.drop_from_index(id, dropped);
     }
 
     fn edit_store(&mut self, id: StoreId, change: &StoreChange) {
@@ -370,6 +391,25 @@ impl MetaState {
                 let head = Version { job, twin, ..Version::clone(version) };
                 store.set_head(last_job, Some(head.into()));
             }
+            StoreChange::Sums { job, blobs, under } => {
+                let Ok(new) = store.with_sums(*job, blobs, under) else { return };
+                let blobs = blobs.iter().map(|part| part.blob);
+                self.blobs.commit_to_store(id, blobs, || store.lanes_of(&new.members));
+                store.keep_under(&new);
+                // A restored catalog that misses them has them made again too, so no trash need keep them.
+                if let Some(old) =
+                    store.versions.insert(*job, new.into()).filter(|old| old.has_sums())
+                {
+                    store.release(last_job, Release::Version(old, Departure::Removed));
+                }
+            }
+            StoreChange::Index { added, .. } => {
+                if let Some(added) = added {
+                    let blobs = added.blobs.iter().map(|part| part.blob);
+                    self.blobs.commit_to_store(id, blobs, || store.lanes_of(&added.members));
+                    store.index.push(added.clone());
+                }
+            }
             StoreChange::Strike(members) => store.strike(members),
             StoreChange::Abandon(members) => store.abandon_originals(members),
             StoreChange::DropHead => store.set_head(last_job, None),
@@ -410,6 +450,7 @@ impl MetaState {
             held: Members::default(),
             sums: Vec::new(),
             judged: Default::default(),
+            index: Vec::new(),
             used: Members::default(),
             blank: Members::default(),
             next_member: 0,

@@ -25,7 +25,7 @@ pub use changes::{NewVersion, StoreChange};
 pub use erasure::{Erasures, Source};
 pub use files::{Coverage, MemberKey};
 pub(crate) use fills::Fills;
-pub use layers::{Layer, Sums};
+pub use layers::{Index, Layer, Sums};
 pub use units::{Summed, Units};
 
 use crate::MetaState;
@@ -89,7 +89,7 @@ pub struct Version {
     pub summary_key: ContentHash,
     /// A hash of that job's [`CohortSpec::remarks`].
     pub remarks: ContentHash,
-    /// One for each range.
+    /// One for each range, or only the ledger's.
     pub summaries: Vec<BasePart>,
     /// The [layers](Store::sums) that lie under those, the nearest first.
     pub under: Vec<BlobId>,
@@ -133,6 +133,7 @@ pub struct Store {
     sums: Vec<Arc<Sums>>,
     /// That of its latest head, which may have been dropped.
     judged: Judged,
+    index: Vec<Arc<Index>>,
     /// The members that have ever been in a batch.
     used: Members,
     next_member: MemberId,

@@ -1,5 +1,6 @@
 //! Random edits and jobs, whose changes are made long before they are applied, and often twice.
 
+use super::Index;
 use super::{MemberKey, NewVersion, Store, StoreChange, StoreId, Version};
 use crate::blobs::{BlobChange, Fate, Issued, Maker, Sighting};
 use crate::bounds::limits::{check_job, needs_store};
@@ -33,6 +34,7 @@ fn spec(token: u32) -> Arc<JobSpec> {
         grid: Vec::new(),
         is_worth_filling: true,
         wider_key: None,
+        index_floor: Some(3),
         remarks: Default::default(),
     };
     let spec =
@@ -44,10 +46,8 @@ fn end(job: JobId, ending: Ending) -> Change {
     Change::End { job, ending, report: Box::default(), unix_ms: 0, provenance: None, profile: None }
 }
 
-fn layers(store: &Store) -> impl Iterator<Item = (BlobId, &Members)> {
-    let batches = store.batches().iter().map(|batch| (batch.id().0, &batch.members));
-    batches
-        .chain(store.kept_versions().map(|version| (version.summaries[0].blob, &version.members)))
+fn layers(store: &Store) -> impl Iterator<Item = (BlobId, Members)> {
+    store.layers().map(|layer| (layer.id(), layer.members().clone()))
 }
 
 impl World {
@@ -88,6 +88,7 @@ impl World {
             let under = head
                 .iter()
                 .flat_map(|head| store.unwrap().stack(head))
+                .filter(|layer| layer.members().difference(&members).is_empty())
                 .map(|layer| layer.id())
                 .collect();
             Some(Arc::new(Version {
@@ -103,7 +104,7 @@ impl World {
                 fresh,
             }))
         };
-        Some(match self.random.random_range(0..40) {
+        Some(match self.random.random_range(0..46) {
             0 => Change::Remove(NAME.into()),
             1..4 => Change::Add { dataset: self.files().into(), owner, token, absences },
             4..7 => StoreChange::Open(spec(0)).of(StoreId(number.into())),
@@ -151,6 +152,30 @@ impl World {
             36 => StoreChange::Head(version(self, None)?).of(store?.id),
             37 => StoreChange::Retire(store?.current().iter().take(2).collect()).of(store?.id),
             38 => StoreChange::Remove.of(store?.id),
+            39..42 => {
+                let (&job, version) = store?.versions().iter().choose(&mut self.random)?;
+                let (mut blobs, mut under) = (Vec::new(), Vec::new());
+                if !version.has_sums() {
+                    blobs = self.blobs().split_off(1);
+                    under.extend(
+                        store?
+                            .head()
+                            .map(|head| head.summaries[1].blob)
+                            .filter(|_| self.random.random()),
+                    );
+                }
+                StoreChange::Sums { job, blobs, under }.of(store?.id)
+            }
+            42..45 => {
+                let members =
+                    store?.held().iter().filter(|_| self.random.random()).collect::<Members>();
+                let dropped =
+                    store?.index().iter().map(|layer| layer.id()).choose(&mut self.random);
+                let added =
+                    Index { covers: members.clone(), members, floor: 3, blobs: self.blobs() };
+                StoreChange::Index { dropped: Vec::from_iter(dropped), added: Some(added.into()) }
+                    .of(store?.id)
+            }
             _ => end(job?, Ending::Cancelled),
         })
     }
@@ -168,11 +193,14 @@ impl World {
                 (&members.iter().copied().collect(), members.len()),
                 (store.held(), store.held().len())
             );
+            for version in store.kept_versions() {
+                assert!(version.under.iter().all(|id| store.sums(*id).is_some()));
+            }
             for (blob, members) in layers(store) {
                 assert!(members.difference(store.held()).is_empty());
                 assert!(!meta.was_removed(blob) && !meta.has_expired(blob));
                 self.committed
-                    .insert(blob, (store.id, store.keys(members).into_values().collect()));
+                    .insert(blob, (store.id, store.keys(&members).into_values().collect()));
             }
             assert!(store.is_attached() || !store.versions().is_empty() && store.head().is_none());
         }
@@ -223,7 +251,7 @@ fn no_order_of_changes_takes_a_member_from_whoever_needs_her_or_leaves_one_who_i
         let (meta, proposed, committed) = Default::default();
         let mut world =
             World { meta, random: StdRng::seed_from_u64(seed), proposed, committed, counter: 0 };
-        for _ in 0..600 {
+        for _ in 0..690 {
             let change = world.propose();
             world.proposed.extend(change);
             while world.proposed.len() > seed as usize % 8 {

@@ -61,11 +61,16 @@ impl MetaState {
             let is_whole = version.members.difference(&held).is_empty();
             require(is_whole, "each member of a kept version is in a batch")?;
             let stack = store.stack(version);
-            require(stack.len() == version.under.len() + 1, "what lies under a version is kept")?;
+            require(
+                stack.len() == version.under.len() + usize::from(version.has_sums()),
+                "what lies under a version is kept",
+            )?;
             let is_its =
                 stack.iter().all(|layer| layer.members().difference(&version.members).is_empty());
             require(is_its, "nothing under a version has other members than it")?;
         }
+        let is_held = store.index().iter().all(|layer| layer.members.difference(&held).is_empty());
+        require(is_held, "the index has no member that has left the store")?;
         let is_listed = |job| self.datasets.contains_key(&output_name(job));
         require(store.versions().keys().copied().all(is_listed), "each version is an output")?;
         require(

@@ -101,6 +101,7 @@ impl Cluster {
                 grid: Vec::new(),
                 is_worth_filling: false,
                 wider_key: None,
+                index_floor: Some(3),
                 remarks: Default::default(),
             }));
         }

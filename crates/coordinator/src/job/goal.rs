@@ -6,12 +6,14 @@
 
 use super::commit::VerifiedOutput;
 use super::input::MapStage;
-use sluice_catalog::cohort::{BatchId, Layer, MemberKey, StoreChange, StoreId, Units, Version};
+use sluice_catalog::cohort::{
+    BatchId, Index, Layer, MemberKey, StoreChange, StoreId, Units, Version,
+};
 use sluice_catalog::{MetaState, hash_of};
 use sluice_protocol::{
-    BasePart, Baseline, BatchLabel, CohortSpec, CohortStep, CohortTask, CopyOrder, Findings, JobId,
-    JobReport, LEDGER, Labelling, Member, MemberId, Members, Partition, Review, ReviewOrder,
-    Subset, SummaryOrder,
+    BasePart, Baseline, BatchLabel, BlobId, CohortSpec, CohortStep, CohortTask, CopyOrder,
+    Findings, IndexOrder, JobId, JobReport, LEDGER, Labelling, Member, MemberId, Members,
+    Partition, RecallOrder, Review, ReviewOrder, Subset, SummaryOrder,
 };
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -36,6 +38,10 @@ pub(super) enum Sponsor {
     Fill(JobId),
     /// Nobody waits for it. It merges or erases.
     Upkeep,
+    /// An export waits for it. It makes the sums of this job's version again.
+    Export(JobId),
+    /// Nobody waits for it. It adds to the index.
+    Index,
 }
 
 pub(super) enum Work {
@@ -51,6 +57,29 @@ pub(super) enum Work {
     },
     /// Some members are copied. The order has a label if that is to erase somebody, and none if it is to rename.
     Carve(Box<CopyOrder>),
+    Index(Box<NewIndex>),
+}
+
+pub(super) struct NewIndex {
+    pub order: IndexOrder,
+    pub replaced: Vec<BlobId>,
+    /// The members whose lanes its blobs are labelled with.
+    pub reach: Members,
+}
+
+impl NewIndex {
+    /// Whether its labels have turned out to have further members, so that it must begin again.
+    pub fn is_too_narrow(&self) -> bool {
+        self.order
+            .labels
+            .as_ref()
+            .is_some_and(|labels| !labels.members.difference(&self.reach).is_empty())
+    }
+
+    /// The members that the task of a range reads.
+    fn read_in(&self, range: Partition) -> &Members {
+        if range == LEDGER { &self.order.members } else { &self.reach }
+    }
 }
 
 pub(super) struct Append {
@@ -74,6 +103,8 @@ pub(super) struct NewSummaries {
     pub kept: usize,
     /// The [`SummaryOrder::threads`].
     pub threads: u32,
+    /// The ledger's summary, if the version exists and only its other summaries are made again.
+    pub ledger: Option<BasePart>,
     /// What the ledger's task has found. It follows from the order, so the first answer is final.
     pub review: Option<Review>,
 }
@@ -87,7 +118,7 @@ impl Goal {
     pub fn sponsor(&self) -> Option<JobId> {
         match self.step()?.sponsor {
             Sponsor::Night { job, .. } | Sponsor::Fill(job) => Some(job),
-            Sponsor::Upkeep => None,
+            Sponsor::Upkeep | Sponsor::Index | Sponsor::Export(_) => None,
         }
     }
 
@@ -115,6 +146,10 @@ impl Goal {
         if let Work::Version(version) = &self.step()?.work { Some(version) } else { None }
     }
 
+    pub fn index(&self) -> Option<&NewIndex> {
+        if let Work::Index(index) = &self.step()?.work { Some(index) } else { None }
+    }
+
     /// The store's blobs that a partition's reducer must have. A merge may change them at any time.
     pub fn blobs_to_read(&self, meta: &MetaState, range: Partition) -> Vec<BasePart> {
         let Some(step) = self.step() else { return Vec::new() };
@@ -123,9 +158,10 @@ impl Goal {
             Work::Merge { lost, .. } if lost.contains_key(&range) => Vec::new(),
             Work::Merge { members, .. } => step.blobs_of(meta, members, range),
             Work::Carve(order) => step.blobs_of(meta, &order.members, range),
+            Work::Index(index) => step.blobs_of(meta, index.read_in(range), range),
             Work::Version(version) if range == LEDGER => {
                 let batches = step.blobs_of(meta, &version.all_members(), range);
-                [batches, version.order.baseline_blobs()].concat()
+                [batches, version.order.baseline_blobs(), Vec::from_iter(version.ledger)].concat()
             }
             Work::Version(version) => {
                 let mut blobs = step.blobs_of(meta, &version.summed_members(), range);
@@ -143,6 +179,9 @@ impl Goal {
     /// Whether a part may count. If the review was lost on its way, the ledger's part is made again.
     pub fn accepts_parts(&self) -> bool {
         self.version().is_none_or(|version| version.findings().is_some())
+            && self
+                .index()
+                .is_none_or(|index| index.order.labels.is_some() && !index.is_too_narrow())
             && !matches!(self.step(), Some(Step { work: Work::Carve(order), .. }) if order.kept.is_none())
     }
 
@@ -151,6 +190,9 @@ impl Goal {
         match (&mut step.work, review) {
             (Work::Version(version), review) => _ = version.review.get_or_insert(review),
             (Work::Carve(order), Review::Carved(kept)) => _ = order.kept.get_or_insert(kept),
+            (Work::Index(index), Review::Indexed(labels)) => {
+                _ = index.order.labels.get_or_insert(labels)
+            }
             _ => {}
         }
     }
@@ -195,6 +237,20 @@ impl Goal {
                 let kept = order.kept.clone().filter(|_| range != LEDGER);
                 (CohortStep::Carve(CopyOrder { kept, ..*order.clone() }), order.members.clone())
             }
+            Work::Index(index) => {
+                let labels = index.order.labels.clone().filter(|_| range != LEDGER);
+                (
+                    CohortStep::Index(IndexOrder { labels, ..index.order.clone() }),
+                    index.read_in(range).clone(),
+                )
+            }
+            Work::Version(version)
+                if range == LEDGER
+                    && let Some(summary) = version.ledger =>
+            {
+                let order = RecallOrder { summary, earlier: version.order.earlier.clone() };
+                (CohortStep::Recall(order), version.all_members())
+            }
             Work::Version(version) if range == LEDGER => {
                 (CohortStep::Review(version.order.clone()), version.all_members())
             }
@@ -228,7 +284,7 @@ impl Step {
         match &self.work {
             Work::Append(_) => true,
             Work::Carve(order) => order.label.is_none(),
-            Work::Version(_) | Work::Merge { .. } => false,
+            Work::Version(_) | Work::Merge { .. } | Work::Index(_) => false,
         }
     }
 
@@ -265,6 +321,15 @@ impl Step {
                 let blobs = (0..).zip(blobs).map(|(range, new)| *lost.get(&range).unwrap_or(&new));
                 let blobs = blobs.collect();
                 StoreChange::Merge { replaced: replaced.clone(), members: members.clone(), blobs }
+            }
+            Work::Index(index) => {
+                let IndexOrder { covers, floor, .. } = index.order.clone();
+                let added = Index { covers, members: index.reach.clone(), floor, blobs };
+                StoreChange::Index { dropped: index.replaced.clone(), added: Some(added.into()) }
+            }
+            Work::Version(version) if let Sponsor::Export(job) = self.sponsor => {
+                let under = version.under().iter().map(Layer::id).collect();
+                StoreChange::Sums { job, blobs: blobs[1..].to_vec(), under }
             }
             Work::Version(version) => {
                 let members = &version.labels().members;
@@ -337,6 +402,6 @@ impl NewSummaries {
     }
 
     fn earlier_summaries(&self, range: Partition) -> Vec<BasePart> {
-        self.stack.iter().map(|layer| layer.blobs()[range as usize]).collect()
+        self.stack.iter().filter_map(|layer| layer.blob(range)).collect()
     }
 }

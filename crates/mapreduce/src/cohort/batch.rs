@@ -154,6 +154,14 @@ pub struct Batch<'a> {
     pub layer: Layer<'a>,
 }
 
+impl Batch<'_> {
+    /// About how much of it these members' records take.
+    pub fn bytes_of(&self, members: &Members) -> u64 {
+        self.blocks.bytes / self.ids.len().max(1) as u64
+            * self.ids.intersection(members).len() as u64
+    }
+}
+
 /// The blobs that some batches have for one range.
 #[derive(Default)]
 pub struct Batches<'a>(Vec<Batch<'a>>);

@@ -3,7 +3,7 @@
 use super::batch::Batches;
 use super::trailer::{Section, encode};
 use super::{
-    FileFacts, FileRecords, Members, append, carve, flush, merge_batches, review, summarize,
+    FileFacts, FileRecords, Members, append, carve, flush, index, merge_batches, review, summarize,
 };
 use super::{malformed, summarizer};
 use crate::{
@@ -11,8 +11,8 @@ use crate::{
     map,
 };
 use sluice_protocol::{
-    BasePart, Baseline, CopyOrder, Findings, JobPlan, LEDGER, Labelling, MapOutputId, Member,
-    MemberId, Partition, Review, ReviewOrder, Subset, SummaryOrder,
+    BasePart, Baseline, CopyOrder, Findings, IndexOrder, JobPlan, LEDGER, Labelling, MapOutputId,
+    Member, MemberId, Partition, Review, ReviewOrder, Subset, SummaryOrder,
 };
 use std::collections::BTreeSet;
 use std::io::Read;
@@ -168,7 +168,7 @@ impl LocalStore {
         let findings = match review(job, &about(LEDGER), whole(&self.ranges[0]), &order, ledger)? {
             misfits @ (Review::Relabelled { .. } | Review::Doubtful(_)) => return Ok(Err(misfits)),
             Review::Sound(findings) => *findings,
-            Review::Carved(_) => return Err(malformed()),
+            Review::Carved(_) | Review::Indexed(_) => return Err(malformed()),
         };
         let Subset { members, except } = findings.chosen.clone().unwrap_or(members.into());
         let earlier_stack = earlier.map_or(&[][..], |earlier| &earlier.stack);
@@ -201,6 +201,28 @@ impl LocalStore {
         }
         let stack = [&[(members.clone(), lengths)], under].concat();
         Ok(Ok(LocalVersion { members, findings, summaries, stack }))
+    }
+
+    /// A layer of the index for the labels that some of these members have: its blob for each range.
+    pub fn index(
+        &self,
+        job: &dyn Job,
+        members: &Members,
+        covers: &Members,
+    ) -> Result<Vec<Vec<u8>>> {
+        let floor =
+            summarizer(job)?.spec().map_err(Failure::Fatal)?.index_floor.ok_or_else(malformed)?;
+        let mut order =
+            IndexOrder { members: members.clone(), covers: covers.clone(), floor, labels: None };
+        let mut blobs = vec![Vec::new(); self.ranges.len()];
+        for (batches, out) in self.ranges.iter().zip(&mut blobs) {
+            if let Some(Review::Indexed(labels)) =
+                index(job, whole(batches), &order, &self.workspace, out)?
+            {
+                order.labels = Some(labels);
+            }
+        }
+        Ok(blobs)
     }
 
     /// Takes the batches of some stored [parts](Self::parts) in place of its own, and their summaries in place of a version's.

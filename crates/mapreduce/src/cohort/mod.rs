@@ -17,17 +17,21 @@
 //! | `judgement` | whether the new members fit, and what a sample sheet asks |
 //! | `review` | judging a version as a whole, and comparing it with earlier ones |
 //! | `version` | summaries, and the parts of an output |
+//! | `recall` | making the summaries of an old version again |
+//! | `index` | the cache from which some look-ups are answered without the records |
 //! | `trailer` | how each blob names its kind and its sections, so that several can be read as one file |
 
 mod append;
 mod batch;
 mod carve;
 pub mod changes;
+mod index;
 mod judgement;
 mod ledger;
 mod ledger_index;
 mod local;
 mod misfits;
+mod recall;
 mod review;
 mod same_reads;
 #[cfg(test)]
@@ -40,14 +44,16 @@ mod version;
 pub use append::{FileRecords, append, flush};
 pub use batch::read_label;
 pub use carve::carve;
+pub use index::{Index, IndexLayer, index};
 pub use ledger::FileFacts;
 pub use local::{LocalStore, LocalVersion};
+pub use recall::recall;
 pub use review::review;
 pub use scan::merge_batches;
 pub use sluice_protocol::{BatchesRead, Changes, CohortSpec, Labelling, Members, Remarks, Subset};
 pub use version::{Update, Version, summarize};
 
-use crate::{ContentHash, Failure, Job, PartBytes, PartitionContext, Result};
+use crate::{ContentHash, Failure, Job, PartBytes, PartitionContext, Records, Result, Workspace};
 use std::collections::{BTreeMap, BTreeSet};
 use std::io::Write;
 
@@ -144,6 +150,17 @@ pub trait Summarizes: Sync {
         &self,
         partition: &PartitionContext<'_>,
         update: &Update<'_>,
+        out: &mut dyn Write,
+    ) -> Result<()>;
+
+    /// Writes one range's layer of the [index](sluice_protocol::IndexOrder), from the records of some ascending labels.
+    /// It serves all jobs that share the store, so it must not depend on this one's options.
+    fn index(
+        &self,
+        labels: &[&str],
+        floor: u64,
+        records: &mut dyn Records,
+        workspace: &Workspace,
         out: &mut dyn Write,
     ) -> Result<()>;
 }

@@ -3,13 +3,15 @@
 //! ```text
 //! summary = what the job has written, the version's members, any labels that it leaves out, its changes, trailer
 //! stack   = summary, the summaries under it from the nearest on
-//! part    = stack, the range's blob of each batch that has any of those members, perhaps an earlier stack
+//! part    = stack, the range's blob of each batch that has any of those members, perhaps an earlier stack,
+//!           any layers of the index
 //! ```
 //!
 //! A summary names members and no batches, so those can be merged under it. It may have only what differs from the
 //! summaries of some earlier versions, which then lie *under* it. It is a stored format.
 
 use super::batch::{Batches, StoredMember, subset_of};
+use super::index::Index;
 use super::scan::Totals;
 use super::trailer::{BODY, BlobWriter, Joined, Kind, Layer, Section, decode, encode};
 use super::{Changes, Members, Schema, Subset, malformed, summarizer};
@@ -68,6 +70,7 @@ pub struct Version<'a> {
     all: Subset,
     fresh: Option<Subset>,
     batches: Batches<'a>,
+    index: Vec<Layer<'a>>,
     earlier: Option<Joined<'a>>,
 }
 
@@ -91,6 +94,7 @@ impl<'a> Version<'a> {
             all: Subset { members, except },
             fresh,
             batches,
+            index: layers.into_iter().filter(|layer| layer.kind == Kind::Index).collect(),
             earlier,
         }))
     }
@@ -142,6 +146,16 @@ impl<'a> Version<'a> {
             member.labels.retain(|label| !self.all.except.contains(*label));
         }
         Ok(members.into_iter().map(|member| (member.id, member.labels)).collect())
+    }
+
+    /// Whether the part has any layer of the store's index.
+    pub fn has_index(&self) -> bool {
+        !self.index.is_empty()
+    }
+
+    /// Which of its labels those layers have, for a job with this [floor](sluice_protocol::IndexOrder::floor).
+    pub fn index(&self, floor: u64) -> Result<Index<'_>> {
+        Index::find(&self.index, &self.stored_members()?, &self.all, floor)
     }
 
     /// Those of its labels that have these names.
@@ -212,6 +226,13 @@ impl<'a> Update<'a> {
     pub fn kept_bytes(&self) -> u64 {
         let bodies = self.earlier.iter().flat_map(|(bodies, _)| &bodies.0);
         bodies.take(self.under.len()).map(|body| body.bytes).sum()
+    }
+
+    /// About how many bytes of records and of the earlier summary it has to go through.
+    pub fn bytes_to_read(&self) -> u64 {
+        let earlier = self.earlier().map_or(0, |earlier| earlier.bytes) - self.kept_bytes();
+        self.batches.iter().map(|batch| batch.bytes_of(&self.touched.members)).sum::<u64>()
+            + earlier
     }
 
     /// The records of some groups that the touched labels had in the earlier summary, to be taken out of it.

@@ -28,7 +28,7 @@ pub use bits::bits_of;
 pub use codec::{combine, combine_strands, compact, decode_strands, encode_strands};
 pub(crate) use column::{Column, Room};
 pub use counts::{Counts, Elsewhere};
-pub use coverage::{Coverage, Sign, SiteSums};
+pub use coverage::{Blocks, Coverage, Sign, SiteSums};
 pub(crate) use dense::{Counters, DenseColumn, DenseShape};
 pub use lookup::Lookup;
 pub(crate) use short_indel::{MAX_SHORT_DELETION, MAX_SHORT_INSERTION, ShortIndel};

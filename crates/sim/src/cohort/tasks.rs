@@ -7,8 +7,8 @@
 use crate::bases::labels_in;
 use crate::world::World;
 use sluice_protocol::{
-    BasePart, Baseline, CohortStep, CohortTask, Failure, Findings, JobId, Member, MemberId,
-    Members, Partition, ReduceTask, Review, ReviewOrder, Subset, SummaryOrder, ToLeader,
+    BasePart, Baseline, CohortStep, CohortTask, Failure, Findings, IndexOrder, JobId, Member,
+    MemberId, Members, Partition, ReduceTask, Review, ReviewOrder, Subset, SummaryOrder, ToLeader,
 };
 use std::collections::{BTreeMap, BTreeSet};
 use std::rc::Rc;
@@ -29,6 +29,8 @@ pub(super) type Records = BTreeMap<MemberId, Rc<(Member, MappedFile)>>;
 pub(super) enum Held {
     Batch(Rc<Records>),
     Summary(Summary),
+    /// A layer of the index, made from these members.
+    Index(Members),
 }
 
 #[derive(Clone, Debug, Default, PartialEq)]
@@ -105,6 +107,20 @@ fn totals_of(records: &Records, labels: &Subset, version: &Members) -> BTreeMap<
     totals
 }
 
+/// The chosen labels of some members.
+fn subset(records: &Records, members: &Members, chosen: &BTreeMap<String, u64>) -> Subset {
+    let (mut ids, mut except) = (Vec::new(), BTreeSet::new());
+    for (member, file) in of(records, members).map(|record| &**record) {
+        let (meant, others): (Vec<_>, Vec<_>) =
+            labels_in(&file.name).into_iter().partition(|label| chosen.contains_key(label));
+        if !meant.is_empty() {
+            ids.push(member.id);
+            except.extend(others);
+        }
+    }
+    Subset { members: ids.into_iter().collect(), except }
+}
+
 fn review(records: &Records, order: &ReviewOrder, options: &str) -> Review {
     let is_stale = |file: &MappedFile| *file != MappedFile::new(&file.name, file.bytes, options);
     let stale = of(records, &order.members).filter(|record| is_stale(&record.1));
@@ -114,18 +130,6 @@ fn review(records: &Records, order: &ReviewOrder, options: &str) -> Review {
     }
     let digests = |members: &Members| {
         by_label(of(records, members).map(|record| (&record.1, record.0.identity)))
-    };
-    let subset = |members: &Members, chosen: &BTreeMap<String, u64>| {
-        let (mut ids, mut except) = (Vec::new(), BTreeSet::new());
-        for (member, file) in of(records, members).map(|record| &**record) {
-            let (meant, others): (Vec<_>, Vec<_>) =
-                labels_in(&file.name).into_iter().partition(|label| chosen.contains_key(label));
-            if !meant.is_empty() {
-                ids.push(member.id);
-                except.extend(others);
-            }
-        }
-        Subset { members: ids.into_iter().collect(), except }
     };
     let both = order.members.union(&order.earlier);
     let touched = digests(&both.difference(&order.members.intersection(&order.earlier)));
@@ -145,10 +149,10 @@ fn review(records: &Records, order: &ReviewOrder, options: &str) -> Review {
     let fresh = (!before.is_empty()).then(|| {
         let mut now = digests(&order.members);
         now.retain(|label, digest| before.iter().any(|had| had.get(label) != Some(digest)));
-        subset(&order.members, &now)
+        subset(records, &order.members, &now)
     });
     Review::Sound(
-        Findings { touched: subset(&both, &touched), fresh, ..Findings::default() }.into(),
+        Findings { touched: subset(records, &both, &touched), fresh, ..Findings::default() }.into(),
     )
 }
 
@@ -179,7 +183,7 @@ impl World {
                     order.touched.members.iter().filter(|member| records.contains_key(member));
                 batch.bytes * touched.count() as u64 / records.len() as u64
             }
-            Held::Summary(_) => batch.bytes,
+            Held::Summary(_) | Held::Index(_) => batch.bytes,
         };
         batches.iter().chain(&order.earlier).map(wanted).sum()
     }
@@ -194,7 +198,7 @@ impl World {
         let Some(CohortTask { step, batches }) = task.cohort.as_deref() else { return Ok(()) };
         let read = |batch| match self.read_stored(node, task.partition, batch)? {
             Held::Batch(records) => Ok(records.clone()),
-            Held::Summary(_) => panic!("P1: a summary was read as a batch"),
+            Held::Summary(_) | Held::Index(_) => panic!("P1: another layer was read as a batch"),
         };
         let batches = batches.iter().map(read).collect::<Result<Vec<_>, Failure>>()?;
         let held = match step {
@@ -217,6 +221,47 @@ impl World {
                 let members = if is_sound { order.members.clone() } else { Members::default() };
                 Held::Summary(Summary { members, ..Summary::default() })
             }
+            CohortStep::Recall(order) => {
+                let Held::Summary(summary) =
+                    self.read_stored(node, task.partition, &order.summary)?.clone()
+                else {
+                    panic!("P1: another layer was read as a summary")
+                };
+                let records = joined(&batches);
+                let both = summary.members.union(&order.earlier);
+                let moved = both.difference(&summary.members.intersection(&order.earlier));
+                let touched =
+                    subset(&records, &both, &totals(of(&records, &moved).map(|record| &record.1)));
+                let fresh = summary.fresh.map(|names| {
+                    subset(
+                        &records,
+                        &summary.members,
+                        &names.iter().map(|name| (name.clone(), 0)).collect(),
+                    )
+                });
+                let findings = Findings { touched, fresh, ..Findings::default() };
+                self.report(
+                    node,
+                    ToLeader::Reviewed(job, task.blob, Review::Sound(findings.into())),
+                );
+                Held::Summary(Summary::default())
+            }
+            CohortStep::Index(IndexOrder { labels: Some(labels), .. }) => {
+                totals_of(&joined(&batches), labels, &labels.members);
+                Held::Index(labels.members.clone())
+            }
+            CohortStep::Index(order) => {
+                let records = joined(&batches);
+                let names = totals(of(&records, &order.covers).map(|record| &record.1));
+                let labels = subset(&records, &order.members, &names);
+                self.marks.note(if labels.members == order.covers {
+                    "some members were indexed"
+                } else {
+                    "an indexed label had further members"
+                });
+                self.report(node, ToLeader::Reviewed(job, task.blob, Review::Indexed(labels)));
+                Held::Index(Members::default())
+            }
             CohortStep::Summarize(order) => {
                 let read = |earlier| self.read_stored(node, task.partition, earlier).cloned();
                 let stack = order.earlier.iter().map(read).collect::<Result<Vec<_>, _>>()?;
@@ -233,7 +278,9 @@ impl World {
                     Held::Summary(earlier) => {
                         Held::Summary(self.summary_of(batches, earlier, order))
                     }
-                    Held::Batch(_) => panic!("P1: a batch was read as a summary"),
+                    Held::Batch(_) | Held::Index(_) => {
+                        panic!("P1: another layer was read as a summary")
+                    }
                 }
             }
         };

@@ -66,6 +66,7 @@ mod shared_files;
 mod sites;
 mod stand_ins;
 mod store_homes;
+mod store_layers;
 mod store_losses;
 mod thinned_lists;
 mod unread_input;

@@ -339,12 +339,11 @@ fn add_rows_from_sums(
         for place in places {
             let (PlacedAllele { contig, contig_length, named, .. }, (home, allele)) =
                 (&alleles[place], alleles[place].in_window());
-            if let Some(letters) = sums.letters() {
-                let first = window.start().saturating_sub(named.position - 1) as usize;
-                let letters = &letters[if home == window { allele.offset.into() } else { 0 }..];
-                let count = letters.len().min(named.reference.len() - first);
-                named.check_letters(first, &letters[..count])?;
-                *findings.checked_letters.entry(place).or_default() += count;
+            let first = window.start().saturating_sub(named.position - 1) as usize;
+            let offset = if home == window { allele.offset.into() } else { 0 };
+            if let Some(letters) = sums.letters(offset, named.reference.len() - first) {
+                named.check_letters(first, letters)?;
+                *findings.checked_letters.entry(place).or_default() += letters.len();
             }
             if home == window {
                 if named.end() > *contig_length && !findings.with_rows.contains(&place) {

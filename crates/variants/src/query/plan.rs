@@ -193,13 +193,13 @@ impl Plan {
 
     fn batches(&self) -> BatchesRead {
         match &self.samples {
-            _ if self.needs_cohort() || self.amends_cohort && self.alleles.is_some() => {
-                BatchesRead::All
-            }
+            _ if self.needs_cohort() => BatchesRead::Indexed,
+            _ if self.amends_cohort && self.alleles.is_some() => BatchesRead::All,
             _ if !self.reads_samples() => BatchesRead::None,
             Samples::Named(_, few) if few.members.len() <= BatchesRead::MAX_MEMBERS => {
                 BatchesRead::Of(few.members.clone())
             }
+            _ if self.question == Question::Carriers => BatchesRead::Indexed,
             _ => BatchesRead::All,
         }
     }

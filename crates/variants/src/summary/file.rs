@@ -6,7 +6,7 @@
 //! ```
 //!
 //! Each of the first three is a table, whose index has the window of each [chunk](super::chunk). In the
-//! *sums*, a window has a chunk of positions, with the reference's letters, and then chunks of alleles, and nothing if no sample has
+//! *sums*, a window has a chunk of positions, with the reference's letters around them, and then chunks of alleles, and nothing if no sample has
 //! depth there. The *rows* are all that an export reads. The *fresh rows* are those that the new and
 //! changed samples would give alone. An *annex* has the letters by which deletions reach past their
 //! window, which may be gigabytes. With the [`Manifest`], no reader needs the reference or the options.
@@ -22,7 +22,7 @@ use serde::{Deserialize, Serialize};
 use sluice_mapreduce::{Failure, KeyRange, PartBytes, Result, unwritable};
 use sluice_pileups::window::{WIDTH, Window};
 use std::collections::{BTreeMap, VecDeque};
-use std::io::Write;
+use std::io::{BufWriter, Seek, Write};
 use std::ops::Range;
 
 /// Another form needs another end, and a reader for this one too.
@@ -229,6 +229,7 @@ struct IndexEntry {
 }
 
 /// Where a chunk lies in its summary.
+#[derive(Clone)]
 struct Chunk {
     window: Window,
     annex: Range<u64>,
@@ -265,7 +266,15 @@ pub struct Table<'a> {
     buffers: Vec<Buffer>,
 }
 
-impl Table<'_> {
+impl<'a> Table<'a> {
+    /// Another reader of its chunks of some windows.
+    pub fn within(&self, keys: &KeyRange) -> Table<'a> {
+        let chunks = self.chunks.iter().filter(|chunk| keys.contains(&chunk.window.key()));
+        let buffers =
+            self.buffers.iter().map(|buffer| Buffer { floor: buffer.floor, ..Buffer::default() });
+        Table { file: self.file, chunks: chunks.cloned().collect(), buffers: buffers.collect() }
+    }
+
     /// Takes the next chunk, if it is of this window.
     pub fn next_of(&mut self, window: Window) -> Result<Option<Decoder<'_>>> {
         let chunk = self.next_if(|next| next == window);
@@ -299,6 +308,8 @@ impl Table<'_> {
         Ok(&buffer.bytes[(start - buffer.start) as usize..(end - buffer.start) as usize])
     }
 }
+
+pub type Spool = BufWriter<tempfile::SpooledTempFile>;
 
 /// Writes a table, and holds one chunk at most.
 pub struct TableWriter<W> {
@@ -353,6 +364,17 @@ impl<W: Write> TableWriter<W> {
             self.index.push(IndexEntry { window, annex_bytes, body_bytes });
         }
         Ok(())
+    }
+
+    /// Adds the chunks that another has written into a temporary file, whose windows follow its own.
+    pub fn append(&mut self, later: TableWriter<Spool>) -> Result<()> {
+        self.index.extend(later.index);
+        let mut spool = later.out.into_inner().map_err(|error| unwritable(error.into_error()))?;
+        spool
+            .rewind()
+            .and_then(|()| std::io::copy(&mut spool, &mut self.out))
+            .map(drop)
+            .map_err(unwritable)
     }
 
     /// Writes the index, and adds the numbers of the table's contigs to `contigs`.

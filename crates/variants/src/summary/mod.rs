@@ -8,13 +8,15 @@
 //! |---|---|
 //! | `tally` | what some samples add to the sums of a window, or take from them |
 //! | `stray_shares` | what their reads further right in a repeat add to a listed indel's share |
-//! | `update` | making a summary from an earlier one |
+//! | `range` | making the summary of a range, on several threads |
+//! | `update` | making some windows' sums and rows from the earlier ones |
 //! | `chunk` | the code of some sums or rows of one window |
 //! | `file` | how chunks make up a summary |
 //! | `window_sums` | the sums of one window, for an allele that has no row |
 
 mod chunk;
 mod file;
+mod range;
 mod stray_shares;
 mod tally;
 mod update;
@@ -23,11 +25,14 @@ mod window_sums;
 pub use chunk::SummedRow;
 pub use file::{RowsOf, Summary};
 
+use crate::calls;
 use crate::job::Counting;
 use crate::output::Style;
 use crate::ploidy::Ploidy;
 use sluice_mapreduce::cohort::{CohortSpec, FileCopy, Fit, Remarks, Schema, Summarizes, Update};
-use sluice_mapreduce::{ContentHash, Failure, PartBytes, PartitionContext, Result};
+use sluice_mapreduce::{
+    ContentHash, Failure, PartBytes, PartitionContext, Records, Result, Workspace,
+};
 use sluice_pileups::pileup::{self, Strands};
 use sluice_pileups::reference::Reference;
 use sluice_pileups::selection::Regions;
@@ -103,6 +108,7 @@ impl Summarizes for Counting {
             is_worth_filling: self.options.prepared.0.regions.is_none()
                 && self.options.choice.takes_all(),
             remarks: self.remarks().into(),
+            index_floor: Some(calls::floor_for(&self.options.thresholds)),
         })
     }
 
@@ -144,7 +150,18 @@ impl Summarizes for Counting {
         update: &Update<'_>,
         out: &mut dyn Write,
     ) -> Result<()> {
-        update::summarize(&self.options, self.reference()?, partition, update, out)
+        range::summarize(&self.options, self.reference()?, partition, update, out)
+    }
+
+    fn index(
+        &self,
+        labels: &[&str],
+        floor: u64,
+        records: &mut dyn Records,
+        workspace: &Workspace,
+        out: &mut dyn Write,
+    ) -> Result<()> {
+        calls::write(labels, floor, records, workspace, out)
     }
 }
 
@@ -161,7 +178,7 @@ fn grid(reference: &Reference) -> Vec<Vec<u8>> {
 }
 
 /// A summary is checked against its hash, so this means that it is of some other form.
-fn unreadable() -> Failure {
+pub fn unreadable() -> Failure {
     Failure::Fatal(
         "this release cannot read the cohort's sums; check that all workers run the newest".into(),
     )

@@ -1,144 +1,67 @@
-//! Makes the summary of a range from an earlier one, and from the samples that have changed since.
+//! Makes the sums and the rows of some windows from an earlier summary, and from the samples that have changed since.
 //!
 //! A window in which none of those has a record is copied as it is, or is left to the summary that has it if that stays
 //! under the new one. In any other, the earlier alleles
 //! and the changes are merged in the order of the output, a chunk at a time.
 
-use super::file::{Manifest, RowsOf, Summary, Table, TableSize, TableWriter};
+use super::file::{Table, TableWriter};
 use super::stray_shares::StrayShares;
 use super::tally::{Detail, Side, Tally, Term};
 use super::{Support, unreadable};
 use crate::Variants;
-use crate::output::preamble;
 use crate::repeats::Shifter;
-use sluice_mapreduce::cohort::Update;
-use sluice_mapreduce::{KeyRange, PartitionContext, Result, disk, unwritable};
-use sluice_pileups::pileup::{Sign, SiteSums};
+use sluice_mapreduce::{KeyRange, Result};
+use sluice_pileups::pileup::{Blocks, SiteSums};
 use sluice_pileups::reference::Reference;
-use sluice_pileups::window::{LetterReader, WIDTH, Window, WindowLetters};
+use sluice_pileups::window::{LazyLetters, LetterReader, WIDTH, Window, WindowLetters};
 use std::collections::{BTreeSet, VecDeque};
-use std::io::{self, BufWriter, Seek, Write};
-
-pub fn summarize(
-    options: &Variants,
-    reference: &Reference,
-    partition: &PartitionContext<'_>,
-    update: &Update<'_>,
-    out: &mut dyn Write,
-) -> Result<()> {
-    let (workspace, mut contigs) = (partition.workspace, BTreeSet::new());
-    let with_sites = || options.windows_with_sites(partition.keys).map(BTreeSet::from_iter);
-
-    // The rows are made beside the sums, but are stored after them.
-    let mut spool = tempfile::spooled_tempfile_in(workspace.memory_bytes / 8, &workspace.folder);
-    let mut pass = Pass::new(options, Detail::All, &mut *out, BufWriter::new(&mut spool));
-    match update.earlier().map(Summary::open).transpose()? {
-        Some(earlier) => {
-            (pass.earlier_sums, pass.earlier_rows) =
-                (earlier.sums()?, earlier.rows(RowsOf::Cohort)?);
-            pass.kept_bytes = update.kept_bytes();
-            if pass.kept_bytes > 0 {
-                contigs.extend(earlier.manifest.contigs.into_keys());
-            }
-        }
-        None => pass.lacking_sites = with_sites()?,
-    }
-    let spans = spans(options, partition.keys);
-    for span in &spans {
-        let (before, after) = (&mut update.before(span)?, &mut update.after(span)?);
-        let before = Side::new(options, workspace, Sign::Minus, before);
-        let after = Side::new(options, workspace, Sign::Plus, after);
-        let mut again = match options.takes_spellings() {
-            true => Some((update.before(span)?, update.after(span)?)),
-            false => None,
-        };
-        let mut shares = Vec::new();
-        if let Some((before, after)) = &mut again {
-            shares.push(StrayShares::new(workspace, Sign::Minus, before));
-            shares.push(StrayShares::new(workspace, Sign::Plus, after));
-        }
-        pass.run(reference, span, &mut [before, after], &mut shares)?;
-    }
-    let (sums, rows) = pass.finish(&mut contigs)?;
-    spool.rewind().map_err(disk(&workspace.folder))?;
-    io::copy(&mut spool, out).map_err(unwritable)?;
-
-    let mut pass = Pass::new(options, Detail::Rows, io::sink(), &mut *out);
-    pass.lacking_sites = with_sites()?;
-    for span in &spans {
-        if let Some(fresh) = &mut update.fresh(span)? {
-            pass.run(
-                reference,
-                span,
-                &mut [Side::new(options, workspace, Sign::Plus, fresh)],
-                &mut [],
-            )?;
-        }
-    }
-    let (_, fresh_rows) = pass.finish(&mut contigs)?;
-
-    let named = |contig: u32| (contig, reference.contigs()[contig as usize].name.clone());
-    let manifest = Manifest {
-        preamble: partition.keys.start.is_none().then(|| text_of_preamble(options, reference)),
-        style: options.style.0.clone(),
-        keys: partition.keys.clone(),
-        has_ids: options.keeps_ids(),
-        has_callings: options.takes_spellings(),
-        contigs: contigs.into_iter().map(named).collect(),
-        sums,
-        rows,
-        fresh_rows,
-    };
-    manifest.write(out).map_err(unwritable)
-}
-
-/// The runs of a range's windows that the job needs. With regions, the store may have many more.
-fn spans(options: &Variants, range: &KeyRange) -> Vec<KeyRange> {
-    let Some(regions) = &options.prepared.0.regions else { return vec![KeyRange::ALL] };
-    let keys = regions.windows().map(|window| u64::from_be_bytes(window.key()));
-    let keys = Vec::from_iter(keys.filter(|key| range.contains(&key.to_be_bytes())));
-    let bound = |key: u64| Some(key.to_be_bytes().into());
-    let span = |run: &[u64]| KeyRange { start: bound(run[0]), end: bound(run[run.len() - 1] + 1) };
-    keys.chunk_by(|key, next| *next <= key + 1).map(span).collect()
-}
-
-fn text_of_preamble(options: &Variants, reference: &Reference) -> String {
-    let mut text = Vec::new();
-    preamble(options, reference, &mut text).expect("a vector can grow");
-    String::from_utf8(text).expect("it is made of strings")
-}
+use std::io::Write;
 
 /// One pass over the windows of a range, which makes their sums and their rows.
-struct Pass<'a, S, R> {
+pub struct Pass<'a, S, R> {
     options: &'a Variants,
+    detail: Detail,
     earlier_sums: Table<'a>,
     earlier_rows: Table<'a>,
-    /// The [`Update::kept_bytes`].
+    /// The [`kept_bytes`](sluice_mapreduce::cohort::Update::kept_bytes).
     kept_bytes: u64,
     /// The windows whose given sites have no row yet. They get one even where no read lies.
-    lacking_sites: BTreeSet<Window>,
+    pub lacking_sites: BTreeSet<Window>,
     tally: Tally<'a>,
+    /// Those of the last window, which have depth in no other blocks than these.
     positions: Vec<SiteSums>,
-    sums: TableWriter<S>,
-    rows: TableWriter<R>,
+    blocks: Blocks,
+    sums: &'a mut TableWriter<S>,
+    rows: &'a mut TableWriter<R>,
 }
 
 impl<'a, S: Write, R: Write> Pass<'a, S, R> {
-    fn new(options: &'a Variants, detail: Detail, sums: S, rows: R) -> Self {
+    pub fn new(
+        options: &'a Variants,
+        detail: Detail,
+        sums: &'a mut TableWriter<S>,
+        rows: &'a mut TableWriter<R>,
+    ) -> Self {
         Pass {
             options,
+            detail,
             earlier_sums: Table::default(),
             earlier_rows: Table::default(),
             kept_bytes: 0,
             lacking_sites: BTreeSet::new(),
             tally: Tally::new(options, detail),
             positions: vec![SiteSums::default(); WIDTH as usize],
-            sums: TableWriter::new(sums),
-            rows: TableWriter::new(rows),
+            blocks: Blocks::default(),
+            sums,
+            rows,
         }
     }
 
-    fn run(
+    pub fn build_on(&mut self, sums: Table<'a>, rows: Table<'a>, kept_bytes: u64) {
+        (self.earlier_sums, self.earlier_rows, self.kept_bytes) = (sums, rows, kept_bytes);
+    }
+
+    pub fn run(
         &mut self,
         reference: &Reference,
         span: &KeyRange,
@@ -159,7 +82,7 @@ impl<'a, S: Write, R: Write> Pass<'a, S, R> {
             self.copy_earlier(next)?;
             self.lacking_sites.remove(&window);
             self.earlier_rows.skip(window);
-            self.update_window(reference, &letters.read(window)?, sides, shares)?;
+            self.update_window(reference, &LazyLetters::new(&letters, window), sides, shares)?;
         }
     }
 
@@ -169,32 +92,40 @@ impl<'a, S: Write, R: Write> Pass<'a, S, R> {
         self.rows.copy(&mut self.earlier_rows, before, self.kept_bytes)
     }
 
-    /// Ends the sums and the rows, and adds the numbers of their contigs to `contigs`.
-    fn finish(mut self, contigs: &mut BTreeSet<u32>) -> Result<(TableSize, TableSize)> {
-        self.copy_earlier(None)?;
-        Ok((self.sums.finish(contigs)?, self.rows.finish(contigs)?))
+    pub fn finish(mut self) -> Result<()> {
+        self.copy_earlier(None)
     }
 
     fn update_window(
         &mut self,
         reference: &Reference,
-        letters: &WindowLetters,
+        letters: &LazyLetters<'_>,
         sides: &mut [Side<'_>],
         shares: &mut [StrayShares<'_>],
     ) -> Result<()> {
-        let Pass { options, earlier_sums, tally, positions, sums, rows, .. } = self;
+        let Pass { options, detail, earlier_sums, tally, positions, blocks, sums, rows, .. } = self;
         let window = letters.window;
         let mut shifter = Shifter::new(reference);
-        match earlier_sums.next_of(window)? {
-            Some(chunk) => chunk.positions(positions).ok_or_else(unreadable)?,
-            None => positions.fill(SiteSums::default()),
+        std::mem::take(blocks)
+            .iter()
+            .for_each(|offsets| positions[offsets].fill(SiteSums::default()));
+        if let Some(mut chunk) = earlier_sums.next_of(window)? {
+            *blocks = chunk.positions(positions).ok_or_else(unreadable)?;
         }
         sides.iter_mut().try_for_each(|side| side.add_to(tally, window))?;
-        let mut listed = tally.take(letters, positions);
-        sums.chunk.push_positions(positions, &letters.letters);
-        sums.end_chunk(window)?;
-
+        *blocks = blocks.union(tally.move_into(positions));
         let given = options.sites_near(window)?;
+        if *detail == Detail::All {
+            sums.chunk.push_positions(positions, *blocks, &letters.get()?.letters);
+            sums.end_chunk(window)?;
+        } else if !tally.has_alleles() && given.is_none() && sides[0].next_window()? != Some(window)
+        {
+            // So it is with most windows of an exome, whose letters are then not even read.
+            return Ok(());
+        }
+
+        let letters = letters.get()?;
+        let mut listed = tally.take(letters);
         for site in given.iter().flat_map(|sites| sites.in_window(window)) {
             let term = Term::new((site.clone(), Support::default()), letters);
             listed.push(Term { is_given: true, ..term });

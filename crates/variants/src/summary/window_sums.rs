@@ -12,8 +12,8 @@ pub struct SumsReader<'a>(Table<'a>);
 
 pub struct WindowSums {
     window: Window,
-    /// The reference, unless no read lies in the window.
-    letters: Option<Vec<u8>>,
+    /// The reference, as far as it is stored, and else 0.
+    letters: Vec<u8>,
     positions: Vec<SiteSums>,
     /// By their offsets.
     alleles: Vec<(Allele, Support)>,
@@ -28,11 +28,11 @@ impl<'a> Summary<'a> {
 impl SumsReader<'_> {
     pub fn take(&mut self, window: Window) -> Result<WindowSums> {
         let positions = vec![SiteSums::default(); WIDTH as usize];
-        let mut sums = WindowSums { window, letters: None, positions, alleles: Vec::new() };
+        let mut sums = WindowSums { window, letters: Vec::new(), positions, alleles: Vec::new() };
         self.0.skip_to(window);
-        if let Some(chunk) = self.0.next_of(window)? {
-            sums.letters = Some(chunk.reference().ok_or_else(unreadable)?);
-            chunk.positions(&mut sums.positions).ok_or_else(unreadable)?;
+        if let Some(mut chunk) = self.0.next_of(window)? {
+            let covered = chunk.positions(&mut sums.positions).ok_or_else(unreadable)?;
+            sums.letters = chunk.reference(covered).ok_or_else(unreadable)?;
         }
         while let Some(mut chunk) = self.0.next_of(window)? {
             while chunk.items_left() > 0 {
@@ -44,8 +44,10 @@ impl SumsReader<'_> {
 }
 
 impl WindowSums {
-    pub fn letters(&self) -> Option<&[u8]> {
-        self.letters.as_deref()
+    /// At most so many letters of the reference from an offset to the window's end, unless some lie far from any read.
+    pub fn letters(&self, offset: usize, most: usize) -> Option<&[u8]> {
+        let letters = self.letters.get(offset..self.letters.len().min(offset + most))?;
+        (!letters.is_empty() && !letters.contains(&0)).then_some(letters)
     }
 
     /// The row of an allele, whose `REF` these letters begin with.

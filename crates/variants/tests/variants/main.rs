@@ -4,6 +4,7 @@ mod awkward;
 mod bad_input;
 mod base;
 mod bench;
+mod call_index;
 mod counting;
 mod dividing;
 mod doubtful_indexes;

@@ -14,9 +14,9 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::io::Read;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 
-type Parts = Vec<Vec<u8>>;
+pub type Parts = Vec<Vec<u8>>;
 
-fn whole(file: &Vec<u8>) -> PartBytes<'_> {
+pub fn whole(file: &Vec<u8>) -> PartBytes<'_> {
     PartBytes { file, bytes: file.len() as u64 }
 }
 
@@ -65,7 +65,7 @@ fn look_up(parts: &[PartBytes<'_>], options: &str) -> Parts {
     answer.parts.iter().map(|path| std::fs::read(path).unwrap()).collect()
 }
 
-fn all_of(parts: &Parts) -> Vec<PartBytes<'_>> {
+pub fn all_of(parts: &Parts) -> Vec<PartBytes<'_>> {
     parts.iter().map(whole).collect()
 }
 
@@ -124,7 +124,7 @@ fn samples_of(sam: &str) -> BTreeMap<&str, &str> {
 }
 
 /// An awkward file in which each read belongs to one of three samples.
-fn awkward_file(awkward: &mut Awkward, rng: &mut StdRng) -> String {
+pub fn awkward_file(awkward: &mut Awkward, rng: &mut StdRng) -> String {
     let [first, second, third] = [(); 3].map(|()| format!("SM:s{}", rng.random_range(0..12)));
     let sam = awkward.sam(rng.random_range(0..900));
     let sam = sam.replace("SM:Zoë", &first).replace("SM:ann b", &second);
@@ -303,6 +303,54 @@ fn a_night_writes_only_the_windows_that_it_changes() {
     assert!(written < 400 * first.summaries.len(), "{written} bytes over {}", bytes(&first));
     assert!(written < bytes(&first) / 4, "{written} bytes over {}", bytes(&first));
     assert!(text("vcf", &cohort.store.parts(&second)) == text("vcf", &cohort.store.parts(&first)));
+}
+
+#[test]
+fn the_sums_of_a_few_reads_are_small() {
+    let bench = bench!();
+    let mut awkward = Awkward::new(&bench, 1);
+    let job = &*bench.job("").unwrap();
+    let bytes_of = |sam: String| {
+        let mut cohort = Cohort::new(&bench, job);
+        cohort.put(job, "few.sam", sam);
+        cohort.night(job, [None; 2]).summaries[1..].iter().map(Vec::len).sum::<usize>()
+    };
+    let header = awkward.sam(0);
+    let read =
+        |window| format!("r{window}\t0\tlong\t{}\t60\t4M\t*\t0\t0\tACGT\t*\n", 3072 * window + 500);
+    let [none, five] =
+        [0, 5].map(|windows| bytes_of(header.clone() + &String::from_iter((0..windows).map(read))));
+    // A window's letters alone would take 1,024 bytes.
+    assert!((1..5 * 150).contains(&(five - none)), "{five} bytes, and {none} without reads");
+}
+
+/// The reads of the first range have enough long insertions for several pieces.
+#[test]
+fn threads_that_share_a_range_write_the_same_summary() {
+    let (bench, rng) = (bench!(), &mut StdRng::seed_from_u64(1));
+    let mut letters =
+        |count| String::from_iter((0..count).map(|_| ['A', 'C', 'G', 'T'][rng.random_range(0..4)]));
+    let length = 3072 * 48 * 4;
+    bench.write("ref.fa", format!(">wide\n{}\n", letters(length)));
+    let job = &*bench.job("--genotypes --min-alt-reads 1").unwrap();
+    let store = LocalStore::new(job, Workspace::new(bench.path(""), 64 << 20)).unwrap();
+    let (mut cohort, mut last) = (Cohort { store, ..Cohort::new(&bench, job) }, None);
+    for night in 0..2 {
+        let mut sam = format!("@SQ\tSN:wide\tLN:{length}\n@RG\tID:a\tSM:s{night}\n");
+        for read in 0..4000 {
+            let (position, bases) = (1 + 3 * read, letters(1040));
+            sam += &format!(
+                "r{read}\t0\twide\t{position}\t60\t20M1000I20M\t*\t0\t0\t{bases}\t*\tRG:Z:a\n"
+            );
+        }
+        cohort.put(job, &format!("{night}.sam"), sam);
+        let [alone, shared] = [1, 3].map(|threads| {
+            cohort.store.threads = threads;
+            cohort.night(job, [last.as_ref(); 2])
+        });
+        assert!(alone.summaries == shared.summaries);
+        last = Some(shared);
+    }
 }
 
 /// A plan comes from its client, who may have had it made for another output.
@@ -538,7 +586,10 @@ fn the_keys_tell_which_jobs_share_a_store_and_its_sums() {
     for options in other_sums.into_iter().chain(["--genotypes", "--terse"]) {
         let (other, usual) = (of(options), of(""));
         assert!(other.summary_key != usual.summary_key, "{options}");
-        assert_eq!(CohortSpec { summary_key: usual.summary_key, ..other }, usual);
+        assert_eq!(
+            CohortSpec { summary_key: usual.summary_key, index_floor: usual.index_floor, ..other },
+            usual
+        );
     }
     for options in ["--min-baseq 14", "--pooled", "--regions one"] {
         assert!(of(options).key != of("").key && of(options).grid == of("").grid, "{options}");

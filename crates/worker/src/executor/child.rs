@@ -260,6 +260,12 @@ impl OpenJob {
                         CohortStep::Review(order) => {
                             review = Some(cohort::review(code, about, blobs, order, out)?)
                         }
+                        CohortStep::Index(order) => {
+                            review = cohort::index(code, blobs, order, workspace, out)?
+                        }
+                        CohortStep::Recall(order) => {
+                            review = Some(cohort::recall(blobs, &order.earlier, out)?)
+                        }
                         CohortStep::Summarize(order) => {
                             cohort::summarize(code, about, blobs, order, out)?
                         }

@@ -70,8 +70,12 @@ impl Runner<'_> {
     ) -> Result<Part> {
         let earlier = match &step {
             CohortStep::Summarize(SummaryOrder { earlier, .. }) => earlier.as_slice(),
+            CohortStep::Recall(order) => std::slice::from_ref(&order.summary),
             CohortStep::Review(order) => &order.baseline_blobs(),
-            CohortStep::Append(_) | CohortStep::Merge(..) | CohortStep::Carve(_) => &[],
+            CohortStep::Append(_)
+            | CohortStep::Merge(..)
+            | CohortStep::Carve(_)
+            | CohortStep::Index(_) => &[],
         };
         let (blob, blobs) = (part.blob, [earlier, &batches].concat());
         let call = |blobs: InputFile| Call::ReduceRange { step, input, blobs, part };

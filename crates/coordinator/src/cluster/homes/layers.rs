@@ -29,9 +29,17 @@ impl Cluster {
         let known = &self.meta.stores[&store];
         let ranges = vec![RangeState::default(); known.placements.len()];
         let (layers, loads, next_member) = (Vec::new(), Vec::new(), known.next_member());
-        self.homes
-            .stores
-            .insert(store, StoreState { layers, bytes: 0, ranges, loads, next_member });
+        self.homes.stores.insert(
+            store,
+            StoreState {
+                layers,
+                blob_counts: vec![0; ranges.len()],
+                bytes: 0,
+                ranges,
+                loads,
+                next_member,
+            },
+        );
         for (range, placement) in (0..).zip(&known.placements) {
             let homes = placement.homes.iter().map(|name| self.workers.named(name)).collect();
             self.homes.set(RangeId { store, range }, homes, None);
@@ -62,6 +70,7 @@ impl Cluster {
             let parts = layer.blobs().iter().filter(|part| !kept.contains(&part.blob));
             parts.for_each(|part| replicas.take_out_of_store(part.blob));
             state.bytes = state.bytes.wrapping_sub(layer.bytes());
+            layer.ranges().for_each(|range| state.blob_counts[range as usize] -= 1);
         }
         if new.is_empty() {
             return;
@@ -72,10 +81,11 @@ impl Cluster {
             let named = homes.iter().chain(others).filter(|_| state.layers.is_empty());
             let mut believed = Vec::from_iter(named.map(|name| workers.named(name)));
             believed.retain(|worker| workers[*worker].since.is_none());
-            let parts = new.iter().map(|layer| layer.blobs()[range as usize]);
+            let parts = new.iter().filter_map(|layer| layer.blob(range));
             let parts = parts.filter(|part| !kept.contains(&part.blob));
             replicas.put_in_store(parts, RangeId { store: id, range }, &believed);
         }
+        new.iter().flat_map(Layer::ranges).for_each(|range| state.blob_counts[range as usize] += 1);
         state.layers.extend(new);
     }
 }

@@ -18,11 +18,13 @@
 //! | `protection` | which batches are short of copies, or cannot be read |
 //! | `search` | which batches that are set aside take the place of those |
 //! | `room` | whether the stores may grow, and how many copies they keep |
+//! | `old_sums` | nothing: it knows which outputs are read, and which wait for their sums |
 //! | `status` | what users are told |
 
 mod choice;
 mod jobs;
 mod layers;
+mod old_sums;
 mod protection;
 mod review;
 mod room;
@@ -50,6 +52,7 @@ pub(super) struct Homes {
     jobs: FxHashMap<Flow, jobs::StoreJob>,
     shipments: shipments::Shipments,
     search: search::Search,
+    old_sums: old_sums::OldSums,
     /// The ranges that wait for something which nothing reports, and when they are next looked at.
     postponed: BTreeSet<RangeId>,
     next_round: Time,
@@ -64,6 +67,8 @@ pub(super) struct Homes {
 struct StoreState {
     /// In the order in which this leader has learned of them.
     layers: Vec<Layer>,
+    /// How many blobs those have in each range.
+    blob_counts: Vec<usize>,
     /// The size of one copy of those.
     bytes: u64,
     ranges: Vec<RangeState>,
@@ -229,13 +234,14 @@ impl Cluster {
 
     /// How many of a range's blobs a worker lacks.
     fn lacks(&self, id: RangeId, worker: NodeId) -> usize {
-        self.homes.stores[&id.store].layers.len() - self.replicas.holdings.count(id, worker)
+        self.homes.stores[&id.store].blob_counts[id.range as usize]
+            - self.replicas.holdings.count(id, worker)
     }
 
     /// A range's blobs, the newest first.
     fn blobs_of(&self, id: RangeId) -> impl Iterator<Item = BasePart> {
         let layers = self.homes.stores[&id.store].layers.iter().rev();
-        layers.map(move |layer| layer.blobs()[id.range as usize])
+        layers.filter_map(move |layer| layer.blob(id.range))
     }
 
     /// Those that a worker lacks. This ends at the oldest of them.

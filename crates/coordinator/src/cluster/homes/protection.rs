@@ -31,6 +31,14 @@ impl Cluster {
         layer.blobs().iter().copied().find(|part| copies(part) < needed)
     }
 
+    /// Whether each of a store's ranges is whole on some worker that is up.
+    pub fn has_every_range(&self, store: &Store) -> bool {
+        (0..store.range_count()).map(|range| RangeId { store: store.id, range }).all(|id| {
+            let mut holders = self.replicas.holdings.holders(id);
+            holders.any(|holder| self.workers[holder].up && self.lacks(id, holder) == 0)
+        })
+    }
+
     /// Whether any of a store's blobs is being copied.
     pub fn is_shipping(&self, store: &Store) -> bool {
         let mut ranges = (0..store.range_count()).map(|range| RangeId { store: store.id, range });

@@ -3,9 +3,11 @@
 use crate::cluster::Cluster;
 use crate::cluster::holdings::RangeId;
 use rustc_hash::FxHashMap;
-use sluice_catalog::cohort::{Store, StoreId, Version};
-use sluice_protocol::{BlobId, Copies, StoreStatus, VersionStatus};
+use sluice_catalog::cohort::{Layer, Store, StoreId, Version};
+use sluice_protocol::{BlobId, Copies, LEDGER, Partition, StoreStatus, VersionStatus};
 use sluice_slots::NodeId;
+use std::ops::Range;
+use std::sync::Arc;
 
 /// A number of copies on workers that are up, and whether they are on more machines than that.
 type Count = (u32, bool);
@@ -24,13 +26,13 @@ impl StoreSurvey {
         &mut self,
         cluster: &Cluster,
         store: &Store,
-        version: &Version,
+        version: &Arc<Version>,
     ) -> (VersionStatus, Count) {
         let counts = self.of(cluster, store.id);
         let (mut fewest, mut shared_bytes) = (counts[&version.summaries[0].blob], 0);
-        for under in version.under.iter().filter_map(|id| store.sums(*id)) {
-            fewest = fewest.min(counts[&under.id()]);
-            shared_bytes += under.bytes();
+        for (depth, layer) in store.stack(version).iter().enumerate() {
+            fewest = fewest.min(counts[&layer.id()]);
+            shared_bytes += if depth > 0 { layer.bytes() } else { 0 };
         }
         for batch in store.batches_of(&version.members) {
             fewest = fewest.min(counts[&batch.id().0]);
@@ -97,19 +99,32 @@ impl Cluster {
     }
 
     fn count_layers(&self, store: StoreId) -> FxHashMap<BlobId, Count> {
-        let state = &self.homes.stores[&store];
+        let (state, mut counts) = (&self.homes.stores[&store], FxHashMap::default());
+        for ranges in [LEDGER..LEDGER + 1, LEDGER + 1..state.ranges.len() as Partition] {
+            let layers = state.layers.iter().filter(|layer| layer.ranges().contains(&ranges.start));
+            let layers = Vec::from_iter(layers);
+            for (layer, count) in layers.iter().zip(self.count_in(store, ranges, &layers)) {
+                let fewest: &mut Count = counts.entry(layer.id()).or_insert(count);
+                *fewest = count.min(*fewest);
+            }
+        }
+        counts
+    }
+
+    /// The fewest copies that each of some layers has in these ranges, which have no others.
+    fn count_in(&self, store: StoreId, ranges: Range<Partition>, layers: &[&Layer]) -> Vec<Count> {
         // The fewest copies of each layer by itself, and those of all layers before each place.
-        let mut own = vec![(u32::MAX, false); state.layers.len()];
-        let mut before = vec![(u32::MAX, false); state.layers.len() + 1];
-        for range in 0..state.ranges.len() {
-            let mut held =
-                self.replicas.holdings.of(RangeId { store, range: range as u32 }).to_vec();
+        let mut own = vec![(u32::MAX, false); layers.len()];
+        let mut before = vec![(u32::MAX, false); layers.len() + 1];
+        for range in ranges {
+            let mut held = self.replicas.holdings.of(RangeId { store, range }).to_vec();
             held.retain(|(holder, _)| self.workers[*holder].up);
-            let mut left = state.layers.len();
+            let mut left = layers.len();
             // Once each holder has all of the older blobs or none, those are all alike.
             while held.iter().any(|(_, count)| (1..left).contains(count)) {
                 left -= 1;
-                let holders = self.replicas.holders(state.layers[left].blobs()[range].blob);
+                let part = layers[left].blob(range).expect("the layer has these ranges");
+                let holders = self.replicas.holders(part.blob);
                 own[left] = own[left].min(self.count_copies(holders.iter().copied()));
                 held.iter_mut()
                     .for_each(|(holder, count)| *count -= usize::from(holders.contains(holder)));
@@ -118,10 +133,10 @@ impl Cluster {
             before[left] = before[left].min(self.count_copies(with_all));
         }
         let mut fewest = (u32::MAX, false);
-        let layers = state.layers.iter().enumerate().rev().map(|(place, layer)| {
+        for (place, own) in own.iter_mut().enumerate().rev() {
             fewest = fewest.min(before[place + 1]);
-            (layer.id(), fewest.min(own[place]))
-        });
-        layers.collect()
+            *own = fewest.min(*own);
+        }
+        own
     }
 }

@@ -12,6 +12,8 @@
 //! | [`staying`] | whether it can leave a store that has failed it |
 //! | [`upkeep`] | the next step that nobody waits for: filling, moving the head, merging and erasing |
 //! | [`merging`] | which batches are merged |
+//! | [`indexing`] | which layer of the index is made |
+//! | [`old_versions`] | which versions do without their sums, and when those are made again |
 //! | [`stacking`] | which earlier summaries stay under a new version's |
 //! | [`steps`] | what each step is begun with |
 //!
@@ -22,7 +24,9 @@
 //! A store has one append at a time, so that no file is shuffled twice.
 
 pub(super) mod choice;
+mod indexing;
 mod night;
+mod old_versions;
 mod rewritten;
 mod stacking;
 mod staying;
@@ -35,7 +39,7 @@ pub(super) use steps::suppose;
 pub(super) use upkeep::is_merge_due;
 
 use super::context::{Conclusion, Phase};
-use super::goal::{Goal, Step};
+use super::goal::{Goal, NewIndex, Sponsor, Step};
 use super::{RunningJob, report};
 use crate::cluster::Cluster;
 use night::{Next, Night};
@@ -98,7 +102,9 @@ impl Cohorts {
     /// Commits the steps that are done, and begins those that are due. Says whether it has begun any.
     pub fn advance(&mut self, cluster: &mut Cluster, running: &mut Running) -> bool {
         let is_done = |job: &RunningJob| {
-            matches!(job.core.phase, Phase::Concluded(_)) || misfits(&job.core.goal).is_some()
+            matches!(job.core.phase, Phase::Concluded(_))
+                || misfits(&job.core.goal).is_some()
+                || job.core.goal.index().is_some_and(NewIndex::is_too_narrow)
         };
         for id in steps_where(running, |_, job| is_done(job)) {
             self.conclude(cluster, running, id);
@@ -171,6 +177,9 @@ impl Cohorts {
                 tracing::warn!(reason, "a step on the cohort store has failed");
                 match night {
                     Some(night) => night.note_failure(cluster),
+                    None if let Sponsor::Export(job) = step.sponsor => {
+                        self.upkeep.old_versions.note_failure(cluster, job, reason)
+                    }
                     None => self.upkeep.note_failure(cluster, step),
                 }
             }

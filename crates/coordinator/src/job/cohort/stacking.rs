@@ -22,12 +22,7 @@ pub(super) fn layers_to_keep(store: &Store, stack: &[Layer], members: &Members) 
     let sizes = Vec::from_iter(stack.iter().map(Layer::bytes));
     let lowest =
         stack.iter().rev().take(worth_keeping(&sizes, shares.fold(0, u64::saturating_add)));
-    // The changes of a version may name somebody who is to be erased.
-    let may_stay = |layer: &&Layer| {
-        layer.members().difference(members).is_empty()
-            && !matches!(layer, Layer::Version(version) if version.names_withdrawn)
-    };
-    lowest.take_while(may_stay).count()
+    lowest.take_while(|layer| layer.members().difference(members).is_empty()).count()
 }
 
 /// The same, by only the sizes of the layers, the uppermost first, and that of what is new.

@@ -4,7 +4,7 @@ use super::{choice, stacking};
 use crate::cluster::Cluster;
 use crate::cluster::kept::Keeping;
 use crate::job::RunningJob;
-use crate::job::goal::{Append, Goal, NewSummaries, Sponsor, Step, Work};
+use crate::job::goal::{Append, Goal, NewIndex, NewSummaries, Sponsor, Step, Work};
 use crate::job::policy::sites;
 use crate::tuning::{MAX_BATCH_MEMBERS, MAX_ROUND_BYTES};
 use sluice_catalog::cohort::{
@@ -65,12 +65,12 @@ impl Order<'_> {
         if let Sponsor::Night { job, .. } = self.sponsor { Some(job) } else { None }
     }
 
-    /// Only a night reads the data set as it was.
+    /// Only a night and its output have the data set as it was.
     fn rules(&self, cluster: &Cluster) -> Arc<LabelRules> {
         let (meta, program) = (cluster.meta(), &self.spec.program);
-        match self.night() {
-            Some(_) => program.labels.clone(),
-            None => meta.label_rules(program, [&meta.stores[&self.store].dataset]),
+        match self.sponsor {
+            Sponsor::Night { .. } | Sponsor::Export(_) => program.labels.clone(),
+            _ => meta.label_rules(program, [&meta.stores[&self.store].dataset]),
         }
     }
 
@@ -88,13 +88,18 @@ impl Order<'_> {
             CohortUse::Fit(cohort) => cohort.clone(),
             CohortUse::Never | CohortUse::Unfit(_) => unreachable!("such a job has no store"),
         };
+        let remade =
+            if let Sponsor::Export(job) = self.sponsor { store.versions().get(&job) } else { None };
+        let summary_key = remade.map_or(cohort.summary_key, |version| version.summary_key);
+        let ledger = remade.map(|version| version.summaries[LEDGER as usize]);
         let distance = |version: &Version| {
             version.members.difference(&members).len() + members.difference(&version.members).len()
         };
         let mut near = Vec::from_iter(store.trusted_by(spec).filter(|version| {
             spec.reuse == Reuse::All
                 && !spec.program.labels.is_subset
-                && version.summary_key == cohort.summary_key
+                && version.summary_key == summary_key
+                && version.has_sums()
                 && distance(version) < members.len()
         }));
         near.sort_by_cached_key(|version| distance(version));
@@ -117,7 +122,7 @@ impl Order<'_> {
         let (threads, night) = (threads_for_a_range(cluster, store), self.night());
         self.build(cluster, Vec::new(), |cluster, flow, store| {
             let version =
-                NewSummaries { order, cohort, earlier, stack, kept, threads, review: None };
+                NewSummaries { order, cohort, earlier, stack, kept, threads, ledger, review: None };
             let members = &version.order.members;
             cluster.begin_version(flow, store, members, night, version.names_withdrawn());
             Work::Version(Box::new(version))
@@ -136,6 +141,14 @@ impl Order<'_> {
             cluster.begin_merge(flow, store, &members, &replaced);
             let label = cluster.meta().stores[&store].label(&members);
             Work::Merge { replaced, members, label, lost }
+        })
+    }
+
+    /// Makes a layer of the index.
+    pub fn index(self, cluster: &mut Cluster, index: NewIndex) -> RunningJob {
+        self.build(cluster, Vec::new(), |cluster, flow, store| {
+            cluster.begin_merge(flow, store, &index.reach, &[]);
+            Work::Index(Box::new(index))
         })
     }
 
@@ -202,9 +215,9 @@ impl Order<'_> {
         let (Order { store, spec, sponsor }, id) = (self, JobId(FIRST_STEP | cluster.fresh_id()));
         let (user, priority) = match sponsor {
             Sponsor::Night { .. } => (spec.user.clone(), spec.priority),
-            Sponsor::Fill(_) => (UPKEEP_USER.into(), IDLE_PRIORITY),
+            Sponsor::Fill(_) | Sponsor::Index => (UPKEEP_USER.into(), IDLE_PRIORITY),
             // An erasure must end even in a cluster that is never idle.
-            Sponsor::Upkeep => (UPKEEP_USER.into(), 0),
+            Sponsor::Upkeep | Sponsor::Export(_) => (UPKEEP_USER.into(), 0),
         };
         let owner = &cluster.meta().stores[&store].owner;
         let keeping = |file| Some(Keeping::in_catalog(owner, file, choice::may_write(spec, owner)));
@@ -286,13 +299,16 @@ fn is_missed(
     earlier: &Arc<Version>,
     members: &Members,
 ) -> bool {
-    let is_there = |blob| sites::is_available(cluster, &spec.program, blob);
     let left = earlier.members.difference(members);
-    let stack = store.stack(earlier);
-    let further =
-        store.batches_of(&left).map(|batch| &batch.blobs[..]).chain(stack.iter().map(Layer::blobs));
-    further.flat_map(|blobs| blobs.iter().enumerate()).any(|(range, blob)| {
-        !is_there(blob) && store.batches_of(members).all(|batch| is_there(&batch.blobs[range]))
+    let batches = store.batches_of(&left).cloned().map(Layer::Batch);
+    batches.chain(store.stack(earlier)).any(|layer| {
+        layer.ranges().zip(layer.blobs()).any(|(range, blob)| {
+            let is_own_there = |batch: &Arc<Batch>| {
+                sites::is_available(cluster, &spec.program, &batch.blobs[range as usize])
+            };
+            !sites::is_available(cluster, &spec.program, blob)
+                && store.batches_of(members).all(is_own_there)
+        })
     })
 }
 
@@ -330,12 +346,24 @@ pub(super) fn is_outdated(cluster: &Cluster, step: &Step, job: &RunningJob) -> b
             };
             found.filter(is_there).count() < replaced.len()
         }
+        // It must not hold up an erasure, and can always be begun again.
+        Work::Index(index) => {
+            store.has_to_erase()
+                || !index.order.members.difference(store.held()).is_empty()
+                || cluster.unreadable_members(store).intersects(&index.order.members)
+        }
         Work::Version(version) => {
             let is_gone = |earlier: &Arc<Version>| {
-                !store.kept_versions().any(|kept| kept.is(earlier))
+                version.stack.iter().any(|layer| store.sums(layer.id()).is_none())
                     || is_missed(cluster, &job.core.spec, store, earlier, &version.order.members)
             };
-            !store.is_attached()
+            let is_wanted = match step.sponsor {
+                Sponsor::Export(job) => {
+                    store.versions().get(&job).is_some_and(|its| !its.has_sums())
+                }
+                _ => store.is_attached(),
+            };
+            !is_wanted
                 || !version.all_members().difference(store.held()).is_empty()
                 || version.earlier.as_ref().is_some_and(is_gone)
                 || cluster.lost_members(store).intersects(&version.order.members)

@@ -8,6 +8,7 @@
 //!    the members are only struck from it.
 //! 4. It is *filled* with the files that an ordinary job has counted, and then gets its head.
 //! 5. Small batches are [merged](super::merging).
+//! 6. Its [index](super::indexing) is brought up to date.
 //!
 //! A step begins when no job has run and no output has been delivered for a moment. A cluster may never be
 //! that idle, so the first does not wait, the next two wait for only a few seconds, and only a fill waits for ever. That also lets the
@@ -15,11 +16,13 @@
 //!
 //! A new leader takes up the [fills](sluice_catalog::MetaState::fills) that the catalog has.
 
+use super::indexing::{self, IndexChore};
+use super::old_versions::OldVersions;
 use super::steps::{self, Order};
 use super::{Running, append_to, choice, steps_where};
 use crate::cluster::Cluster;
 use crate::job::context::Phase;
-use crate::job::goal::{Sponsor, Step, Work};
+use crate::job::goal::{NewIndex, Sponsor, Step, Work};
 use crate::job::policy::sites;
 use crate::job::{RunningJob, report};
 use crate::tuning::{
@@ -46,6 +49,7 @@ pub(in crate::job) struct Upkeep {
     fills: Vec<Fill>,
     has_inherited_fills: bool,
     stores: BTreeMap<StoreId, Tended>,
+    pub(super) old_versions: OldVersions,
 }
 
 /// A committed job whose store is to be filled.
@@ -65,6 +69,17 @@ struct Tended {
     rests_until: Time,
     /// How often the present head could not be moved.
     failed_moves: u32,
+    indexing: Indexing,
+}
+
+/// The same for the index, whose failures must not delay any other step.
+#[derive(Default)]
+struct Indexing {
+    due_since: Option<Time>,
+    failures: u32,
+    rests_until: Time,
+    /// Some members, and all members of their labels, as the last step has found them.
+    reach: (Members, Members),
 }
 
 /// What a store needs, if it is not a fill.
@@ -143,6 +158,18 @@ impl Upkeep {
 
     pub(super) fn note_failure(&mut self, cluster: &Cluster, step: &Step) {
         let tended = self.stores.entry(step.store).or_default();
+        if let Work::Index(index) = &step.work {
+            let indexing = &mut tended.indexing;
+            if let Some(labels) = index.order.labels.as_ref().filter(|_| index.is_too_narrow()) {
+                indexing.reach = (index.order.covers.clone(), labels.members.clone());
+                self.look_at = Time(0);
+            } else {
+                indexing.rests_until =
+                    cluster.now() + FIRST_PAUSE * (1 << indexing.failures.min(10));
+                indexing.failures += 1;
+            }
+            return;
+        }
         let pause = FIRST_PAUSE * (1 << tended.failures.min(10));
         (tended.failures, tended.rests_until) =
             (tended.failures + 1, cluster.now() + pause.min(MAX_UPKEEP_DELAY));
@@ -162,11 +189,20 @@ impl Upkeep {
     }
 
     pub(super) fn note_success(&mut self, step: &Step, report: &JobReport) {
-        self.stores.entry(step.store).or_default().failures = 0;
+        let tended = self.stores.entry(step.store).or_default();
+        match step.work {
+            Work::Index(_) => tended.indexing.failures = 0,
+            _ => tended.failures = 0,
+        }
         self.look_at = Time(0);
         let what = match (&step.work, &step.sponsor) {
             (Work::Append(_) | Work::Carve(_), _) => "a cohort store has taken in a batch",
             (Work::Merge { .. }, _) => "a cohort store has rewritten some batches",
+            (_, Sponsor::Export(job)) => {
+                self.old_versions.note_success(*job);
+                "a cohort store has made the sums of an old version again"
+            }
+            (Work::Index(_), _) => "a cohort store has added to its index",
             (Work::Version(_), Sponsor::Fill(job)) => {
                 self.fills.retain(|fill| fill.job != *job);
                 "a cohort store is full"
@@ -207,6 +243,7 @@ impl Upkeep {
                 _ => {}
             }
         }
+        self.old_versions.advance(cluster, running);
         if now < self.look_at || !cluster.is_settled() {
             return;
         }
@@ -219,8 +256,15 @@ impl Upkeep {
         self.look_at = now + IDLE_BEFORE_UPKEEP / 4;
         self.stores.retain(|store, _| cluster.meta().stores.contains_key(store));
         for store in Vec::from_iter(cluster.meta().stores.keys().copied()) {
-            if self.is_free(running, store, now) {
-                let step = self.tend(cluster, store, is_idle);
+            if let Some(change) =
+                self.old_versions.next_drop(cluster, &cluster.meta().stores[&store])
+            {
+                cluster.propose(change.of(store), None);
+                self.look_at = Time(0);
+            } else if self.is_free(running, store, now) {
+                let step = self
+                    .tend(cluster, store, is_idle)
+                    .or_else(|| self.index(cluster, store, is_idle));
                 running.extend(step.map(|step| (step.core.id, steps::launch(cluster, step))));
             }
         }
@@ -272,7 +316,9 @@ impl Upkeep {
         // A fill may stand still, or wait for its files, and must not hold up an erasure.
         let goals = running.values().map(|job| &job.core.goal);
         let mut goals = goals.filter(|goal| goal.is_background() && !goal.has_input());
-        !goals.any(|goal| goal.step().is_some_and(|step| step.store == store))
+        let is_chore =
+            |step: &Step| step.store == store && !matches!(step.sponsor, Sponsor::Export(_));
+        !goals.any(|goal| goal.step().is_some_and(is_chore))
             && self.stores.get(&store).is_none_or(|tended| now >= tended.rests_until)
     }
 
@@ -326,6 +372,43 @@ impl Upkeep {
         cluster.propose(change.of(id), None);
         self.look_at = Time(0);
         None
+    }
+
+    /// Takes the next step for a store's index, unless anything else is due.
+    fn index(&mut self, cluster: &mut Cluster, id: StoreId, is_idle: bool) -> Option<RunningJob> {
+        let (store, now) = (&cluster.meta().stores[&id], cluster.now());
+        let Tended { due_since: other_chore, indexing, .. } = self.stores.entry(id).or_default();
+        let since = indexing.due_since.take().unwrap_or(now);
+        let chore = indexing::next_chore(cluster, store)?;
+        indexing.due_since = Some(since);
+        let (order, replaced) = match chore {
+            IndexChore::Make(order, replaced) => (order, replaced),
+            IndexChore::Drop(dropped) => {
+                cluster.propose(StoreChange::Index { dropped, added: None }.of(id), None);
+                return None;
+            }
+        };
+        let is_filling = self
+            .fills
+            .iter()
+            .any(|fill| cluster.meta().store_for(&fill.spec).is_some_and(|its| its.id == id));
+        let gives_way = other_chore.is_some()
+            || is_filling
+            || store.has_to_erase()
+            || now < indexing.rests_until;
+        if gives_way || !is_idle && now - since <= MAX_UPKEEP_DELAY {
+            return None;
+        }
+        let mut reach = order.covers.clone();
+        if indexing.reach.0 == reach {
+            reach = reach.union(&indexing.reach.1.intersection(&order.members));
+        }
+        let spec =
+            &JobSpec { program: runnable(cluster, &store.spec), ..JobSpec::clone(&store.spec) };
+        Some(
+            Order { store: id, spec, sponsor: Sponsor::Index }
+                .index(cluster, NewIndex { order, replaced, reach }),
+        )
     }
 
     /// Takes a fill's next step, if it can be taken now. After a refusal it never can.
@@ -383,7 +466,7 @@ impl Upkeep {
 }
 
 /// A store's program, in a revision that the workers have. It may have been written before an upgrade.
-fn runnable(cluster: &Cluster, spec: &JobSpec) -> Program {
+pub(super) fn runnable(cluster: &Cluster, spec: &JobSpec) -> Program {
     let (program, folders) = (&spec.program, present_folders(cluster, spec));
     let workers = cluster.workers().schedulable(cluster.now());
     let revisions = workers.filter_map(|(_, worker)| worker.revision_of(&program.kind));

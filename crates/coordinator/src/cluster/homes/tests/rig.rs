@@ -107,6 +107,7 @@ impl Rig {
                 grid,
                 is_worth_filling: true,
                 wider_key: None,
+                index_floor: None,
                 remarks: Default::default(),
             }
             .into(),

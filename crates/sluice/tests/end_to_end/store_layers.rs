@@ -1,0 +1,158 @@
+//! The sums of old versions and the index of calls, which a store drops and makes again by itself.
+
+use crate::sandbox::{Sandbox, until};
+use crate::store_homes::{files_with, store, until_at_rest};
+use rand::{Rng, SeedableRng, rngs::StdRng};
+use sluice::local_cluster::Signal;
+use std::fs;
+
+const JOB: &str = "variants --reference wide.fa --genotypes --min-alt-reads 2";
+const LENGTH: usize = 1_500_000;
+
+/// A reference whose sums take about a megabyte, and the samples that have been given reads of it.
+struct Study {
+    sandbox: Sandbox,
+    genome: Vec<u8>,
+    rng: StdRng,
+    samples: usize,
+}
+
+impl Study {
+    fn new() -> Study {
+        let sandbox = Sandbox::with_cluster("--workers 3 --threads 1 --schedulers 1");
+        let mut rng = StdRng::seed_from_u64(1);
+        let genome = Vec::from_iter((0..LENGTH).map(|_| b"ACGT"[rng.random_range(0..4)]));
+        fs::write(sandbox.path("wide.fa"), [b">wide\n", &genome[..], b"\n"].concat()).unwrap();
+        fs::create_dir_all(sandbox.path("cohort")).unwrap();
+        Study { sandbox, genome, rng, samples: 0 }
+    }
+
+    /// Adds a sample with reads up to a position. Each place has two reads, with one SNV.
+    fn add(&mut self, name: &str, end: usize) {
+        let mut sam = format!("@SQ\tSN:wide\tLN:{LENGTH}\n@RG\tID:a\tSM:{name}\n");
+        for place in (0..end - 300).step_by(200) {
+            let start = place + self.rng.random_range(0..100);
+            let mut bases = self.genome[start..start + 150].to_vec();
+            bases[self.rng.random_range(0..150)] = b'A';
+            let bases = String::from_utf8(bases).unwrap();
+            for flag in [0, 16] {
+                sam += &format!(
+                    "{name}{place}.{flag}\t{flag}\twide\t{}\t60\t150M\t*\t0\t0\t{bases}\t*\tRG:Z:a\n",
+                    start + 1
+                );
+            }
+        }
+        fs::write(self.sandbox.path(&format!("cohort/{name}.sam")), sam).unwrap();
+        let verb = if self.samples == 0 { "put" } else { "add" };
+        self.sandbox.ok(&format!("data {verb} cohort cohort/{name}.sam"));
+        self.samples += 1;
+    }
+
+    /// Returns the job, and the VCF that one machine makes of its files.
+    fn night(&self) -> (u64, Vec<u8>) {
+        let report = self
+            .sandbox
+            .ok(&format!("run {JOB} --overwrite --deliver changes -o changes data:cohort"));
+        self.sandbox.ok(&format!("run {JOB} --overwrite --cluster= -o here cohort/*.sam"));
+        (report["job"].as_u64().unwrap(), self.sandbox.vcf("here"))
+    }
+
+    /// How often the leader has logged this.
+    fn logged(&self, text: &str) -> usize {
+        self.sandbox
+            .shell(&format!("cat cluster/scheduler-1*.log | grep -c '{text}' || true"))
+            .trim()
+            .parse()
+            .unwrap()
+    }
+
+    fn bytes_of_output(&self, job: u64) -> u64 {
+        let files = self.sandbox.ok(&format!("data ls job-{job}"))["files"].take();
+        files.as_array().unwrap().iter().map(|file| file["bytes"].as_u64().unwrap()).sum()
+    }
+
+    #[track_caller]
+    fn reads_back(&self, (job, vcf): &(u64, Vec<u8>)) {
+        self.sandbox.ok(&format!("fetch {job} -o fetched --overwrite"));
+        assert!(self.sandbox.vcf("fetched") == *vcf, "job {job} differs");
+    }
+}
+
+#[test]
+fn old_versions_do_without_their_sums_until_somebody_asks() {
+    let mut study = Study::new();
+    let mut nights = Vec::new();
+    for number in 0..8 {
+        study.add(&format!("s{number}"), LENGTH);
+        nights.push(study.night());
+    }
+    let sandbox = &study.sandbox;
+    let new_since = format!(
+        "fetch {} --new-since {} --regions wide:1-90000 --carriers",
+        nights[3].0, nights[2].0
+    );
+    until("the old sums are dropped", || study.logged("does without its sums") >= 3);
+
+    // The reference is all that they need besides the store.
+    sandbox.shell("mv wide.fa moved.fa");
+    let refusal = sandbox.shell(&format!("sluice fetch {} -o fetched 2>&1 || true", nights[0].0));
+    assert!(refusal.contains("put back the reference") && refusal.contains("wide.fa"), "{refusal}");
+    sandbox.shell("mv moved.fa wide.fa");
+    until("the job can be fetched again", || {
+        sandbox
+            .shell(&format!(
+                "sluice fetch {} --regions wide:1-9 >/dev/null 2>&1 && echo done || true",
+                nights[0].0
+            ))
+            .contains("done")
+    });
+
+    sandbox.signal("worker-2", Signal::KILL);
+    let carriers = sandbox.shell(&format!("sluice {new_since} | tail -n +2 | cut -f5 | sort -u"));
+    assert_eq!(carriers.trim(), "s3");
+    nights.iter().for_each(|night| study.reads_back(night));
+    assert!(study.logged("has made the sums of an old version again") >= 3);
+}
+
+#[test]
+fn a_small_night_shares_the_sums_and_an_erasure_leaves_no_layer_with_its_sample() {
+    let mut study = Study::new();
+    study.add("Ada", LENGTH);
+    let first = study.night();
+    study.add("Zebedee", 5000);
+    let second = study.night();
+    study.add("Cleo", 9000);
+    let third = study.night();
+    let sandbox = &study.sandbox;
+    assert!(study.bytes_of_output(third.0) < study.bytes_of_output(first.0) / 10);
+    sandbox.ok(&format!("data rm job-{}", first.0));
+    [&second, &third].into_iter().for_each(|night| study.reads_back(night));
+
+    let carriers = |of: &str| {
+        sandbox.shell(&format!("sluice fetch {of} --carriers --frequencies --regions wide:1-20000"))
+    };
+    let plainly = || {
+        let job = sandbox
+            .ok(&format!("run {JOB} --overwrite --reuse pileups -o plain data:cohort"))["job"]
+            .take();
+        let answer = carriers(&job.to_string());
+        sandbox.ok(&format!("data rm job-{job}"));
+        answer
+    };
+    until("the index is made", || study.logged("has added to its index") > 0);
+    assert_eq!(carriers(&third.0.to_string()), plainly());
+
+    fs::remove_file(sandbox.path("cohort/Zebedee.sam")).unwrap();
+    sandbox.ok("data drop cohort Zebedee.sam");
+    let fourth = study.night();
+    [second.0, third.0].iter().for_each(|job| _ = sandbox.ok(&format!("data rm job-{job}")));
+    assert_eq!(carriers(&fourth.0.to_string()), plainly());
+    study.reads_back(&fourth);
+    // The changes of that night name the sample.
+    let fifth = study.night();
+    sandbox.ok(&format!("data rm job-{}", fourth.0));
+    until_at_rest(sandbox, 3);
+    until("no worker has the sample", || files_with(sandbox, "*", "Zebedee").is_empty());
+    assert_eq!(store(sandbox).files, 2);
+    study.reads_back(&fifth);
+}
