@@ -16,8 +16,8 @@ use sluice_coordinator::{Change, Ending};
 use sluice_plan::{Load, Mapper, Switch};
 use sluice_protocol::{
     AdoptOptions, BasePart, BlobId, CohortStep, CohortTask, ContentHash, Copies, DataFile, Dataset,
-    Edit, FileId, FoundFile, Input, JobId, JobSpec, LEDGER, Location, Member, Members, PlainFile,
-    Request, Since, ToLeader,
+    Edit, FileId, FoundFile, HashProgress, Input, JobId, JobSpec, LEDGER, Location, Member,
+    Members, PlainFile, Request, Since, ToLeader,
 };
 use std::rc::Rc;
 use std::sync::Arc;
@@ -218,6 +218,13 @@ impl World {
         let sizes = files.iter().filter(|_| !options.is_lazy).map(|file| file.bytes as f64);
         let reading_s = sizes.clone().fold(0.0, |sum, bytes| sum + bytes) / stores.storage_speed;
         let took = Duration::from_secs_f64(reading_s.max(sizes.fold(0.0, f64::max) / HASH_SPEED));
+        // A real worker tells how far it has come, and is given up if it does not.
+        for second in 1..took.as_secs() {
+            let progress = HashProgress { bytes: second, total_bytes: took.as_secs() };
+            let report =
+                move |world: &mut World| world.report(node, ToLeader::Hashed(number, progress));
+            self.on(node, Duration::from_secs(second), report);
+        }
         self.on(node, took, move |world| world.report(node, ToLeader::Listed(number, Ok(files))));
     }
 
