@@ -38,6 +38,7 @@ pub use datasets::duplicates;
 pub use datasets::edits::DatasetEdit;
 pub use datasets::receipts::{Asker, Requested};
 pub use datasets::receipts::{MadeEdit, stamps};
+pub use files::copy_lists::ListName;
 pub use files::declare_copies;
 pub use files::file_index::{HolderGroup, Totals};
 pub use files::lazy_adoption::{AdoptionState, Listings, Supposed, was_listed_by};

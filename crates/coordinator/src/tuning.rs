@@ -559,6 +559,8 @@ pub const LOOK_AGAIN_AFTER: Duration = Duration::from_secs(3);
 /// An adopted file gets a stand-in once it has been short of copies for this long, which a worker's
 /// restart does not take. A try that has failed is repeated after as long.
 pub const STAND_IN_GRACE: Duration = Duration::from_secs(10);
+/// A file on shared storage that so many workers find missing or changed is not sought on any other.
+pub const MAX_SHARED_READERS: usize = 3;
 /// About the largest order to look at adopted copies.
 pub const MAX_LOOK_BYTES: usize = 256 << 10;
 /// One step of the leader goes over so many files for that, which takes some tens of milliseconds.

@@ -96,11 +96,13 @@ fn adopt_without_the_first_hasher(options: AdoptOptions, stays_up: bool) {
     assert!(lost.is_some(), "no worker was told to hash");
     let Some(Reply::Dataset(dataset, _)) = replies.pop() else { panic!("there is no data set") };
     assert_eq!((dataset.files[0].hash, dataset.files[0].adopted_copies().count()), (Some(hash), 2));
+    assert!(dataset.files[0].on_shared_storage);
 }
 
 fn found(hash: ContentHash) -> FoundFile {
     let file = PlainFile { path: "/shared/words".into(), ..PlainFile::default() };
     FoundFile {
+        local_disk: None,
         inspection: Default::default(),
         name: "words".into(),
         bytes: 5,

@@ -2,6 +2,7 @@
 //!
 //! Version 7 never hashed a file that was adopted with `--trust-copies`. Its copies become unproved ones, as if a lazy
 //! adoption had just listed them, so their holders hash and compare them. Nor did it record how many copies a file should have.
+//! A file on shared storage had further holders, which had not hashed it. It now has none.
 
 use crate::conversion::{Subject, carry};
 use crate::value::{Name, Result, Value};
@@ -15,7 +16,8 @@ pub fn reshape(name: Name, new: &mut Value) -> Result<()> {
     match name {
         "DataFile" => {
             new.set("declared_copies", &DeclaredCopies::Listed)?;
-            new.set("trusts_copies", &false)
+            new.set("trusts_copies", &false)?;
+            new.set("on_shared_storage", &false)
         }
         "Unproved" => new.put("left_out", Value::List(Vec::new())),
         "Entry" => new.set("has_been_counted", &false),
@@ -25,6 +27,7 @@ pub fn reshape(name: Name, new: &mut Value) -> Result<()> {
             new.put("unchecked_files", Value::List(Vec::new()))
         }
         "Names" => new.put("options", Value::List(Vec::new())),
+        "FoundFile" => new.set("local_disk", &None::<u64>),
         "AdoptOptions" => new.set("copies", &None::<DeclaredCopies>),
         "History" => new.remove("depleted").map(drop),
         _ => Ok(()),
@@ -41,6 +44,18 @@ impl<'a> Files<'a> {
     pub fn new(old: &'a v7::MetaState) -> Files<'a> {
         let in_pairs = old.datasets.iter().filter(|(_, entry)| is_in_pairs(entry));
         Files { old, in_pairs: in_pairs.map(|(name, _)| name).collect() }
+    }
+
+    /// Whether one worker has hashed a file for others, and those are known to be on other machines.
+    fn is_on_shared_storage(&self, file: &DataFile) -> bool {
+        let copies = file.proved_copies();
+        let places = copies.iter().filter_map(|(worker, _)| self.old.places.get(worker));
+        file.hash.is_some()
+            && file.unproved == Default::default()
+            && !file.ids.is_empty()
+            && copies.iter().any(|(worker, _)| !file.ids.contains_key(worker))
+            && copies.iter().all(|(_, copy)| *copy == copies[0].1)
+            && BTreeSet::from_iter(places.map(|place| &place.machine)).len() > 1
     }
 }
 
@@ -62,6 +77,15 @@ impl Subject for Files<'_> {
             || self.old.stand_ins.of(old).is_some();
         if lacks_a_copy || self.in_pairs.contains(&entry.dataset.name) {
             new.set("declared_copies", &DeclaredCopies::Two)?;
+        }
+        if self.is_on_shared_storage(old) {
+            let has_hashed = |(at, (worker, _)): &(usize, &(String, _))| {
+                *at == 0 || old.ids.contains_key(worker)
+            };
+            let hashers =
+                proved.iter().enumerate().filter(has_hashed).map(|(_, copy)| copy.clone());
+            new.put("location", carry(&Location::Adopted(hashers.collect()))?)?;
+            new.set("on_shared_storage", &true)?;
         }
         if old.hash.is_none() && !proved.is_empty() {
             new.put("location", carry(&Location::Adopted(Vec::new()))?)?;
@@ -92,6 +116,10 @@ mod tests {
 
     fn converted(files: Vec<DataFile>) -> Vec<sluice_protocol::DataFile> {
         let mut old = v7::MetaState::default();
+        for (worker, machine) in [("w1", "m1"), ("w2", "m2"), ("beside-w1", "m1")] {
+            let place = v7::Place { machine: machine.into(), rack: None, port_rate: Some(1 << 20) };
+            old.places.insert(worker.into(), place);
+        }
         let dataset = Dataset { name: "reads".into(), files, copies: Default::default() }.into();
         old.apply(&v7::Change::Add {
             dataset,
@@ -109,6 +137,26 @@ mod tests {
         let files = converted(vec![file("a", false, &[("w1", "/1/a"), ("w2", "/2/a")])]);
         assert!(files[0].awaits_hash());
         assert_eq!(files[0].unproved.copies.len(), 2);
+    }
+
+    #[test]
+    fn a_file_that_was_hashed_for_another_machine_is_on_shared_storage() {
+        for (other, is_shared) in [("w2", true), ("beside-w1", false), ("unknown", false)] {
+            let mut seen = file("a", true, &[("w1", "/a"), (other, "/a")]);
+            let id = v7::protocol::FileId {
+                machine: None,
+                device: 0,
+                inode: 1,
+                born_ns: None,
+                real_path: None,
+            };
+            seen.ids.insert("w1".into(), id);
+            let new = &converted(vec![seen])[0];
+            assert_eq!(
+                (new.on_shared_storage, new.proved_copies().len()),
+                (is_shared, 2 - usize::from(is_shared))
+            );
+        }
     }
 
     #[test]

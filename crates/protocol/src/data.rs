@@ -89,7 +89,7 @@ pub struct DataFile {
     #[serde(default)]
     pub unproved: Unproved,
     /// Which file each adopted copy is, by its worker. That of a shared file, or of the one that
-    /// an upload was read from, is under [`FileId::CLIENT`]. A [standby](DataFile::is_standby) has none.
+    /// an upload was read from, is under [`FileId::CLIENT`].
     #[serde(default)]
     pub ids: BTreeMap<String, FileId>,
     /// Whether an operator has adopted it. If not, analysts read its adopted copies only while their
@@ -105,6 +105,10 @@ pub struct DataFile {
     /// Whether its adoption has hashed only the first of its copies, and has taken the others on trust.
     #[serde(default)]
     pub trusts_copies: bool,
+    /// Whether it is adopted, and lies on storage that several machines mount. Any worker may then read it, and its
+    /// [proved copies](DataFile::proved_copies) are one file, under the names of the workers that have hashed it.
+    #[serde(default)]
+    pub on_shared_storage: bool,
 }
 
 /// What tells one file of a machine from another, whatever they are called.
@@ -177,6 +181,7 @@ impl DataFile {
             labels: Default::default(),
             declared_copies: DeclaredCopies::default(),
             trusts_copies: false,
+            on_shared_storage: false,
         }
     }
 
@@ -190,9 +195,17 @@ impl DataFile {
         self.proved_copies().iter().chain(&self.unproved.copies)
     }
 
-    /// How many copies of its own it should have.
+    /// The same, with a file on shared storage only once.
+    pub fn distinct_copies(&self) -> impl Iterator<Item = &(String, PlainFile)> + Clone {
+        self.adopted_copies().take(if self.on_shared_storage { 1 } else { usize::MAX })
+    }
+
+    /// How many copies of its own it should have on workers.
     pub fn wanted_copies(&self) -> usize {
-        self.declared_copies.count(self.adopted_copies().count())
+        match self.on_shared_storage {
+            true => 0,
+            false => self.declared_copies.count(self.adopted_copies().count()),
+        }
     }
 
     /// The proved copies that its adoption has not hashed, but for those that are the very file which it has.
@@ -206,17 +219,7 @@ impl DataFile {
         self.hash.is_none() && !self.unproved.copies.is_empty()
     }
 
-    /// Whether a worker has only seen the very file that another has hashed, on shared storage. It would have to
-    /// hash all of it first, so a job turns to it only if it must.
-    pub fn is_standby(&self, (worker, file): &(String, PlainFile)) -> bool {
-        let has_hashed_it =
-            |(other, its): &(String, PlainFile)| its == file && self.ids.contains_key(other);
-        !self.ids.is_empty()
-            && !self.ids.contains_key(worker)
-            && self.proved_copies().iter().any(has_hashed_it)
-    }
-
-    /// The path by which an adopted copy was found, if that goes through a link. A standby has that of the others.
+    /// The path by which an adopted copy was found, if that goes through a link. One without an id has that of the others.
     pub fn link_to(&self, worker: &str) -> Option<String> {
         self.ids.get(worker).or_else(|| self.ids.values().next())?.real_path.clone()
     }
@@ -412,6 +415,9 @@ pub struct FoundFile {
     /// What the worker has seen in it. A lazy listing does not look.
     #[serde(default)]
     pub inspection: crate::Inspection,
+    /// See [`Sighting::local_disk`](crate::Sighting::local_disk).
+    #[serde(default)]
+    pub local_disk: Option<u64>,
 }
 
 /// One of a worker's [unproved](Unproved) copies, which it is to hash and inspect.

@@ -144,6 +144,8 @@ pub enum Question {
     Batch(crate::BlobId),
     /// The length and the hash of this blob, of which the catalog knows nothing.
     Content(crate::BlobId),
+    /// Which files of a list [are rewritten](Question::Rewritten), cut short or [relinked](Question::Relinked).
+    Sweep(crate::Sweep),
 }
 
 /// The answer to a [`Question`].
@@ -171,6 +173,8 @@ pub enum Finding {
     Content(crate::BasePart),
     /// The worker cannot tell, for this reason.
     Failed(crate::Failure),
+    /// This has come of looking at the list.
+    Sweep(crate::Swept),
 }
 
 /// What the catalog says of one worker's copy of an adopted file.
@@ -184,6 +188,13 @@ pub struct AdoptedCopy {
     pub hash: Option<ContentHash>,
     /// Names the drain that relies on it, if one does. All of it is read once for each.
     pub drain: Option<(Term, u64)>,
+}
+
+impl AdoptedCopy {
+    /// A copy of this file, on which no drain relies.
+    pub fn of(file: &crate::DataFile, listed: &PlainFile) -> AdoptedCopy {
+        AdoptedCopy { listed: listed.clone(), bytes: file.bytes, hash: file.hash, drain: None }
+    }
 }
 
 /// What a worker can read an adopted file from.

@@ -421,6 +421,9 @@ pub struct DatasetSummary {
     /// How many of its adopted files have a stand-in for a copy that is missing.
     #[serde(default)]
     pub stand_ins: u64,
+    /// How many of its adopted files lie on shared storage. Those lack no copies, whichever workers are up.
+    #[serde(default)]
+    pub on_shared_storage: u64,
     /// Tells it from any earlier or later data set of its name.
     #[serde(default)]
     pub id: String,

@@ -9,6 +9,9 @@ use std::time::Duration;
 /// The bytes of compressed VCF for each byte of a part.
 pub(crate) const RENDERED_PER_PART_BYTE: f64 = 2.95;
 
+/// A `statx` that goes to a file server. It is a guess: one that the kernel answers takes 2 µs.
+pub(crate) const LOOK_TAKES: Duration = Duration::from_micros(500);
+
 #[derive(Default)]
 pub(crate) struct SharedStorage {
     /// The bytes a second that it reads and writes in all. Without this, it takes no time.

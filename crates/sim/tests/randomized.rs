@@ -311,6 +311,18 @@ fn every_version_of_a_cohort_store_is_right_and_what_is_withdrawn_is_erased() {
 }
 
 #[test]
+fn any_worker_reads_a_cohort_on_shared_storage_and_a_rewritten_file_is_noticed() {
+    let rare = [
+        "a worker lacked the mount",
+        "a list was sent",
+        "a list was updated",
+        "summaries were brought up to date",
+        "rack wiped",
+    ];
+    check_seeds(Variation::SharedCohort, 1_000, &rare);
+}
+
+#[test]
 fn every_promise_holds_when_versions_of_a_cohort_store_expire() {
     let rare = ["a version expired", "batches were merged", "members were erased"];
     check_seeds(Variation::ExpiringCohort, 1_000, &rare);

@@ -475,6 +475,7 @@ fn file_as_json(file: &DataFile) -> serde_json::Value {
     let mut json = json!({ "name": file.name, "bytes": file.bytes });
     if file.adopted_copies().next().is_some() {
         json["wanted_copies"] = file.wanted_copies().into();
+        json["on_shared_storage"] = file.on_shared_storage.into();
     }
     if let Some(difference) = file.difference() {
         json["left_out"] =

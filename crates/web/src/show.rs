@@ -344,6 +344,7 @@ pub(crate) fn dataset_row(dataset: &DatasetSummary) -> [String; 5] {
     let DatasetSummary { name, owner, files, bytes, copies, wanted_copies, .. } = dataset;
     let copies = match *copies < u32::from(*wanted_copies) {
         true => format!("{copies} of {wanted_copies}"),
+        false if *files > 0 && dataset.on_shared_storage == *files => "shared".into(),
         false => copies.to_string(),
     };
     let shared = dataset.version.as_ref().map(|version| show_bytes(version.shared_bytes));
@@ -375,6 +376,10 @@ pub(crate) fn dataset_notes(dataset: &DatasetSummary) -> impl Iterator<Item = St
 pub fn files(files: &[DataFile]) -> String {
     let rows = files.iter().map(|file @ DataFile { name, bytes, location, unproved, .. }| {
         let place = match location {
+            Location::Adopted(_) if file.on_shared_storage => {
+                let hashers = file.proved_copies().iter().map(|(worker, _)| worker.as_str());
+                format!("shared storage, hashed by {}", Vec::from_iter(hashers).join(" "))
+            }
             Location::Adopted(_) => {
                 let proved = file.proved_copies().iter().map(|it| it.0.clone());
                 let waiting = unproved.copies.iter().map(|it| format!("{} (not hashed)", it.0));

@@ -252,6 +252,7 @@ fn check_input(input: &Input) -> Result<(), Refusal> {
         labels,
         declared_copies: _,
         trusts_copies: _,
+        on_shared_storage: _,
     } = file;
     check_path(name)?;
     // A false id or hash can only have the client's own job refused.

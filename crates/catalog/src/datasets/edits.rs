@@ -178,7 +178,7 @@ impl Entry {
     }
 
     /// The files that it has lost since this unfinished job was accepted, and those that it has gained.
-    pub(crate) fn edited_since(&self, job: Option<JobId>) -> (Vec<&DataFile>, &[DataFile]) {
+    pub fn edited_since(&self, job: Option<JobId>) -> (Vec<&DataFile>, &[DataFile]) {
         let later =
             self.history.undo.iter().filter(|undo| job.is_some_and(|job| job <= undo.last_job));
         let before = |count, undo: &Undo| count - undo.added + undo.removed.len();

@@ -11,6 +11,7 @@ use sluice_protocol::{DataFile, DeclaredCopies};
 pub(crate) fn is_paired(file: &DataFile) -> bool {
     let mut copies = file.adopted_copies().map(|(_, copy)| copy);
     match file.declared_copies {
+        _ if file.on_shared_storage => false,
         DeclaredCopies::Listed => {
             copies.next().is_some_and(|first| copies.any(|copy| copy != first))
         }
@@ -51,7 +52,7 @@ pub fn declare_copies(
         let wanted_before =
             earlier.get(at).copied().flatten().filter(is_same).map_or(0, DataFile::wanted_copies);
         let has_lost_one = wanted_before > file.adopted_copies().count();
-        if has_lost_one || are_in_pairs(paired, adopted) {
+        if !file.on_shared_storage && (has_lost_one || are_in_pairs(paired, adopted)) {
             file.declared_copies = DeclaredCopies::Two;
         }
     }

@@ -5,6 +5,7 @@
 //! needed, follows every edit, and is dropped by any other change to the files.
 
 use crate::bounds::limits::{plan_size, weight};
+use crate::files::copy_lists::CopyLists;
 use crate::files::is_paired;
 use sluice_protocol::{
     ContentHash, DataFile, DeclaredCopies, FileKind, Location, PlainFile, Unproved,
@@ -19,6 +20,7 @@ pub(crate) struct FileIndex {
     places: OnceLock<Arc<Places>>,
     /// The places of the files that have copies which are not known to be equal, in ascending order.
     unsettled: OnceLock<Arc<Vec<usize>>>,
+    copy_lists: OnceLock<Arc<CopyLists>>,
 }
 
 fn is_unsettled(file: &DataFile) -> bool {
@@ -43,6 +45,10 @@ impl FileIndex {
 
     pub fn places(&self, files: &[DataFile]) -> &Places {
         self.places.get_or_init(|| Places::of(files).into())
+    }
+
+    pub fn copy_lists(&self, files: &[DataFile]) -> &CopyLists {
+        self.copy_lists.get_or_init(|| CopyLists::of(files).into())
     }
 
     fn unsettled(&self, files: &[DataFile]) -> &[usize] {
@@ -72,6 +78,10 @@ impl FileIndex {
             places.remove(removed);
             added.iter().for_each(|file| places.push(file));
         }
+        if let Some(lists) = self.copy_lists.get_mut().map(Arc::make_mut) {
+            removed.iter().for_each(|(_, file)| lists.remove(file));
+            added.iter().for_each(|file| lists.add(file));
+        }
     }
 
     /// Follows a change to the file in one place.
@@ -86,6 +96,10 @@ impl FileIndex {
         if let Some(places) = self.places.get_mut().map(Arc::make_mut) {
             places.unlist(places.serials[place], before);
             places.list(places.serials[place], after);
+        }
+        if let Some(lists) = self.copy_lists.get_mut().map(Arc::make_mut) {
+            lists.remove(before);
+            lists.add(after);
         }
     }
 }
@@ -117,6 +131,8 @@ pub struct Totals {
 pub struct HolderGroup {
     pub workers: Vec<String>,
     pub wanted_copies: usize,
+    /// Whether the files lie on shared storage, and those workers have only hashed them.
+    pub is_shared: bool,
     pub files: u64,
 }
 
@@ -152,6 +168,7 @@ impl Totals {
         let group = self.holders.entry(key).or_insert_with(|| HolderGroup {
             workers: holders_of(file).cloned().collect(),
             wanted_copies: file.wanted_copies(),
+            is_shared: file.on_shared_storage,
             files: 0,
         });
         if add(&mut group.files, 1) == 0 {

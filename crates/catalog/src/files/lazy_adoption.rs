@@ -471,6 +471,7 @@ mod tests {
         take(&mut meta, AdoptionStep::Begin { name: "reads".into(), owner, token, adoption });
         let (name, bytes, hash, file) = Default::default();
         let found = FoundFile {
+            local_disk: None,
             name,
             bytes,
             hash,

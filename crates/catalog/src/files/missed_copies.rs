@@ -157,6 +157,7 @@ impl Entry {
 fn may_gain_copy(file: &DataFile, search: &CopySearch, worker: &str) -> bool {
     file.is_hashed()
         && !file.proved_copies().is_empty()
+        && !file.on_shared_storage
         && file.by_operator == search.by_operator
         && file.adopted_copies().all(|(holder, _)| holder != worker)
 }

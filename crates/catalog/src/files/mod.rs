@@ -1,6 +1,7 @@
 //! What the catalog records of each file: its hash, where its copies are, and how many it should have.
 
 mod copies;
+pub(crate) mod copy_lists;
 pub(crate) mod file_index;
 mod hashes;
 mod keys;

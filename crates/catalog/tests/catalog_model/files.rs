@@ -104,6 +104,7 @@ impl Cluster {
         };
         self.request(Change::Adoption(begin.into()))?;
         let found = |(name, file): (&FileName, &File)| FoundFile {
+            local_disk: None,
             name: name.0.to_string(),
             bytes: 1,
             hash: Default::default(),

@@ -215,7 +215,10 @@ impl Cluster {
         if let Change::Add { .. } | Change::Edit(_) | Change::Adoption(_) | Change::Search(..) =
             change
         {
-            self.adopted.look_soon();
+            match change {
+                Change::Edit(edit) => self.adopted.look_at_added(&edit.added),
+                _ => self.adopted.look_soon(),
+            }
             self.stand_ins.wake();
         }
         match change {

@@ -53,7 +53,7 @@ impl Cluster {
             |copy: &(String, _)| copy.0 != *own || self.has_deleted_copy(worker, file, copy);
         if differing.contains(own) || rewritten.iter().any(|(name, ..)| name == own) {
             return false;
-        } else if file.adopted_copies().all(is_gone) {
+        } else if file.on_shared_storage || file.adopted_copies().all(is_gone) {
             return true;
         } else if copies.iter().any(|(name, _)| name == own) {
             return false;

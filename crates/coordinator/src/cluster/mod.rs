@@ -69,6 +69,7 @@ pub(crate) mod replicas;
 mod roster;
 mod session_table;
 mod sessions;
+pub(crate) mod shared_storage;
 pub(crate) mod spare_runs;
 mod stand_ins;
 mod stray_stand_ins;

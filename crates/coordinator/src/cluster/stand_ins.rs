@@ -3,6 +3,7 @@
 //! A file is *short* if it has fewer copies than were [declared](DataFile::wanted_copies), for whatever reason, and those could all be lost
 //! together. It then gets a stand-in. That is a blob of the catalog like any other: it is repaired, joined,
 //! drained and taken back from the trash. The file's own copies [count](super::copies) among the blob's.
+//! A file on shared storage never gets one, and keeps any that it has from before until it has been read.
 //!
 //! | if | the stand-in is |
 //! |---|---|
@@ -126,18 +127,18 @@ impl Cluster {
         file: &DataFile,
         passes: CopyTest,
     ) -> impl Iterator<Item = NodeId> + Clone {
-        file.adopted_copies().filter_map(move |copy| {
-            self.workers.find(&copy.0).filter(|id| passes(self, *id, file, copy))
-        })
+        let holders = self.workers.holders_of(file);
+        holders.filter(move |(id, copy)| passes(self, *id, file, copy)).map(|(id, _)| id)
     }
 
     /// The adopted copies from which a stand-in can be made.
     pub(super) fn sources_of(&self, blob: BlobId) -> impl Iterator<Item = (NodeId, &PlainFile)> {
         self.stand_ins.files_of(blob).iter().flat_map(move |file| {
-            file.proved_copies().iter().filter_map(move |copy| {
-                let worker = self.workers.find(&copy.0)?;
-                self.counts_copy(worker, file, copy).then_some((worker, &copy.1))
-            })
+            let holders = self.workers.holders_of(file);
+            let sound = holders.filter(move |(worker, copy)| {
+                file.proved_copies().contains(copy) && self.counts_copy(*worker, file, copy)
+            });
+            sound.map(|(worker, copy)| (worker, &copy.1))
         })
     }
 
@@ -232,10 +233,8 @@ impl Cluster {
                 .chain(self.stand_in_holders(file).iter().copied())
                 .any(|id| !self.workers[id].up && self.is_expected(id));
             let is_due = now - since >= STAND_IN_GRACE && !is_any_coming;
-            let counted = file.adopted_copies().find_map(|copy| {
-                let worker = self.workers.find(&copy.0)?;
-                self.counts_copy(worker, file, copy).then_some((worker, copy))
-            });
+            let mut holders = self.workers.holders_of(file);
+            let counted = holders.find(|(worker, copy)| self.counts_copy(*worker, file, copy));
             let exists =
                 file.hash.is_some_and(|hash| !self.meta.stand_ins.with_hash(hash).is_empty());
             match (self.meta.stand_ins.of(file), counted.filter(|_| is_due)) {
@@ -314,7 +313,12 @@ impl Cluster {
 
     fn survey_file<'a>(&self, file: &'a DataFile, survey: &mut Survey<'a>) {
         survey.steps += 1;
-        let is_short_by = |test| self.are_too_few(self.adopters(file, test), file.wanted_copies());
+        let is_short_by = |test| match file.on_shared_storage {
+            true => {
+                self.meta.stand_ins.of(file).is_some() && self.adopters(file, test).next().is_none()
+            }
+            false => self.are_too_few(self.adopters(file, test), file.wanted_copies()),
+        };
         survey.short.extend(is_short_by(Cluster::counts_copy).then_some(file));
         let Some(hash) = file.hash else { return };
         for &StandIn { blob, .. } in self.meta.stand_ins.with_hash(hash) {

@@ -9,7 +9,7 @@
 //!
 //! A [lazy adoption](super::lazy_adoption) is only begun here, and has its repeats checked here.
 
-use super::hashing::{Found, Hashing};
+use super::hashing::{Found, Hashing, is_on_shared_storage};
 use super::operation::{OperationResult, Success, Target};
 use super::roll_call;
 use crate::cluster::quota::cost_of_bytes;
@@ -321,7 +321,7 @@ impl Adoption {
         let is_short = |file: &&DataFile| {
             let holders =
                 file.adopted_copies().filter_map(|(name, _)| cluster.workers().find(name));
-            cluster.spread(holders).copies() < Copies::MIN.into()
+            !file.on_shared_storage && cluster.spread(holders).copies() < Copies::MIN.into()
         };
         let short = Vec::from_iter(
             files.iter().filter(|file| absent.len() + vacancies > 0 && is_short(file)),
@@ -699,12 +699,22 @@ impl Adoption {
         let present = entry.map(|entry| entry.files_named(self.found.keys())).unwrap_or_default();
         let worker = |id: &NodeId| cluster.workers()[*id].name.clone();
         let mut files = Vec::new();
-        let all_files = self.found.len() + entry.map_or(0, |entry| entry.dataset.files.len());
+        let is_said_to_be_shared = self.options.roll_call == RollCall::AnyOne;
         for (name, replicas) in &self.found {
-            let fewer = self
-                .hashing
-                .as_ref()
-                .map(|hashing| hashing.to_record(cluster, name, replicas, all_files));
+            // It stays so, though only one machine may be up to find it again.
+            let was_shared = present.get(name).is_some_and(|old| {
+                let is_at = |(_, copy): &(_, FoundFile)| copy.file == old.proved_copies()[0].1;
+                old.on_shared_storage && replicas.iter().all(is_at)
+            });
+            let is_shared = was_shared
+                || is_on_shared_storage(
+                    cluster,
+                    replicas,
+                    self.hashing.is_some(),
+                    is_said_to_be_shared,
+                );
+            let fewer =
+                self.hashing.as_ref().map(|hashing| hashing.to_record(name, replicas, is_shared));
             let replicas = fewer.as_ref().unwrap_or(replicas);
             let (first_holder, first) = &replicas[0];
             let differs = |copy: &FoundFile| (copy.bytes, copy.hash) != (first.bytes, first.hash);
@@ -739,6 +749,7 @@ impl Adoption {
                 hash, location: Location::Adopted(known), ids: known_ids, ..
             }) = present.get(name)
                 && *hash == Some(first.hash)
+                && !(is_shared && known.iter().all(|(_, copy)| copy.path == first.file.path))
             {
                 let is_unseen = |worker: &String| {
                     let is_found = ids.contains_key(worker);
@@ -750,6 +761,7 @@ impl Adoption {
                     Vec::from_iter(known_ids.clone().into_iter().filter(|it| is_unseen(&it.0)));
                 ids.extend(unseen);
             }
+            let on_shared_storage = is_shared && held.iter().all(|(_, copy)| *copy == first.file);
             let file =
                 DataFile::new(name.clone(), first.bytes, Some(first.hash), Location::Adopted(held));
             let trusts_copies = self.options.trust_copies;
@@ -757,6 +769,7 @@ impl Adoption {
                 ids,
                 by_operator,
                 trusts_copies,
+                on_shared_storage,
                 labels: (&first.inspection).into(),
                 ..file
             });

@@ -1,9 +1,8 @@
 //! Has each file of shared storage hashed by one worker, and not by all that can read it.
 //!
 //! The workers first list the folder without hashing. Those that find one path with one length and stamp are
-//! taken to see one file, and the one that has least to do hashes it. Some of the others are recorded as its
-//! [standbys](sluice_protocol::DataFile::is_standby). A standby hashes the file before it reads any of it for a
-//! job, so a wrong guess here can cost time, but cannot change an answer.
+//! taken to see one file, unless it lies on a disk of each one's own, and the one that has least to do hashes it. Any
+//! other hashes the file before it reads any of it for a job, so a wrong guess here cannot change an answer.
 //!
 //! An adoption that trusts copies goes further. Its listing has the hashes of the files' ends, and of the copies that
 //! agree in those it has only one hashed. The others are recorded with that hash, and are held to it when they are read.
@@ -13,11 +12,6 @@ use sluice_protocol::{DataFile, FoundFile, Refusal, SESSION_TIMEOUT};
 use sluice_slots::NodeId;
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
-
-/// A file of shared storage is recorded on so many workers at least, and on more while its data set has fewer
-/// copies than the second figure.
-const MIN_READERS: usize = 3;
-const AMPLE_COPIES: usize = 20_000;
 
 /// What each worker has found under each name.
 pub(super) type Found = BTreeMap<String, Vec<(NodeId, FoundFile)>>;
@@ -33,7 +27,28 @@ pub(super) struct Hashing {
 }
 
 fn are_one(one: &FoundFile, other: &FoundFile) -> bool {
+    // Machines that were made from one image have equal stamps on different disks.
     (&one.file, one.bytes) == (&other.file, other.bytes)
+        && one.local_disk.zip(other.local_disk).is_none_or(|(one, other)| one == other)
+}
+
+/// Whether all who have found a file see one on shared storage. Its hashing `is_shared_out` or not, and its user may have
+/// `said` that it is shared.
+///
+/// Nothing would protect a file that is wrongly taken for shared. So several machines must have found it, or its user must say so of
+/// a file that is on no local disk. A few workers whose machines share a kernel's disk each count as its holder.
+pub(super) fn is_on_shared_storage(
+    cluster: &Cluster,
+    copies: &[(NodeId, FoundFile)],
+    is_shared_out: bool,
+    said: bool,
+) -> bool {
+    let local_disks = BTreeSet::from_iter(copies.iter().filter_map(|(_, copy)| copy.local_disk));
+    let is_mounted = copies.iter().any(|(_, copy)| copy.local_disk.is_none());
+    let are_several = cluster.workers().machines(copies.iter().map(|(id, _)| *id)) > 1;
+    local_disks.len() <= 1
+        && copies.iter().all(|(_, copy)| are_one(copy, &copies[0].1))
+        && (are_several && (is_shared_out || is_mounted) || said && local_disks.is_empty())
 }
 
 impl Hashing {
@@ -63,7 +78,7 @@ impl Hashing {
         largest_first.sort_by_key(|(_, copies)| Reverse(copies[0].1.bytes));
         for (name, copies) in largest_first {
             let mut copies = Vec::from_iter(copies);
-            copies.sort_by_key(|(_, copy)| (copy.bytes, copy.hash, &copy.file));
+            copies.sort_by_key(|(_, copy)| (copy.bytes, copy.hash, &copy.file, copy.local_disk));
             let had_it = |worker: NodeId| {
                 let worker = &workers[worker].name;
                 // A trusted copy may differ, and must not become the file's content.
@@ -129,7 +144,7 @@ impl Hashing {
                 let has_own =
                     self.has_hashed(*finder, &file.name) || self.is_to_hash(*finder, &file.name);
                 if *finder == worker || !has_own && are_one(copy, &listed) {
-                    *copy = file.clone();
+                    *copy = FoundFile { local_disk: copy.local_disk, ..file.clone() };
                 } else if !has_own && self.are_alike(copy, &listed) {
                     copy.hash = file.hash;
                     copy.inspection = file.inspection.clone();
@@ -149,37 +164,21 @@ impl Hashing {
         self.ordered.get(&worker).is_some_and(|names| names.contains(name))
     }
 
-    /// The copies of a file that a data set of so many `files` records: those that were hashed or are trusted, and then the
-    /// standbys, the first of which is in another rack if it can be.
+    /// The copies of a file that the catalog records, first those that were hashed. Of a shared file it has no others.
     pub fn to_record(
         &self,
-        cluster: &Cluster,
         name: &str,
         copies: &[(NodeId, FoundFile)],
-        files: usize,
+        is_shared: bool,
     ) -> Vec<(NodeId, FoundFile)> {
-        let (mut hashed, mut others): (Vec<_>, Vec<_>) =
+        let (hashed, mut others): (Vec<_>, Vec<_>) =
             copies.iter().partition(|(worker, _)| self.has_hashed(*worker, name));
-        if self.trusts_copies {
-            others.retain(|found| {
-                let is_standby = hashed.iter().any(|(_, own)| are_one(own, &found.1));
-                hashed.extend((!is_standby).then_some(*found));
-                is_standby
-            });
-        }
         // A worker that left with its order still has the file as it was listed, without a hash.
         others.retain(|(_, copy)| {
-            hashed.iter().any(|(_, own)| are_one(own, copy) && own.hash == copy.hash)
+            let mut very_files = hashed.iter().filter(|(_, own)| are_one(own, copy)).peekable();
+            let is_trusted = self.trusts_copies && very_files.peek().is_none();
+            !is_shared && (is_trusted || very_files.any(|(_, own)| own.hash == copy.hash))
         });
-        let (first, workers) = (hashed[0].0, cluster.workers());
-        others.sort_by_key(|(id, _)| {
-            let is_apart = cluster.count_copies([first, *id].into_iter()).0 > 1;
-            (!workers[*id].is_staying(), !is_apart, id.0.wrapping_sub(first.0))
-        });
-        let wanted = (AMPLE_COPIES / files).max(MIN_READERS).saturating_sub(hashed.len());
-        let standby = |(worker, copy): &(NodeId, FoundFile)| {
-            (*worker, FoundFile { id: None, ..copy.clone() })
-        };
-        hashed.into_iter().cloned().chain(others.into_iter().take(wanted).map(standby)).collect()
+        hashed.into_iter().chain(others).cloned().collect()
     }
 }

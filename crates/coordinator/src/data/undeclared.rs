@@ -4,7 +4,8 @@
 use super::{OperationResult, Success};
 use crate::cluster::Cluster;
 use crate::cluster::examinations::Examined;
-use sluice_catalog::{MetaState, StandIn};
+use crate::tuning::MAX_SHARED_READERS;
+use sluice_catalog::StandIn;
 use sluice_protocol::{AdoptedCopy, BasePart, Finding, Question, Readable, Refusal, Reply, Sought};
 use std::time::Duration;
 
@@ -25,12 +26,13 @@ pub(crate) struct UndeclaredSearch {
 
 impl UndeclaredSearch {
     pub fn new(
-        meta: &MetaState,
+        cluster: &Cluster,
         dataset: &str,
         file: String,
         sought: Sought,
         by_operator: bool,
     ) -> Result<Self, Refusal> {
+        let (meta, workers) = (cluster.meta(), cluster.workers());
         let entry = meta.editable(dataset)?;
         let Some(found) = entry.files_named([&file]).into_values().next() else {
             return Err(Refusal::not_found(format!("{dataset} has no file {file}")));
@@ -41,11 +43,21 @@ impl UndeclaredSearch {
                 entry.owner
             )));
         }
-        let own = found.proved_copies().iter().map(|(worker, listed)| {
-            let (listed, bytes, hash) = (listed.clone(), found.bytes, found.hash);
-            (worker.clone(), Readable::Own(AdoptedCopy { listed, bytes, hash, drain: None }))
-        });
+        let readable = |listed| Readable::Own(AdoptedCopy::of(found, listed));
+        let own =
+            found.proved_copies().iter().map(|(worker, listed)| (worker.clone(), readable(listed)));
         let mut untried = Vec::from_iter(own);
+        if let Some((hasher, listed)) =
+            found.proved_copies().first().filter(|_| found.on_shared_storage)
+        {
+            let is_new = |untried: &[(String, _)], id| {
+                untried.iter().all(|(name, _)| *name != workers[id].name)
+            };
+            for _ in 0..MAX_SHARED_READERS {
+                let reader = workers.shared_reader(hasher, |id| is_new(&untried, id));
+                untried.extend(reader.map(|id| (workers[id].name.clone(), readable(listed))));
+            }
+        }
         if let Some(&StandIn { blob, bytes, hash, .. }) = meta.stand_ins.of(found) {
             let holders = meta.stand_in_blobs.holders(blob).iter().cloned();
             untried.extend(

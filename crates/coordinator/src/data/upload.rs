@@ -281,6 +281,7 @@ impl Upload {
                 unproved: Default::default(),
                 declared_copies: Default::default(),
                 trusts_copies: false,
+                on_shared_storage: false,
                 ids: file.source.iter().map(id).collect(),
                 by_operator: false,
                 labels: (&file.inspection).into(),

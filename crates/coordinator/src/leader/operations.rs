@@ -98,6 +98,7 @@ impl Leader {
 
     /// A client waits for these before it submits, so they do not wait for the next tick.
     pub(super) fn advance_examinations(&mut self) {
+        self.jobs.note_examined();
         let examining = self.operations.iter().filter(|(_, operation)| {
             matches!(operation, Operation::Sightings(_) | Operation::Undeclared(_))
         });

@@ -236,7 +236,7 @@ impl Leader {
             }
             Request::Undeclared { name, file, sought } => {
                 let search = crate::data::UndeclaredSearch::new(
-                    meta,
+                    &self.cluster,
                     &name,
                     file,
                     sought,
@@ -624,6 +624,7 @@ impl Leader {
         let count = |holders: &mut dyn Iterator<Item = _>| self.cluster.count_copies(holders);
         let fewest = |file: &DataFile| match &file.location {
             Location::Shared(_) => None,
+            Location::Adopted(_) if file.on_shared_storage => None,
             Location::Adopted(_) => {
                 let own = file.adopted_copies().filter_map(|copy| {
                     workers.find(&copy.0).filter(|id| self.cluster.counts_copy(*id, file, copy))
@@ -649,8 +650,10 @@ impl Leader {
         };
         // Adopted files are counted by their holders, unless some copies do not count or may have stand-ins.
         let totals = entry.totals();
-        let by_holders =
-            totals.holders().map(|group| self.cluster.count_adopted_copies(&group.workers));
+        let on_shared_storage =
+            totals.holders().filter(|group| group.is_shared).map(|group| group.files).sum();
+        let on_workers = totals.holders().filter(|group| !group.is_shared);
+        let by_holders = on_workers.map(|group| self.cluster.count_adopted_copies(&group.workers));
         let by_holders = by_holders
             .collect::<Option<Vec<_>>>()
             .filter(|_| totals.blocks == 0 && self.cluster.meta().stand_ins.is_empty());
@@ -662,6 +665,7 @@ impl Leader {
             .chain(by_holders.into_iter().flatten())
             .chain(fewest_in_store)
             .min()
+            .or((on_shared_storage > 0).then_some((asked.confirmed_at().into(), false)))
             .unwrap_or_default();
         // A machine that is down is missed, and adopted files get no third copy.
         let in_service = workers.ids().filter(|id| {
@@ -704,6 +708,7 @@ impl Leader {
             unproved_copies: unsettled.clone().map(|file| file.unproved.copies.len() as u64).sum(),
             differing_files: unsettled.filter_map(DataFile::difference).count() as u64,
             stand_ins: one_by_one.iter().filter(has_stand_in).count() as u64,
+            on_shared_storage,
             id: entry.id(),
         }
     }

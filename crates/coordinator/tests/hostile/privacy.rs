@@ -751,6 +751,7 @@ fn an_adoption_adds_no_files_once_the_room_has_gone_and_a_removal_brings_it_back
     }
     let file = PlainFile { path: "/reads/a".into(), ..PlainFile::default() };
     let found = FoundFile {
+        local_disk: None,
         name: "a".into(),
         bytes: 1,
         hash: Default::default(),

@@ -1,4 +1,4 @@
-//! The same night on a small cohort and on one that is thirty times as large.
+//! The same night on a small cohort and on one that is thirty times as large, or more.
 //!
 //! The night brings new samples, a top-up lane and a withdrawal. Its time runs from the edit of the data
 //! set until the changes are delivered. Its CPU time is that of all nodes and of the client. It goes on
@@ -30,7 +30,7 @@ pub fn generate(options: &Options, scratch: &Path) -> Result<(Growth, [usize; 2]
     let large = options.samples.unwrap_or(30_000);
     let shape = GrowthShape {
         bases: options.genome_size.unwrap_or(40_000) as usize,
-        cohorts: [large / 30, large],
+        cohorts: [(large / 30).min(1000), large],
         new_samples: options.new_samples.unwrap_or(100),
         seed: options.seed,
     };

@@ -291,8 +291,8 @@ pub struct Options {
     /// The length of the reference of `human`, `genomes` or `growing-cohort`, such as 100MB for a hundred million bases.
     #[arg(long, help_heading = "Shape", value_parser = parse_bytes, value_name = "SIZE")]
     pub(super) genome_size: Option<u64>,
-    /// How many people the cohort has.
-    #[arg(long, help_heading = "Shape")]
+    /// How many people the cohort has. In `growing-cohort` that is the large one, and the small one has 1,000 at most.
+    #[arg(long, visible_alias = "large", help_heading = "Shape")]
     pub(super) samples: Option<usize>,
     /// How many look-ups the first round of `look-ups` has, or each cohort of `questions`.
     #[arg(long, help_heading = "Shape", default_value_t = 400)]

@@ -3,6 +3,7 @@
 //! A night's store is laid on the workers' disks beforehand, and its clock begins with the adoption of the new
 //! files. From there on, all is as in any other run. `journal/nights.md` says how the costs were measured.
 
+use super::shared_folder::found;
 use super::tasks::{Held, MappedFile, Records, Summary, sum_of, totals};
 use super::{DATASET, fit};
 use crate::bases::labels_in;
@@ -15,9 +16,9 @@ use sluice_coordinator::cohort::{MemberKey, NewVersion, Placement, StoreChange, 
 use sluice_coordinator::{Change, Ending};
 use sluice_plan::{Load, Mapper, Switch};
 use sluice_protocol::{
-    AdoptOptions, BasePart, BlobId, CohortStep, CohortTask, ContentHash, Copies, DataFile, Dataset,
-    Edit, FileId, FoundFile, HashProgress, Input, JobId, JobSpec, LEDGER, Location, Member,
-    Members, PlainFile, Request, Since, ToLeader,
+    BasePart, BlobId, CohortStep, CohortTask, ContentHash, Copies, DataFile, Dataset, Edit,
+    FoundFile, HashProgress, Input, JobId, JobSpec, LEDGER, Location, Member, Members, Request,
+    Since, ToLeader,
 };
 use std::rc::Rc;
 use std::sync::Arc;
@@ -39,9 +40,6 @@ const SUMMARY_BYTES: f64 = 62e9;
 const LEDGER_BYTES: f64 = 500.0;
 /// So many old samples get a further lane, and so many others are withdrawn.
 const TOUCHED_SAMPLES: usize = 5;
-
-/// The folder on shared storage in which new files arrive.
-const FOLDER: &str = "/biobank";
 
 // The bytes that one core of a real worker gets through in a second.
 const HASH_SPEED: f64 = 1.7e9;
@@ -125,10 +123,14 @@ impl NightlyJob {
         let file = |sample: usize| {
             let FoundFile { name, bytes, hash, file, id, .. } =
                 found(name(sample, 0), CRAM_BYTES as u64 / u64::from(what.scale()) + sample as u64);
-            let reader = |rank| format!("w{}", (sample + rank) % workers);
-            let copies = (0..3).map(|rank| (reader(rank), file.clone())).collect();
-            let ids = id.into_iter().map(|id| (reader(0), id)).collect();
-            DataFile { ids, ..DataFile::new(name, bytes, Some(hash), Location::Adopted(copies)) }
+            let hasher = format!("w{}", sample % workers);
+            let ids = id.into_iter().map(|id| (hasher.clone(), id)).collect();
+            let location = Location::Adopted(vec![(hasher, file)]);
+            DataFile {
+                ids,
+                on_shared_storage: true,
+                ..DataFile::new(name, bytes, Some(hash), location)
+            }
         };
         let (stored, added) = what.genomes();
         let files = Vec::from_iter((0..if stored > 0 { stored } else { added }).map(file));
@@ -141,27 +143,22 @@ impl NightlyJob {
             let lanes = touched.clone().map(|sample| (sample, 1, CRAM_BYTES / 4.0));
             let genomes = (COHORT..COHORT + NEW_GENOMES).map(|sample| (sample, 0, CRAM_BYTES));
             let new = |(sample, lane, bytes): (_, _, f64)| {
-                found(name(sample, lane), bytes as u64 + sample as u64)
+                (name(sample, lane), bytes as u64 + sample as u64)
             };
-            world.checker.stores.arrived = genomes.chain(lanes).map(new).collect();
-            let only = Arc::new(
-                world.checker.stores.arrived.iter().map(|file| file.name.clone()).collect(),
-            );
             let remove = touched.map(|sample| name(COHORT - 1 - sample, 0)).collect();
-            script.push(Request::Adopt {
-                name: DATASET.into(),
-                token: "tonight".into(),
-                folder: FOLDER.into(),
-                options: AdoptOptions { only, ..AdoptOptions::default() },
-                edit: Some(Edit { remove, replace: false }),
-            });
+            let edit = Some(Edit { remove, replace: false });
+            script.push(world.adoption_of(
+                "tonight",
+                genomes.chain(lanes).map(new).collect(),
+                edit,
+            ));
         }
         let job = JobId(1 + world.quorum.meta.jobs.len() as u64);
         script.extend([
             Request::Submit(night("tonight", RANGES / what.scale())),
             Request::Trace(job),
         ]);
-        world.checker.stores.storage_speed = self.mean_speed;
+        world.checker.stores.storage_speed = Some(self.mean_speed);
         for node in (0..workers).filter(|_| what == Biobank::Night) {
             let worker = world.worker(node);
             worker.speed = worker.core_speed() * f64::from(worker.threads);
@@ -183,21 +180,6 @@ impl NightlyJob {
     }
 }
 
-/// A file of the shared storage, as any worker finds it.
-fn found(name: String, bytes: u64) -> FoundFile {
-    let (hash, path) = (ContentHash::of(name.as_bytes()), format!("{FOLDER}/{name}"));
-    let id =
-        FileId { machine: None, device: 0, inode: hash.id().0, born_ns: None, real_path: None };
-    FoundFile {
-        inspection: Default::default(),
-        name,
-        bytes,
-        hash,
-        file: PlainFile { path, ..PlainFile::default() },
-        id: Some(id),
-    }
-}
-
 fn night(token: &str, ranges: u32) -> JobSpec {
     let spec = spec(token.into(), vec![Input::Dataset(DATASET.into())]);
     JobSpec {
@@ -209,14 +191,12 @@ fn night(token: &str, ranges: u32) -> JobSpec {
 }
 
 impl World {
-    /// A worker lists some of the new files, and takes the time to hash them if it is asked to.
-    pub(crate) fn list_arrived(&mut self, node: usize, number: u64, options: &AdoptOptions) {
+    /// A worker takes the time to hash these files.
+    pub(super) fn hash_arrived(&mut self, node: usize, number: u64, files: Vec<FoundFile>) {
         let stores = &self.checker.stores;
-        let files = Vec::from_iter(
-            stores.arrived.iter().filter(|file| options.only.contains(&file.name)).cloned(),
-        );
-        let sizes = files.iter().filter(|_| !options.is_lazy).map(|file| file.bytes as f64);
-        let reading_s = sizes.clone().fold(0.0, |sum, bytes| sum + bytes) / stores.storage_speed;
+        let sizes = files.iter().map(|file| file.bytes as f64);
+        let reading_s =
+            sizes.clone().fold(0.0, |sum, bytes| sum + bytes) / stores.storage_speed.unwrap_or(1e6);
         let took = Duration::from_secs_f64(reading_s.max(sizes.fold(0.0, f64::max) / HASH_SPEED));
         // A real worker tells how far it has come, and is given up if it does not.
         for second in 1..took.as_secs() {

@@ -7,6 +7,7 @@
 //! - In the end no disk has anything of a file that neither the data set nor a version has. Nor has a trash,
 //!   unless such a version has expired.
 
+use super::shared_folder::SharedFolder;
 use super::tasks::{Held, MadeSummary, MappedFile, Records, sum_of, totals};
 use super::{DATASET, READER, STORE};
 use crate::bases::labels_in;
@@ -15,8 +16,8 @@ use rustc_hash::FxHashMap;
 use sluice_coordinator::cohort::{Store, StoreChange, Version};
 use sluice_coordinator::{Change, Ending};
 use sluice_protocol::{
-    BasePart, Baseline, BlobId, CohortStep, CohortUse, FoundFile, FromLeader, JobId, Member,
-    MemberId, Members, Partition, ReviewOrder,
+    BasePart, Baseline, BlobId, CohortStep, CohortUse, FromLeader, JobId, Member, MemberId,
+    Members, Partition, ReviewOrder,
 };
 use std::collections::{BTreeMap, BTreeSet};
 use std::rc::Rc;
@@ -31,7 +32,7 @@ pub(crate) struct Stores {
     /// What each member was last made of, whether or not that was committed.
     members: FxHashMap<MemberId, Rc<(Member, MappedFile)>>,
     /// The files that each user's job over the cohort must count.
-    expected: BTreeMap<JobId, BTreeSet<MappedFile>>,
+    pub(super) expected: BTreeMap<JobId, BTreeSet<MappedFile>>,
     /// The jobs whose versions are committed, and not removed.
     kept: BTreeSet<JobId>,
     /// Those whose versions have expired.
@@ -46,9 +47,10 @@ pub(crate) struct Stores {
     pub(super) ranges: u32,
     /// The owner's jobs that she has had delivered.
     delivered: BTreeSet<JobId>,
-    /// A biobank's new files, and the bytes a second at which each worker can read them.
-    pub arrived: Vec<FoundFile>,
-    pub(super) storage_speed: f64,
+    /// The files on shared storage, and the bytes a second at which each worker of a biobank can read them.
+    pub folder: SharedFolder,
+    pub is_on_shared_storage: bool,
+    pub(super) storage_speed: Option<f64>,
     last_batch: Rc<Records>,
     pub(super) last_summary: Option<MadeSummary>,
 }
@@ -153,12 +155,14 @@ impl World {
                 && reason.contains(&format!(" of job {earlier}, "))
         };
         jobs[&job].spec.user == READER && reason.contains("only its owner")
+            || self.checker.stores.folder.explains(reason)
             || reason.contains("give --since")
                 && self.checker.stores.delivered.iter().any(is_its_cause)
     }
 
     /// Follows a change that the catalog has just made.
     pub(crate) fn check_stores(&mut self, change: &Change) {
+        self.check_shared_folder(change);
         match change {
             Change::Submit { spec, .. } if spec.cohort != CohortUse::Never => {
                 let job = self.quorum.meta.job_of(spec).expect("it was accepted");

@@ -6,10 +6,12 @@
 
 mod biobank;
 mod check;
+mod shared_folder;
 mod tasks;
 
 pub use biobank::Biobank;
 pub(crate) use check::Stores;
+pub(crate) use shared_folder::FOLDER;
 
 use crate::client::{Client, put, spec};
 use crate::worker::key;
@@ -174,7 +176,13 @@ impl World {
             return Vec::from_iter(Some(remove).filter(|files| !files.is_empty()).map(removal));
         }
         let files = added.into_iter().map(|name| (name, rng.random_range(1..600_000))).collect();
-        let mut upload = put(DATASET, files, 400_000);
+        let mut upload = match self.checker.stores.is_on_shared_storage {
+            true => {
+                let edit = (!is_first).then(|| Edit { remove: remove.clone(), replace: true });
+                self.adoption_of(token, files, edit)
+            }
+            false => put(DATASET, files, 400_000),
+        };
         if let Request::Put { token: its_token, edit, files, .. } = &mut upload {
             (*its_token, *edit) =
                 (token.into(), (!is_first).then_some(Edit { remove, replace: true }));

@@ -39,6 +39,7 @@ mod missed_copies;
 mod mixed_data_sets;
 mod nights;
 mod old_disks;
+mod old_files;
 mod older_data_sets;
 mod one_answer;
 mod other_input;

@@ -2,7 +2,7 @@
 
 use crate::files::plain::open_regular;
 use crate::input::Input;
-use crate::input::{look, set_aside, undeclared, unproved, watch};
+use crate::input::{look, set_aside, sweep, undeclared, unproved, watch};
 use crate::worker::Worker;
 use sluice_mapreduce::{Host, Result, local_disk};
 use sluice_protocol::{
@@ -77,11 +77,16 @@ fn answer_now(worker: &Arc<Worker>, examination: &Examination, uplink: &Uplink) 
                 let (mut state, needs_reading) = look::judge(worker, &copy);
                 if state.is_sound() {
                     watch::add(&copy.listed.path);
-                } else if is_deleted(worker, &copy.listed, &mut folders_in_use) {
+                } else if let Err(why) = std::fs::symlink_metadata(&copy.listed.path)
+                    && is_deleted(worker, &copy.listed, &why, &mut folders_in_use)
+                {
                     state = CopyState::Deleted;
                 }
                 doubted.extend(needs_reading.then_some(copy));
                 Ok(Finding::Soundness(state))
+            }
+            Question::Sweep(order) => {
+                Ok(Finding::Sweep(sweep::sweep(worker, order, &report_if_due)))
             }
             Question::Batch(blob) => set_aside::label_of(&worker.store, blob).map(Finding::Batch),
             Question::Content(blob) => {
@@ -114,14 +119,15 @@ fn sight(worker: &Worker, host: &Host, path: &str) -> Result<Sighting> {
     Ok(Sighting { bytes: metadata.len(), stamp, id, local_disk: local_disk(&file) })
 }
 
-/// Whether a copy has been deleted. The mounts are looked at only once for each folder.
-fn is_deleted(
+/// Whether a copy that gives this error has been deleted. The mounts are looked at only once for each folder.
+pub(super) fn is_deleted(
     worker: &Worker,
     listed: &PlainFile,
+    error: &std::io::Error,
     folders_in_use: &mut BTreeMap<PathBuf, bool>,
 ) -> bool {
     let path = Path::new(&listed.path);
-    let is_missing = path.symlink_metadata().is_err_and(|why| why.kind() == ErrorKind::NotFound);
+    let is_missing = error.kind() == ErrorKind::NotFound;
     let is_in_use = || {
         open_regular(&worker.host, path).is_err_and(|failure| {
             matches!(
@@ -133,7 +139,10 @@ fn is_deleted(
     is_missing && *folders_in_use.entry(path.with_file_name("")).or_insert_with(is_in_use)
 }
 
-fn is_cut_short(worker: &Worker, AdoptedCopy { listed, bytes, .. }: &AdoptedCopy) -> bool {
+pub(super) fn is_cut_short(
+    worker: &Worker,
+    AdoptedCopy { listed, bytes, .. }: &AdoptedCopy,
+) -> bool {
     open_regular(&worker.host, listed.path.as_ref()).is_ok_and(|(file, now)| {
         let lacks_end =
             || worker.registry.inspect(&listed.path, &file, now.len()) == Inspection::Truncated;
@@ -141,7 +150,12 @@ fn is_cut_short(worker: &Worker, AdoptedCopy { listed, bytes, .. }: &AdoptedCopy
     })
 }
 
-fn is_relinked(worker: &Worker, copy: &AdoptedCopy, link: &str, beat: &dyn Fn()) -> bool {
+pub(super) fn is_relinked(
+    worker: &Worker,
+    copy: &AdoptedCopy,
+    link: &str,
+    beat: &dyn Fn(),
+) -> bool {
     let paths = worker.host.roots.iter().map(|root| root.join(link));
     let targets = BTreeSet::from_iter(paths.flat_map(std::fs::canonicalize));
     // An empty file is what a fault leaves, and nobody's correction.
@@ -156,7 +170,12 @@ fn is_relinked(worker: &Worker, copy: &AdoptedCopy, link: &str, beat: &dyn Fn())
         && verdicts.all(|differs| differs)
 }
 
-fn is_rewritten(worker: &Worker, copy: &AdoptedCopy, path: &Path, beat: &dyn Fn()) -> Result<bool> {
+pub(super) fn is_rewritten(
+    worker: &Worker,
+    copy: &AdoptedCopy,
+    path: &Path,
+    beat: &dyn Fn(),
+) -> Result<bool> {
     // A link may have taken its place. Its length tells even if the worker may not read what is there now.
     if std::fs::metadata(path).is_ok_and(|now| now.is_file() && now.len() != copy.bytes) {
         return Ok(true);

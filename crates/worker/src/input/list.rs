@@ -14,7 +14,7 @@ use rustix::io::Errno;
 use sluice_mapreduce::folder::{
     HEAD_BYTES, RECEIPT, doubt_of_empty, is_hidden, is_input, is_left_by_overwrite, shows_use,
 };
-use sluice_mapreduce::{Host, Result, hidden_content};
+use sluice_mapreduce::{Host, Result, hidden_content, local_disk};
 use sluice_protocol::{
     AdoptOptions, ContentHash, Failure, FileId, FileKind, FoundFile, HashProgress, PlainFile,
     Subfolders, ToLeader,
@@ -432,7 +432,7 @@ fn describe(host: &Host, path: &Path, given_folder: &Path, name: &Path) -> Resul
     if !File::from(place).metadata().map_err(|error| unreadable(path, error))?.is_file() {
         return Err(Failure::Fatal(format!("{} is not a regular file", path.display())));
     }
-    let (_, metadata) = open_regular(host, path)?;
+    let (opened, metadata) = open_regular(host, path)?;
     let text = |path: &Path| {
         let text = path.to_str().map(str::to_owned);
         text.ok_or_else(|| {
@@ -449,5 +449,6 @@ fn describe(host: &Host, path: &Path, given_folder: &Path, name: &Path) -> Resul
         file,
         id: Some(FileId { real_path: link, ..FileId::of(None, &metadata) }),
         inspection: Default::default(),
+        local_disk: local_disk(&opened),
     })
 }

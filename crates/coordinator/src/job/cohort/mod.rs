@@ -8,6 +8,7 @@
 //! |---|---|
 //! | [`choice`] | whether a user's job runs on a store |
 //! | [`night`] | the next step of such a job |
+//! | [`sweep`] | which of the files that it does not read have been touched |
 //! | [`rewritten`] | whether the files that it does not read are still those that the store has |
 //! | [`staying`] | whether it can leave a store that has failed it |
 //! | [`upkeep`] | the next step that nobody waits for: filling, moving the head, merging and erasing |
@@ -31,6 +32,7 @@ mod rewritten;
 mod stacking;
 mod staying;
 mod steps;
+mod sweep;
 mod upkeep;
 
 pub(super) use night::complete_report;
@@ -134,6 +136,7 @@ impl Cohorts {
     fn advance_night(&mut self, cluster: &mut Cluster, running: &mut Running, job: JobId) {
         let Some(night) = self.nights.get_mut(&job) else { return };
         night.review_stay(cluster);
+        night.advance_sweeps(cluster);
         while step_of(running, job).is_none() {
             match night.advance(cluster, running) {
                 Next::Wait => return,

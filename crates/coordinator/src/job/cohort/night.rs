@@ -12,6 +12,7 @@
 use super::rewritten::RewriteCheck;
 use super::staying::FileSearch;
 use super::steps::{self, Order};
+use super::sweep::Sweeps;
 use super::{Running, append_to, choice};
 use crate::cluster::Cluster;
 use crate::job::goal::{Sponsor, Step, Work};
@@ -54,6 +55,8 @@ pub(super) struct Night {
     remade: Members,
     /// Whether that has failed, so that it waits for their holders after all.
     awaits_holders: bool,
+    /// Begun with its first step, and awaited before its version.
+    sweeps: Option<Sweeps>,
     rewritten: RewriteCheck,
     /// Whether some file is only in the store, which it then uses however little else that has.
     has_archived_files: bool,
@@ -117,6 +120,7 @@ impl Night {
             doubted: Members::default(),
             remade: Members::default(),
             awaits_holders: false,
+            sweeps: None,
             rewritten: RewriteCheck::default(),
             has_archived_files: false,
             stay: None,
@@ -153,6 +157,32 @@ impl Night {
         });
     }
 
+    /// Has the old files looked at beside its steps. Says whether no answer is awaited.
+    pub fn advance_sweeps(&mut self, cluster: &mut Cluster) -> bool {
+        self.sweeps.as_mut().is_none_or(|sweeps| sweeps.advance(cluster))
+    }
+
+    /// Whether the files of these members have been looked at. Fails if one has been rewritten.
+    fn check_files(
+        &mut self,
+        cluster: &mut Cluster,
+        store: StoreId,
+        members: &Members,
+    ) -> Result<bool, Refusal> {
+        if !self.advance_sweeps(cluster) {
+            return Ok(false);
+        }
+        // It must then know whether every file is there.
+        let may_read_all = self.is_optional && !cluster.meta().stores[&store].to_renew.is_empty();
+        let sweeps = self.sweeps.as_ref().filter(|_| !may_read_all);
+        self.rewritten.narrow_to(sweeps.and_then(Sweeps::suspects));
+        let is_done = self.rewritten.advance(cluster, self.job, Some((store, members)))?;
+        if is_done {
+            self.rewritten.report_unchecked(cluster, self.job, sweeps);
+        }
+        Ok(is_done)
+    }
+
     /// What to do, now that it has no step.
     pub fn advance(&mut self, cluster: &mut Cluster, running: &Running) -> Next {
         let useless = self.useless();
@@ -171,7 +201,7 @@ impl Night {
         if let State::Leaving(why) = &self.state {
             match self.rewritten.advance(cluster, self.job, None) {
                 Ok(true) => {
-                    self.rewritten.report_unchecked(cluster, self.job);
+                    self.rewritten.report_unchecked(cluster, self.job, None);
                     return Next::DoWithout(why.clone());
                 }
                 Ok(false) => {}
@@ -257,6 +287,7 @@ impl Night {
             // Lost members count too, since they may come back.
             let stored =
                 (store.id, &meta.coverage(store, Some(job)).members.difference(&self.useless()));
+            self.rewritten.narrow_to(None);
             match self.rewritten.advance(cluster, job, Some(stored)) {
                 Ok(true) if self.rewritten.has_found_all() => return Ok(Next::DoWithout(why)),
                 Ok(true) => {
@@ -278,6 +309,7 @@ impl Night {
         };
 
         let id = store.id;
+        self.sweeps.get_or_insert_with(|| Sweeps::new(entry));
         let mut step = if coverage.lacking.is_empty() {
             let is_edited = entry.retired_files().next().is_some();
             if spec.refuses_equal_inputs && (entry.may_have_duplicates() || is_edited) {
@@ -302,8 +334,8 @@ impl Night {
                 let unreadable = lost.union(&cluster.lost_members(store));
                 *baseline = meta.remembered_baseline(earlier, job, &members, &unreadable)?;
             }
-            match self.rewritten.advance(cluster, job, Some((id, &members))) {
-                Ok(true) => self.rewritten.report_unchecked(cluster, job),
+            match self.check_files(cluster, id, &members) {
+                Ok(true) => {}
                 Ok(false) => return Ok(Next::Wait),
                 // Without the store it would count another copy of the old content.
                 Err(refusal) => {
@@ -339,6 +371,7 @@ impl Night {
             self.remade = members.difference(&self.stale);
             self.order(id).append(cluster, files)
         };
+        self.advance_sweeps(cluster);
         step.core.queued_for = self.elapsed(cluster);
         step.core.trace = std::mem::take(&mut self.trace);
         Ok(Next::Run(Box::new(steps::launch(cluster, step))))

@@ -8,15 +8,19 @@
 //! A holder that is down, or whose disk does not answer, is not waited for, unless it may have the file of a carved member.
 //! But a job that cannot read a linked file without one of its holders does not begin before one has been asked.
 //! The job's report names the files of which no holder has answered.
+//!
+//! Asking about each file is for jobs that may read them all. A night on its store [narrows](RewriteCheck::narrow_to) the check
+//! to the files that its [sweeps](super::sweep) have found changed, and to the few that those do not cover.
 
+use super::sweep::{Suspects, Sweeps};
 use crate::cluster::Cluster;
 use crate::cluster::examinations::Examined;
 use crate::tuning::{MAX_LOOK_BYTES, MAX_PATIENCE};
-use sluice_catalog::cohort::StoreId;
-use sluice_catalog::{Change, MetaState};
+use sluice_catalog::cohort::{Store, StoreId};
+use sluice_catalog::{Change, ListName, MetaState};
 use sluice_protocol::{
-    AdoptedCopy, DataFile, Finding, Input, JobId, MemberId, Members, PlainFile, Question, Refusal,
-    Reuse, Time, encoded_size,
+    AdoptedCopy, Alteration, DataFile, Finding, Input, JobId, MemberId, Members, PlainFile,
+    Question, Refusal, Reuse, Time, encoded_size,
 };
 use sluice_slots::NodeId;
 use std::collections::{BTreeMap, BTreeSet};
@@ -27,6 +31,8 @@ const MAX_REPORTED: usize = 100;
 
 #[derive(Default)]
 pub(super) struct RewriteCheck {
+    /// What it is narrowed to.
+    suspects: Option<Suspects>,
     /// The workers whose copies have been listed.
     met: BTreeSet<NodeId>,
     /// Those of them that have more to say.
@@ -70,6 +76,13 @@ struct Holder {
 }
 
 impl RewriteCheck {
+    /// Has it ask about only these files, or about all. It begins again if that is news.
+    pub fn narrow_to(&mut self, suspects: Option<&Suspects>) {
+        if self.suspects.as_ref() != suspects {
+            *self = RewriteCheck { suspects: suspects.cloned(), ..RewriteCheck::default() };
+        }
+    }
+
     /// Goes on asking about the files of these members, or without a store about those that have stand-ins. Says whether all answers are in.
     pub fn advance(
         &mut self,
@@ -77,7 +90,7 @@ impl RewriteCheck {
         job: JobId,
         stored: Option<(StoreId, &Members)>,
     ) -> Result<bool, Refusal> {
-        self.meet_holders(cluster, job, stored);
+        self.meet_holders(cluster, job, stored)?;
         for (worker, mut holder) in std::mem::take(&mut self.holders) {
             let examined = holder.asked.as_ref().map(|(number, _)| cluster.take_examined(*number));
             match examined {
@@ -133,35 +146,39 @@ impl RewriteCheck {
     }
 
     /// Has the catalog note the job's files of which no holder has answered. That costs nothing if all workers have.
-    pub fn report_unchecked(&mut self, cluster: &mut Cluster, job: JobId) {
+    pub fn report_unchecked(&mut self, cluster: &mut Cluster, job: JobId, sweeps: Option<&Sweeps>) {
         if std::mem::replace(&mut self.is_reported, true) {
             return;
         }
         let (meta, workers) = (cluster.meta(), cluster.workers());
         let record = &meta.jobs[&job];
-        let has_answered = |name: &String| {
-            workers.find(name).is_some_and(|id| self.met.contains(&id) && !self.stuck.contains(&id))
+        let has_answered = |name: &String, is_shared: bool| {
+            let list = ListName { worker: name.clone(), is_shared };
+            sweeps.and_then(|sweeps| sweeps.has_answer_for(&list)).unwrap_or_else(|| {
+                let asked = workers.answering_for(name, is_shared);
+                asked.is_some_and(|id| self.met.contains(&id) && !self.stuck.contains(&id))
+            })
+        };
+        let is_unchecked = |file: &&DataFile| {
+            let mut holders = file.distinct_copies().map(|(holder, _)| holder);
+            !file.proved_copies().is_empty()
+                && !holders.any(|holder| has_answered(holder, file.on_shared_storage))
         };
         let mut names = BTreeSet::new();
         for entry in
             sluice_catalog::dataset_names(&record.spec.inputs).flat_map(|name| meta.entry(name))
         {
-            let mut groups = entry.totals().holders();
-            if entry.retired_files().next().is_some()
-                || groups.any(|group| !group.workers.iter().any(has_answered))
-            {
-                let is_unchecked = |file: &&DataFile| {
-                    !file.proved_copies().is_empty()
-                        && !file.adopted_copies().any(|(holder, _)| has_answered(holder))
-                };
-                names.extend(
-                    entry
-                        .files_for(Some(job))
-                        .into_iter()
-                        .filter(is_unchecked)
-                        .map(|file| &file.name),
-                );
-            }
+            let silent = entry.totals().holders().filter(|group| {
+                let asked = if group.is_shared { 1 } else { usize::MAX };
+                !group.workers.iter().take(asked).any(|name| has_answered(name, group.is_shared))
+            });
+            let files = match entry.edited_since(Some(job)) {
+                (dropped, []) if dropped.is_empty() => {
+                    entry.files_by_holders_or_content(silent, std::iter::empty()).collect()
+                }
+                _ => entry.files_for(Some(job)),
+            };
+            names.extend(files.into_iter().filter(is_unchecked).map(|file| &file.name));
         }
         let mut listed =
             Vec::from_iter(names.iter().take(MAX_REPORTED).map(|name| name.to_string()));
@@ -196,12 +213,12 @@ impl RewriteCheck {
         let (meta, workers) = (cluster.meta(), cluster.workers());
         let is_any_up = |holders: &[NodeId]| holders.iter().any(|holder| workers[*holder].up);
         let is_out_of_reach = |file: &&DataFile| {
-            let mut holders = file.adopted_copies().filter_map(|(holder, _)| workers.find(holder));
+            let mut holders = workers.holders_of(file).map(|(holder, _)| holder);
             !self.with_seen_links.contains(&file.name)
                 && !holders.any(|holder| workers[holder].up)
                 && !cluster.stand_in_holders(file).iter().any(|holder| workers[*holder].up)
         };
-        let linked = linked_copies(meta, job).map(|(file, ..)| file);
+        let linked = linked_copies(adopted_input(meta, job)).map(|(file, ..)| file);
         let unseen = BTreeSet::from_iter(linked.filter(is_out_of_reach).map(|file| &file.name));
         unseen.first()?;
         let spec = &meta.jobs[&job].spec;
@@ -234,7 +251,7 @@ impl RewriteCheck {
 
     /// Whether some holder that is up has each of the files.
     pub fn has_found_all(&self) -> bool {
-        self.unfound.is_empty() && !self.met.is_empty()
+        self.suspects.is_none() && self.unfound.is_empty() && !self.met.is_empty()
     }
 
     /// The same, where a stand-in will do.
@@ -247,48 +264,90 @@ impl RewriteCheck {
         self.carved_with_files.drain(..).collect()
     }
 
-    fn unmet<'a>(&self, cluster: &'a Cluster) -> impl Iterator<Item = (&'a String, NodeId)> {
+    fn unmet(&self, cluster: &Cluster) -> impl Iterator<Item = NodeId> {
         let workers = cluster.workers().iter();
-        let unmet = workers.filter(|(id, worker)| worker.up && !self.met.contains(id));
-        unmet.map(|(id, worker)| (&worker.name, id))
+        workers.filter(|(id, worker)| worker.up && !self.met.contains(id)).map(|(id, _)| id)
     }
 
-    fn meet_holders(&mut self, cluster: &Cluster, job: JobId, stored: Option<(StoreId, &Members)>) {
-        let (meta, new) = (cluster.meta(), BTreeMap::from_iter(self.unmet(cluster)));
-        let is_first = self.met.is_empty();
-        self.met.extend(new.values());
-        if new.is_empty() && (!is_first || stored.is_some() || self.awaits_links) {
-            return;
-        }
-        for (file, (worker, listed), link) in linked_copies(meta, job) {
-            if is_first
-                && stored.is_none()
-                && cluster.stand_in_holders(file).is_empty()
-                && file.adopted_copies().all(|(holder, _)| !new.contains_key(holder))
-                && let Some(holder) = cluster.workers().find(worker)
-            {
-                self.awaits_links = true;
-                self.awaited.insert(holder, cluster.now() + MAX_PATIENCE);
+    /// Those files of these members that sweeps do not settle. Fails if they have found one rewritten.
+    fn narrowed<'a>(
+        cluster: &'a Cluster,
+        job: JobId,
+        store: &Store,
+        members: &Members,
+        suspects: &Suspects,
+    ) -> Result<Vec<&'a DataFile>, Refusal> {
+        let meta = cluster.meta();
+        let entry = meta.entry(&store.dataset)?;
+        let is_member =
+            |file: &&DataFile| store.member_of(file).is_some_and(|id| members.contains(id));
+        let mut files = entry.files_named(suspects.keys());
+        files.retain(|_, file| is_member(&&**file));
+        for name in files.keys() {
+            if let (Alteration::Rewritten, worker) = suspects[*name] {
+                return Err(refusal(cluster, job, worker, name));
             }
-            let Some(worker) = new.get(worker) else { continue };
-            let question = Question::Relinked(as_adopted(file, listed), link);
-            self.holders.entry(*worker).or_default().unasked.push((file.name.clone(), question));
         }
+        // The lists no longer have a file that was dropped after the job came.
+        let dropped = entry.edited_since(Some(job)).0.into_iter().filter(is_member);
+        files.extend(dropped.map(|file| (&file.name, file)));
+        let to_remake = members.intersection(&store.carved().union(&store.to_renew));
+        if !to_remake.is_empty() {
+            let theirs = meta.files_of_members(store, Some(job), &to_remake);
+            files.extend(theirs.into_iter().map(|file| (&file.name, file)));
+        }
+        Ok(files.into_values().collect())
+    }
+
+    fn meet_holders(
+        &mut self,
+        cluster: &Cluster,
+        job: JobId,
+        stored: Option<(StoreId, &Members)>,
+    ) -> Result<(), Refusal> {
+        let (meta, workers) = (cluster.meta(), cluster.workers());
+        let new = BTreeSet::from_iter(self.unmet(cluster));
+        let is_first = self.met.is_empty();
         let stored = stored.map(|(store, members)| (&meta.stores[&store], members));
-        let files = match stored {
-            Some((store, members)) => meta.files_of_members(store, Some(job), members),
-            None => {
+        if new.is_empty() && (!is_first || stored.is_some() || self.awaits_links) {
+            return Ok(());
+        }
+        let files = match (stored, &self.suspects) {
+            (Some((store, members)), Some(suspects)) => {
+                Self::narrowed(cluster, job, store, members, suspects)?
+            }
+            (Some((store, members)), None) => meta.files_of_members(store, Some(job), members),
+            (None, _) => {
                 let all = meta.input_of(job, &meta.jobs[&job].spec).into_iter().flatten();
                 all.filter(|file| meta.stand_ins.of(file).is_some()).collect()
             }
         };
+        self.met.extend(&new);
+        let maybe_linked =
+            if self.suspects.is_some() { files.clone() } else { adopted_input(meta, job) };
+        for (file, (worker, listed), link) in linked_copies(maybe_linked) {
+            let Some(worker) = workers.answering_for(worker, file.on_shared_storage) else {
+                continue;
+            };
+            if is_first
+                && stored.is_none()
+                && cluster.stand_in_holders(file).is_empty()
+                && workers.holders_of(file).all(|(holder, _)| !new.contains(&holder))
+            {
+                self.awaits_links = true;
+                self.awaited.insert(worker, cluster.now() + MAX_PATIENCE);
+            }
+            if new.contains(&worker) {
+                let question = Question::Relinked(AdoptedCopy::of(file, listed), link);
+                self.holders.entry(worker).or_default().unasked.push((file.name.clone(), question));
+            }
+        }
         for file in files {
             let is_sought = is_first && file.adopted_copies().next().is_some();
             self.unfound.extend(is_sought.then(|| file.name.clone()));
-            let is_up =
-                |name| cluster.workers().find(name).is_some_and(|id| cluster.workers()[id].up);
+            let up = workers.holders_of(file).filter(|(holder, _)| workers[*holder].up);
             if !cluster.stand_in_holders(file).is_empty()
-                || !file.adopted_copies().all(|(holder, _)| is_up(holder))
+                || up.count() < file.distinct_copies().count()
             {
                 self.with_unasked_copies.insert(file.name.clone());
             }
@@ -308,19 +367,18 @@ impl RewriteCheck {
             let is_awaited = stored
                 .zip(carved)
                 .is_some_and(|((store, _), member)| store.carved().contains(member));
-            for (worker, listed) in file.adopted_copies() {
-                if let Some(holder) = cluster.workers().find(worker).filter(|_| is_awaited) {
-                    self.awaited.entry(holder).or_insert(cluster.now() + MAX_PATIENCE);
+            for (worker, (_, listed)) in workers.holders_of(file) {
+                if is_awaited {
+                    self.awaited.entry(worker).or_insert(cluster.now() + MAX_PATIENCE);
                 }
-                let Some(worker) = new.get(worker) else { continue };
-                let question = Question::Rewritten(as_adopted(file, listed));
-                self.holders
-                    .entry(*worker)
-                    .or_default()
-                    .unasked
-                    .push((file.name.clone(), question));
+                if new.contains(&worker) {
+                    let question = Question::Rewritten(AdoptedCopy::of(file, listed));
+                    let holder = self.holders.entry(worker).or_default();
+                    holder.unasked.push((file.name.clone(), question));
+                }
             }
         }
+        Ok(())
     }
 }
 
@@ -328,24 +386,23 @@ impl RewriteCheck {
 pub fn has_files_to_check(meta: &MetaState, job: JobId) -> bool {
     let files = meta.input_of(job, &meta.jobs[&job].spec).unwrap_or_default();
     files.iter().any(|file| meta.stand_ins.of(file).is_some())
-        || linked_copies(meta, job).next().is_some()
+        || linked_copies(adopted_input(meta, job)).next().is_some()
 }
 
-/// The copies of a job's files that were adopted by links, each with its link.
-fn linked_copies(
-    meta: &MetaState,
-    job: JobId,
-) -> impl Iterator<Item = (&DataFile, &(String, PlainFile), String)> {
+/// The files of a job's data sets.
+fn adopted_input(meta: &MetaState, job: JobId) -> Vec<&DataFile> {
     let names = sluice_catalog::dataset_names(&meta.jobs[&job].spec.inputs);
-    names.filter_map(|name| meta.datasets.get(name)).flat_map(move |entry| {
-        let files = entry.files_for(Some(job)).into_iter();
-        let copies = files.flat_map(|file| file.adopted_copies().map(move |copy| (file, copy)));
-        copies.filter_map(|(file, copy @ (worker, _))| Some((file, copy, file.link_to(worker)?)))
-    })
+    let entries = names.filter_map(|name| meta.datasets.get(name));
+    entries.flat_map(|entry| entry.files_for(Some(job))).collect()
 }
 
-fn as_adopted(file: &DataFile, listed: &PlainFile) -> AdoptedCopy {
-    AdoptedCopy { listed: listed.clone(), bytes: file.bytes, hash: file.hash, drain: None }
+/// The copies of these files that were adopted by links, each with its link.
+fn linked_copies(
+    files: Vec<&DataFile>,
+) -> impl Iterator<Item = (&DataFile, &(String, PlainFile), String)> {
+    let copies =
+        files.into_iter().flat_map(|file| file.distinct_copies().map(move |copy| (file, copy)));
+    copies.filter_map(|(file, copy @ (worker, _))| Some((file, copy, file.link_to(worker)?)))
 }
 
 impl Holder {

@@ -243,7 +243,9 @@ impl MapStage {
     }
 
     pub(super) fn bad_input(&mut self, cx: &mut Context, file: u32, worker: NodeId, reason: &str) {
-        if !self.locality.distrust(file, worker) || self.is_confirmed(cx, file, reason) {
+        if !self.locality.distrust(file, worker, cx.cluster.workers().len())
+            || self.is_confirmed(cx, file, reason)
+        {
             return cx.job.fail(reason.to_owned());
         }
         self.readers.complaint = Some(reason.to_owned());

@@ -320,8 +320,15 @@ impl MapStage {
                     .flat_map(|name| meta.entry(name))
                     .any(|entry| entry.adoption.is_some() || !entry.searches.is_empty())
         };
-        self.locality.possible_holders(file).any(lacks_it)
-            && self.locality.possible_holders(file).all(|id| lacks_it(id) || is_forgotten(id))
+        let witnesses = self.locality.possible_holders(file).filter(|id| lacks_it(*id)).count();
+        let is_missed_by_all = match self.locality.file(file).on_shared_storage {
+            true => witnesses >= MAX_SHARED_READERS.min(workers.schedulable(cx.now()).count()),
+            false => {
+                self.locality.possible_holders(file).all(|id| lacks_it(id) || is_forgotten(id))
+            }
+        };
+        witnesses > 0
+            && is_missed_by_all
             && meta.growing_input(&cx.job.spec).is_none()
             && (!may_have_unknown_copies() || meta.workers.iter().all(has_had_time))
     }
@@ -336,9 +343,13 @@ impl MapStage {
             self.shares.replan_soon();
         }
         let is_fit = |id| {
-            workers[id].is_schedulable(now) && !cx.cluster.is_stalled(id) && !cx.job.seems_hung(id)
+            workers[id].is_schedulable(now)
+                && workers[id].can_run(&cx.job.program)
+                && !cx.cluster.is_stalled(id)
+                && !cx.job.seems_hung(id)
+                && !cx.job.crew.shuns(id)
         };
-        if self.locality.call_up_standbys(now, is_fit) {
+        if self.locality.find_readers(cx.cluster, is_fit) {
             self.checks.relist();
             self.shares.invalidate();
         }

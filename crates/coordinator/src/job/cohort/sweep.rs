@@ -1,0 +1,196 @@
+//! Has the workers look at the stamps of all of a data set's adopted files, while the night maps its new ones.
+//!
+//! Workers keep their [lists of copies](sluice_protocol::ListedCopy), and name only the files that have changed.
+//! So the leader's work goes by the number of workers and of edits, and not by that of the files.
+//!
+//! A worker's own copies are looked at by that worker, if it is up or comes up in time. A list of files on shared
+//! storage is looked at by [one worker](crate::cluster::shared_storage), or by the next if that cannot see them all.
+
+use crate::cluster::Cluster;
+use crate::cluster::examinations::Examined;
+use crate::tuning::{MAX_LOOK_BYTES, MAX_SHARED_READERS};
+use sluice_catalog::{Entry, ListName, hash_of};
+use sluice_protocol::{
+    Alteration, Finding, ListDigest, ListUpdate, ListedCopy, MAX_SUSPECTS, Question, Sweep, Swept,
+    encoded_size,
+};
+use sluice_slots::NodeId;
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+
+/// A list may be edited, or sent by another night, while it is brought up to date. That is tried so often.
+const MAX_UPDATES: u32 = 8;
+
+/// The names of the files that have changed, each with how, and with a worker that says so.
+pub(super) type Suspects = BTreeMap<String, (Alteration, NodeId)>;
+
+pub(super) struct Sweeps {
+    dataset: String,
+    lists: BTreeMap<ListName, Progress>,
+    /// The workers that have seen all files of some list on shared storage.
+    mounted: BTreeSet<NodeId>,
+    suspects: Suspects,
+    /// Whether there may be more than those.
+    is_inconclusive: bool,
+}
+
+#[derive(Default)]
+struct Progress {
+    asking: Option<Asking>,
+    /// The workers that have answered, or have given no answer in time.
+    tried: BTreeSet<NodeId>,
+    is_answered: bool,
+    updates: u32,
+}
+
+struct Asking {
+    worker: NodeId,
+    examination: u64,
+    /// The digest that the worker's list is to get, and the entries that have yet to be sent for that.
+    digest: ListDigest,
+    unsent: VecDeque<ListedCopy>,
+}
+
+impl Sweeps {
+    pub fn new(entry: &Entry) -> Sweeps {
+        Sweeps {
+            dataset: entry.dataset.name.clone(),
+            lists: BTreeMap::new(),
+            mounted: BTreeSet::new(),
+            suspects: Suspects::new(),
+            is_inconclusive: false,
+        }
+    }
+
+    /// Takes the answers in, and asks whoever is next. Says whether no answer is awaited.
+    pub fn advance(&mut self, cluster: &mut Cluster) -> bool {
+        let mut lists = std::mem::take(&mut self.lists);
+        for name in
+            cluster.meta().datasets.get(&self.dataset).iter().flat_map(|entry| entry.list_names())
+        {
+            if !lists.contains_key(name) {
+                lists.insert(name.clone(), Progress::default());
+            }
+        }
+        for (name, progress) in &mut lists {
+            self.take_answer(cluster, name, progress);
+        }
+        for (name, progress) in &mut lists {
+            if progress.asking.is_none()
+                && !progress.is_answered
+                && let Some(worker) = self.next_to_ask(cluster, name, &progress.tried)
+            {
+                progress.asking = Some(self.ask(cluster, name, worker, None));
+            }
+        }
+        self.lists = lists;
+        self.lists.values().all(|progress| progress.asking.is_none())
+    }
+
+    /// All files that have changed, unless each file has to be asked about by its name.
+    pub fn suspects(&self) -> Option<&Suspects> {
+        (!self.is_inconclusive).then_some(&self.suspects)
+    }
+
+    /// Whether some worker has looked at a list, unless the sweeps cannot tell.
+    pub fn has_answer_for(&self, name: &ListName) -> Option<bool> {
+        Some(self.lists.get(name).filter(|_| !self.is_inconclusive)?.is_answered)
+    }
+
+    fn take_answer(&mut self, cluster: &mut Cluster, name: &ListName, progress: &mut Progress) {
+        let Some(asking) = &progress.asking else { return };
+        let Some(examined) = cluster.take_examined(asking.examination) else { return };
+        let Asking { worker, digest, unsent, .. } = progress.asking.take().expect("it was there");
+        let finding = match examined {
+            Examined::Done(mut findings) => findings.pop(),
+            Examined::Interrupted => return,
+            Examined::Stuck => None,
+        };
+        match finding {
+            Some(Finding::Sweep(Swept::OtherList(_))) if !unsent.is_empty() => {
+                let update = ListUpdate::default();
+                progress.asking = Some(self.send(cluster, name, worker, update, digest, unsent));
+            }
+            Some(Finding::Sweep(Swept::OtherList(_))) if progress.updates == MAX_UPDATES => {
+                self.is_inconclusive = true;
+                progress.tried.insert(worker);
+            }
+            Some(Finding::Sweep(Swept::OtherList(held))) => {
+                progress.updates += 1;
+                progress.asking = Some(self.ask(cluster, name, worker, Some(held)));
+            }
+            Some(Finding::Sweep(Swept::Looked { suspects, has_blind_spots })) => {
+                self.is_inconclusive |= suspects.len() >= MAX_SUSPECTS;
+                for (file, how) in suspects {
+                    let worst = self.suspects.entry(file).or_insert((how, worker));
+                    *worst = (how, worker).max(*worst);
+                }
+                progress.is_answered = !(name.is_shared && has_blind_spots);
+                self.mounted.extend((name.is_shared && !has_blind_spots).then_some(worker));
+                progress.tried.insert(worker);
+            }
+            _ => _ = progress.tried.insert(worker),
+        }
+    }
+
+    /// Asks a worker to look at a list, of which it has said that it `held` another version.
+    fn ask(
+        &self,
+        cluster: &mut Cluster,
+        name: &ListName,
+        worker: NodeId,
+        held: Option<ListDigest>,
+    ) -> Asking {
+        let entry = cluster.meta().datasets.get(&self.dataset);
+        let digest = entry.map(|entry| entry.list_digest(name)).unwrap_or_default();
+        let mut update = match (entry, held) {
+            (Some(entry), Some(held)) => entry.list_update(name, held),
+            (None, _) => ListUpdate { clears: true, ..ListUpdate::default() },
+            (_, None) => ListUpdate::default(),
+        };
+        let unsent = std::mem::take(&mut update.added).into();
+        self.send(cluster, name, worker, update, digest, unsent)
+    }
+
+    /// Sends an update with as many of the `unsent` entries as fit a message.
+    fn send(
+        &self,
+        cluster: &mut Cluster,
+        name: &ListName,
+        worker: NodeId,
+        mut update: ListUpdate,
+        digest: ListDigest,
+        mut unsent: VecDeque<ListedCopy>,
+    ) -> Asking {
+        let mut size = 0;
+        while size < MAX_LOOK_BYTES
+            && let Some(entry) = unsent.pop_front()
+        {
+            size += encoded_size(&entry) as usize;
+            update.added.push(entry);
+        }
+        let list = hash_of(&(&self.dataset, name)).id().0;
+        let question = Question::Sweep(Sweep { list, update, digest });
+        let examination = cluster.examine(worker, None, vec![question]);
+        Asking { worker, examination, digest, unsent }
+    }
+
+    /// A folder that was removed looks like one that is not mounted, so only a few are tried. Unless one of
+    /// them is known to have the mount, one more is that has.
+    fn next_to_ask(
+        &self,
+        cluster: &Cluster,
+        name: &ListName,
+        tried: &BTreeSet<NodeId>,
+    ) -> Option<NodeId> {
+        let workers = cluster.workers();
+        if !name.is_shared {
+            return workers.find(&name.worker).filter(|id| workers[*id].up && !tried.contains(id));
+        }
+        let is_worth_it = |id: NodeId| match tried.len() < MAX_SHARED_READERS {
+            true => !tried.contains(&id),
+            false => self.mounted.contains(&id),
+        };
+        let may_go_on = tried.len() < MAX_SHARED_READERS || tried.is_disjoint(&self.mounted);
+        may_go_on.then(|| workers.shared_reader(&name.worker, is_worth_it))?
+    }
+}

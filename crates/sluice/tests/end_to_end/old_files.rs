@@ -1,0 +1,113 @@
+//! What a night does for the files that it does not read, and what a loss or a drain does for those on shared storage.
+
+use crate::kept::write_reads;
+use crate::sandbox::{Sandbox, VARIANTS, has_tool, until};
+use sluice::local_cluster::Signal;
+use std::fs;
+
+/// A cluster under `strace`, which writes every call that names a file to `trace`.
+fn traced_cluster() -> Sandbox {
+    let sandbox = Sandbox::new();
+    sandbox.shell(
+        "(strace -f --seccomp-bpf -e trace=%file -o trace \
+         sh -c 'sluice cluster up --dir cluster --schedulers 1 --threads 1 && touch is-up' &) >/dev/null 2>&1",
+    );
+    until("the cluster is up", || sandbox.path("is-up").exists());
+    sandbox
+}
+
+/// Writes so many files of one sample each, and returns their names.
+fn write_files(sandbox: &Sandbox, prefix: &str, count: u32) -> String {
+    write_reads(sandbox, "pattern", "@RG\tID:g\tSM:NAME\n", &[(7777, "C", "\tRG:Z:g")]);
+    let pattern = fs::read_to_string(sandbox.path("pattern")).unwrap();
+    let write = |number| {
+        let name = format!("{prefix}{number}");
+        let reads = pattern.replace("NAME", &name).replace("\nr\t", &format!("\n{name}\t"));
+        sandbox.write(&format!("reads/{name}.sam"), reads);
+        format!(" {name}.sam")
+    };
+    (0..count).map(write).collect()
+}
+
+fn night(sandbox: &Sandbox) -> serde_json::Value {
+    sandbox.ok(&format!("run {VARIANTS} --deliver changes --overwrite -o night data:reads"))
+}
+
+/// The names of the calls on old files that the cluster makes during `work`.
+fn calls_on_old_files(sandbox: &Sandbox, work: impl FnOnce()) -> Vec<String> {
+    let before = fs::read(sandbox.path("trace")).unwrap().len();
+    work();
+    let trace = fs::read(sandbox.path("trace")).unwrap();
+    let trace = String::from_utf8_lossy(&trace[before..]);
+    let name = |line: &str| {
+        line.split([' ', '(']).filter(|word| !word.is_empty()).nth(1).map(String::from)
+    };
+    trace.lines().filter(|line| line.contains("old-file-")).filter_map(name).collect()
+}
+
+#[test]
+fn a_night_makes_one_call_for_each_old_file_and_still_notices_a_rewritten_one() {
+    if !has_tool("strace true") {
+        return;
+    }
+    for size in [10, 100] {
+        let sandbox = traced_cluster();
+        write_files(&sandbox, "old-file-", size);
+        sandbox.shell("sluice data adopt reads $PWD/reads --shared");
+        night(&sandbox);
+        let one_each = vec!["statx"; size as usize];
+        let calls = calls_on_old_files(&sandbox, || {
+            let new = write_files(&sandbox, "new-", 2);
+            sandbox.shell(&format!("sluice data add reads --shared --adopt $PWD/reads {new}"));
+            night(&sandbox);
+        });
+        assert_eq!(calls, one_each);
+
+        // A file with another stamp is hashed, but only once.
+        sandbox.shell("chmod 600 reads/*");
+        assert!(calls_on_old_files(&sandbox, || _ = night(&sandbox)).len() > one_each.len());
+        assert_eq!(calls_on_old_files(&sandbox, || _ = night(&sandbox)), one_each);
+
+        sandbox.shell("f=reads/old-file-7.sam; sed s/7777/7778/ $f > other; touch -r $f other; cp -p other $f");
+        let run = format!("run {VARIANTS} --deliver changes -o refused data:reads");
+        sandbox.fails(&run, "old-file-7.sam has changed");
+    }
+}
+
+#[test]
+fn a_loss_and_a_drain_touch_no_file_on_shared_storage_and_other_workers_answer_for_it() {
+    if !has_tool("strace true") {
+        return;
+    }
+    let sandbox = traced_cluster();
+    write_files(&sandbox, "old-file-", 9);
+    sandbox.shell("sluice data adopt reads $PWD/reads --shared");
+    let calls = calls_on_old_files(&sandbox, || {
+        sandbox.ok("admin drain worker-1");
+        let is_drained = |worker: &serde_json::Value| worker["drained"] == true;
+        until("it is drained", || {
+            sandbox.ok("status")["workers"].as_array().unwrap().iter().any(is_drained)
+        });
+        sandbox.ok("admin undrain worker-1");
+        sandbox.signal("worker-2", Signal::KILL);
+        until("it is down", || sandbox.workers_up() == 2);
+    });
+    assert_eq!(calls, Vec::<String>::new());
+    let listed = &sandbox.ok("data ls")["datasets"][0];
+    assert!(
+        listed["on_shared_storage"] == 9 && listed["copies"] == listed["wanted_copies"],
+        "{listed}"
+    );
+
+    assert_eq!(night(&sandbox)["report"]["unchecked_files"], serde_json::json!([]));
+    sandbox.ok(&format!("run {VARIANTS} --cluster= -o here reads"));
+    sandbox.ok("data get job-1 -o whole");
+    assert!(sandbox.vcf("whole") == sandbox.vcf("here"));
+    for number in 0..9 {
+        let file = format!("old-file-{number}.sam");
+        sandbox.shell(&format!("cp reads/{file} saved; sed s/7777/7778/ saved > reads/{file}"));
+        let run = format!("run {VARIANTS} --deliver changes -o refused data:reads");
+        sandbox.fails(&run, &format!("{file} has changed"));
+        sandbox.shell(&format!("cp saved reads/{file}"));
+    }
+}

@@ -1,0 +1,113 @@
+//! Looking at all files of a [list of copies](sluice_protocol::ListedCopy), for a night that reads none of them.
+//!
+//! An untouched copy costs one `statx`, and its link another. A copy with another stamp is hashed. If it has its
+//! old content, the new stamp is remembered. The lists are only in memory, since the leader can send them again.
+
+use super::examination::{is_cut_short, is_deleted, is_relinked, is_rewritten};
+use crate::lock;
+use crate::worker::Worker;
+use sluice_protocol::{
+    Alteration, KeptCopy, KeptList, ListedCopy, MAX_SUSPECTS, Stamp, Sweep, Swept,
+};
+use std::collections::BTreeMap;
+use std::path::{Path, PathBuf};
+use std::sync::{Arc, Mutex};
+use std::time::{Duration, Instant};
+
+/// A list that no night has asked for in so long is dropped.
+const KEEP_UNUSED_FOR: Duration = Duration::from_secs(8 * 24 * 3600);
+
+/// By their numbers, each with when it was last asked for.
+static LISTS: Mutex<BTreeMap<u64, (Arc<Mutex<KeptList>>, Instant)>> = Mutex::new(BTreeMap::new());
+
+enum Sight {
+    Unchanged,
+    Changed(Alteration),
+    Unseen,
+}
+
+pub fn sweep(worker: &Worker, Sweep { list, update, digest }: Sweep, beat: &dyn Fn()) -> Swept {
+    // No lock is held while files are looked at, since a mount may hang.
+    let entries = {
+        let list = find(list);
+        let mut list = lock(&list);
+        list.apply(update);
+        if list.digest() != digest {
+            return Swept::OtherList(list.digest());
+        }
+        list.entries().to_vec()
+    };
+    let mut suspects = Vec::new();
+    let mut has_blind_spots = false;
+    let mut folders_in_use = BTreeMap::new();
+    for entry in &entries {
+        beat();
+        match look(entry, worker, &mut folders_in_use, beat) {
+            Sight::Unchanged => {}
+            Sight::Changed(how) => suspects.push((entry.listed.name.clone(), how)),
+            Sight::Unseen => has_blind_spots = true,
+        }
+        if suspects.len() == MAX_SUSPECTS {
+            break;
+        }
+    }
+    Swept::Looked { suspects, has_blind_spots }
+}
+
+fn find(number: u64) -> Arc<Mutex<KeptList>> {
+    let mut lists = lock(&LISTS);
+    lists.retain(|_, (_, asked)| asked.elapsed() < KEEP_UNUSED_FOR);
+    let (list, asked) = lists.entry(number).or_insert_with(|| (Arc::default(), Instant::now()));
+    *asked = Instant::now();
+    list.clone()
+}
+
+fn look(
+    entry: &KeptCopy,
+    worker: &Worker,
+    folders_in_use: &mut BTreeMap<PathBuf, bool>,
+    beat: &dyn Fn(),
+) -> Sight {
+    let ListedCopy { copy, link, .. } = &entry.listed;
+    if let Some(link) = link
+        && !is_all_that_link_leads_to(entry, worker, link)
+        && is_relinked(worker, copy, link, beat)
+    {
+        return Sight::Changed(Alteration::Rewritten);
+    }
+    let path = Path::new(&copy.listed.path);
+    let now = match path.metadata() {
+        Ok(now) if is_untouched(entry, &now) => return Sight::Unchanged,
+        Ok(now) => now,
+        Err(why) if is_deleted(worker, &copy.listed, &why, folders_in_use) => {
+            return Sight::Unchanged;
+        }
+        Err(_) => return Sight::Unseen,
+    };
+    if is_cut_short(worker, copy) {
+        return Sight::Changed(Alteration::CutShort);
+    }
+    match is_rewritten(worker, copy, path, beat) {
+        Ok(true) => Sight::Changed(Alteration::Rewritten),
+        Ok(false) => {
+            // Had it been touched during the hashing, it would never have this stamp again.
+            *lock(&entry.later_stamp) = Some(Stamp::of(&now));
+            Sight::Unchanged
+        }
+        Err(_) => Sight::Unseen,
+    }
+}
+
+fn is_untouched(entry: &KeptCopy, now: &std::fs::Metadata) -> bool {
+    let copy = &entry.listed.copy;
+    let stamp = Stamp::of(now);
+    now.len() == copy.bytes
+        && (copy.listed.stamp.stands(stamp) || *lock(&entry.later_stamp) == Some(stamp))
+}
+
+/// A relative link may lie below any root.
+fn is_all_that_link_leads_to(entry: &KeptCopy, worker: &Worker, link: &str) -> bool {
+    let roots = if Path::new(link).is_absolute() { 1 } else { usize::MAX };
+    let paths = worker.host.roots.iter().take(roots).map(|root| root.join(link));
+    paths.flat_map(std::fs::metadata).all(|target| is_untouched(entry, &target))
+}
