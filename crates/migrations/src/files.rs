@@ -17,7 +17,8 @@ pub fn reshape(name: Name, new: &mut Value) -> Result<()> {
         "DataFile" => {
             new.set("declared_copies", &DeclaredCopies::Listed)?;
             new.set("trusts_copies", &false)?;
-            new.set("on_shared_storage", &false)
+            new.set("on_shared_storage", &false)?;
+            new.put("next_readers", Value::List(Vec::new()))
         }
         "Unproved" => new.put("left_out", Value::List(Vec::new())),
         "Entry" => new.set("has_been_counted", &false),

@@ -109,6 +109,9 @@ pub struct DataFile {
     /// [proved copies](DataFile::proved_copies) are one file, under the names of the workers that have hashed it.
     #[serde(default)]
     pub on_shared_storage: bool,
+    /// The workers that a job turns to next for such a file. They are sent the hashes of its chunks.
+    #[serde(default)]
+    pub next_readers: Vec<String>,
 }
 
 /// What tells one file of a machine from another, whatever they are called.
@@ -182,6 +185,7 @@ impl DataFile {
             declared_copies: DeclaredCopies::default(),
             trusts_copies: false,
             on_shared_storage: false,
+            next_readers: Vec::new(),
         }
     }
 

@@ -69,6 +69,8 @@ pub enum Item {
     KeptRun(crate::KeptRun),
     /// All of the sender's `copy` of an adopted file, to be stored as a blob if it matches `hash`.
     StandIn { copy: PlainFile, blob: BlobId, bytes: u64, hash: ContentHash },
+    /// The hashes of the chunks of a file, which the receiver keeps if they make up `hash`.
+    ChunkHashes { hash: ContentHash, file_bytes: u64 },
 }
 
 impl Item {
@@ -97,6 +99,7 @@ impl Item {
                 extents.iter().map(|extent| extent.end - extent.start).sum()
             }
             Item::KeptRun(run) => run.bytes,
+            Item::ChunkHashes { file_bytes, .. } => ContentHash::chunk_hashes_bytes(*file_bytes),
             Item::RemoteRange { range, .. } => range.end - range.start,
             Item::Remains((_, bytes, _)) => {
                 bytes.saturating_add(ContentHash::chunk_hashes_bytes(*bytes))
@@ -135,6 +138,8 @@ pub enum Purpose {
     SpareRun,
     /// An adopted file that has lost a copy gets a stand-in, in an idle slot.
     StandIn,
+    /// A worker that may have to read a file on shared storage gets the hashes of its chunks, in an idle slot.
+    ChunkHashes,
 }
 
 /// Which end of a transfer a node is.

@@ -199,6 +199,7 @@ impl NightlyJob {
             overstated: 1.0,
             replaced_share: 0.0,
             biobank: None,
+            stored_samples: 0,
             forced_plan: (None, None),
         }
     }

@@ -316,6 +316,8 @@ fn any_worker_reads_a_cohort_on_shared_storage_and_a_rewritten_file_is_noticed()
         "a worker lacked the mount",
         "a list was sent",
         "a list was updated",
+        "a file was mapped as it was hashed",
+        "kept run was reused",
         "summaries were brought up to date",
         "rack wiped",
     ];

@@ -378,7 +378,8 @@ pub fn files(files: &[DataFile]) -> String {
         let place = match location {
             Location::Adopted(_) if file.on_shared_storage => {
                 let hashers = file.proved_copies().iter().map(|(worker, _)| worker.as_str());
-                format!("shared storage, hashed by {}", Vec::from_iter(hashers).join(" "))
+                let readers = hashers.chain(file.next_readers.iter().map(String::as_str));
+                format!("shared storage, read first by {}", Vec::from_iter(readers).join(" "))
             }
             Location::Adopted(_) => {
                 let proved = file.proved_copies().iter().map(|it| it.0.clone());

@@ -252,11 +252,15 @@ fn check_input(input: &Input) -> Result<(), Refusal> {
         labels,
         declared_copies: _,
         trusts_copies: _,
-        on_shared_storage: _,
+        on_shared_storage,
+        next_readers,
     } = file;
     check_path(name)?;
     // A false id or hash can only have the client's own job refused.
-    let has_copies = *unproved != Unproved::default() || ids.keys().any(|it| it != FileId::CLIENT);
+    let has_copies = *unproved != Unproved::default()
+        || *on_shared_storage
+        || !next_readers.is_empty()
+        || ids.keys().any(|it| it != FileId::CLIENT);
     ids.values().flat_map(|id| &id.real_path).try_for_each(|path| check_path(path))?;
     match location {
         Location::Shared(plain) if !has_copies && !by_operator && *labels == Default::default() => {

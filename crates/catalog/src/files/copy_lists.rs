@@ -18,6 +18,13 @@ pub struct ListName {
     pub is_shared: bool,
 }
 
+impl ListName {
+    /// What workers call this list of a data set.
+    pub fn number(&self, dataset: &str) -> u64 {
+        crate::hash_of(&(dataset, self)).id().0
+    }
+}
+
 #[derive(Clone, Debug, Default)]
 pub(crate) struct CopyLists(BTreeMap<ListName, List>);
 

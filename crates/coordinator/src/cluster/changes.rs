@@ -222,6 +222,11 @@ impl Cluster {
             self.stand_ins.wake();
         }
         match change {
+            Change::Add { dataset, .. } => self.copy_chunk_hashes(&dataset.files),
+            Change::Edit(edit) => self.copy_chunk_hashes(&edit.added.files),
+            _ => {}
+        }
+        match change {
             Change::StandIns { added, dropped } => self.follow_stand_ins(added, dropped),
             Change::Roster(sluice_catalog::RosterChange::Storage(worker, storage)) => {
                 tracing::info!(worker, ?storage, "a worker's storage is on the roster");

@@ -142,10 +142,17 @@ impl KeptFiles {
 
     /// Follows a change to a data set. Returns the keys that no file has any more.
     pub(super) fn follow(&mut self, before: Option<&Entry>, after: Option<&Entry>) -> Vec<FileKey> {
-        keys_in(after, before)
-            .into_iter()
-            .for_each(|key| *self.in_catalog.entry(key).or_default() += 1);
-        let mut gone = keys_in(before, after);
+        self.hold(&keys_in(after, before));
+        self.release(keys_in(before, after))
+    }
+
+    /// Counts one more file for each of these keys.
+    pub(super) fn hold(&mut self, keys: &[FileKey]) {
+        keys.iter().for_each(|key| *self.in_catalog.entry(*key).or_default() += 1);
+    }
+
+    /// Counts one fewer. Returns the keys that no file has any more.
+    pub(super) fn release(&mut self, mut gone: Vec<FileKey>) -> Vec<FileKey> {
         gone.retain(|key| {
             let count = self.in_catalog.get_mut(key).expect("it was counted");
             *count -= 1;

@@ -37,6 +37,7 @@ mod adopted;
 mod answers;
 mod bookings;
 mod changes;
+mod chunk_hashes;
 mod copies;
 mod drains;
 pub(crate) mod examinations;
@@ -53,6 +54,7 @@ mod labels;
 mod lapses;
 mod links;
 mod making_room;
+pub(crate) mod mapping_ahead;
 mod memo_quorum;
 mod memos;
 mod missing_files;
@@ -177,6 +179,8 @@ pub(crate) struct Cluster {
     ages: expiry::Ages,
     answers: answers::Answers,
     kept: KeptFiles,
+    maps_ahead: mapping_ahead::MapsAhead,
+    chunk_hashes: chunk_hashes::ChunkHashCopies,
     spare_runs: spare_runs::SpareRuns,
     missing_files: MissingFiles,
     /// The jobs whose flows are open.
@@ -251,6 +255,8 @@ impl Cluster {
             ages: expiry::Ages::new(now),
             answers: Default::default(),
             kept,
+            maps_ahead: Default::default(),
+            chunk_hashes: Default::default(),
             spare_runs: Default::default(),
             missing_files: MissingFiles::new(),
             open_jobs: BTreeMap::new(),

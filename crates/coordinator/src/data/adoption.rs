@@ -9,7 +9,7 @@
 //!
 //! A [lazy adoption](super::lazy_adoption) is only begun here, and has its repeats checked here.
 
-use super::hashing::{Found, Hashing, is_on_shared_storage};
+use super::hashing::{Found, Hashing, Orders, is_on_shared_storage};
 use super::operation::{OperationResult, Success, Target};
 use super::roll_call;
 use crate::cluster::quota::cost_of_bytes;
@@ -32,6 +32,8 @@ const MAX_NAMED: usize = 10;
 /// Up to so many workers each hash all that they find, unless the folder is said to be shared. Any of them can
 /// then map any file, which in a small cluster is worth the reading.
 const FEW_WORKERS: usize = 8;
+/// The runs of more files than these would hardly be kept until their night.
+const MAX_MAPPED_AHEAD: usize = 4096;
 
 /// Every worker lists a folder, and the lists are joined by file name.
 pub(crate) struct Adoption {
@@ -47,6 +49,10 @@ pub(crate) struct Adoption {
     found: Found,
     /// Present if the workers list without hashing, and are then told what to hash.
     hashing: Option<Hashing>,
+    is_shared_expected: bool,
+    /// Whether they have been, and the orders that wait while their files are [mapped](crate::cluster::mapping_ahead).
+    has_ordered: bool,
+    held_orders: Option<Orders>,
     error: Option<Refusal>,
     answered: BTreeSet<NodeId>,
     /// Those whose answers may lack files, and why.
@@ -75,6 +81,9 @@ impl Adoption {
             awaited: BTreeMap::new(),
             found: BTreeMap::new(),
             hashing: None,
+            is_shared_expected: false,
+            has_ordered: false,
+            held_orders: None,
             error: None,
             answered: BTreeSet::new(),
             unmounted: BTreeMap::new(),
@@ -186,8 +195,15 @@ impl Adoption {
         }
     }
 
-    fn report_progress(&mut self, cluster: &mut Cluster, RequestId(client, number): RequestId) {
-        if self.progress.is_empty() || cluster.now() - self.reported < REPORT_HASHING_EVERY {
+    fn report_progress(&mut self, cluster: &mut Cluster, request_id: RequestId) {
+        let RequestId(client, number) = request_id;
+        let ahead = cluster.maps_ahead().get(&request_id).and_then(|ahead| {
+            let total_bytes =
+                ahead.files.iter().map(|file| file.bytes).fold(0, u64::saturating_add);
+            Some(HashProgress { bytes: ahead.mapped_bytes?, total_bytes })
+        });
+        let is_due = cluster.now() - self.reported >= REPORT_HASHING_EVERY;
+        if self.progress.is_empty() && ahead.is_none() || !is_due {
             return;
         }
         self.reported = cluster.now();
@@ -196,6 +212,7 @@ impl Adoption {
             sum.bytes = sum.bytes.saturating_add(worker.bytes);
             sum.total_bytes = sum.total_bytes.saturating_add(worker.total_bytes);
         }
+        let sum = ahead.unwrap_or(sum);
         cluster.send(client, FromLeader::Hashed(number, sum));
     }
 
@@ -241,6 +258,7 @@ impl Adoption {
             self.number = Some(cluster.fresh_id());
             self.hashing =
                 self.shares_hashing_out(cluster).then(|| Hashing::new(self.options.trust_copies));
+            self.is_shared_expected = self.expects_shared_files(cluster);
             self.folders = cluster.caller(request_id).folders(cluster.meta());
             self.ask(cluster, request_id);
         } else if needs_all {
@@ -267,8 +285,15 @@ impl Adoption {
             return None;
         }
         if self.error.is_none() {
+            if cluster
+                .maps_ahead()
+                .get(&request_id)
+                .is_some_and(|ahead| ahead.mapped_bytes.is_some())
+            {
+                return None;
+            }
             self.error = self.order_hashing(cluster, request_id).err();
-            if !self.awaited.is_empty() {
+            if !self.awaited.is_empty() || self.held_orders.is_some() {
                 return None;
             }
         }
@@ -373,10 +398,52 @@ impl Adoption {
     }
 
     fn shares_hashing_out(&self, cluster: &Cluster) -> bool {
-        let AdoptOptions { roll_call, trust_copies, is_lazy, .. } = &self.options;
-        let are_many =
-            cluster.workers().iter().filter(|(_, worker)| worker.up).count() > FEW_WORKERS;
-        !is_lazy && (*trust_copies || are_many || *roll_call == RollCall::AnyOne)
+        !self.options.is_lazy && (self.options.trust_copies || self.expects_shared_files(cluster))
+    }
+
+    fn expects_shared_files(&self, cluster: &Cluster) -> bool {
+        let entry = cluster.meta().datasets.get(&self.dataset.name);
+        self.options.roll_call == RollCall::AnyOne
+            || cluster.workers().iter().filter(|(_, worker)| worker.up).count() > FEW_WORKERS
+            || entry.is_some_and(|entry| entry.totals().holders().any(|group| group.is_shared))
+    }
+
+    fn is_shared(&self, cluster: &Cluster, copies: &[(NodeId, FoundFile)]) -> bool {
+        let is_expected = self.hashing.is_some() && self.is_shared_expected;
+        is_on_shared_storage(
+            cluster,
+            copies,
+            is_expected,
+            self.options.roll_call == RollCall::AnyOne,
+        )
+    }
+
+    /// Has the new files on shared storage mapped by the workers that are to hash them, if a cohort store will want that.
+    /// Says whether there are any.
+    fn map_ahead(&self, cluster: &mut Cluster, request_id: RequestId, orders: &Orders) -> bool {
+        let (meta, name) = (cluster.meta(), &self.dataset.name);
+        let has_store = meta.stores_of(name).any(|store| store.is_attached());
+        let Some(entry) = meta.datasets.get(name).filter(|_| has_store && !self.is_repeat) else {
+            return false;
+        };
+        let present = entry.files_named(self.found.keys());
+        let ordered =
+            orders.iter().flat_map(|(worker, names)| names.iter().map(move |name| (*worker, name)));
+        let to_map = |(worker, name): (NodeId, &String)| {
+            let copies = &self.found[name];
+            let (_, found) = copies.iter().find(|(finder, _)| *finder == worker)?;
+            let is_new = present.get(name).is_none_or(|old| old.bytes != found.bytes);
+            let mut file =
+                DataFile::new(name.clone(), found.bytes, None, Location::Adopted(Vec::new()));
+            file.unproved.copies.push((cluster.workers()[worker].name.clone(), found.file.clone()));
+            (is_new && self.is_shared(cluster, copies)).then_some(file)
+        };
+        let files = Vec::from_iter(ordered.filter_map(to_map).take(MAX_MAPPED_AHEAD));
+        let has_any = !files.is_empty();
+        if has_any {
+            cluster.map_ahead(request_id, name, files);
+        }
+        has_any
     }
 
     /// Has the files hashed that were only listed.
@@ -394,7 +461,18 @@ impl Adoption {
         } else {
             self.answered.len() / self.found.len().max(1)
         };
-        for (worker, names) in hashing.order(cluster, &self.found, &present, many.max(1))?.clone() {
+        let mut orders = self.held_orders.take().unwrap_or_default();
+        orders.retain(|worker, _| cluster.workers()[*worker].up);
+        if orders.is_empty() {
+            orders = hashing.order(cluster, &self.found, &present, many.max(1))?.clone();
+            if !std::mem::replace(&mut self.has_ordered, true)
+                && self.map_ahead(cluster, request_id, &orders)
+            {
+                self.held_orders = Some(orders);
+                return Ok(());
+            }
+        }
+        for (worker, names) in orders {
             self.send(
                 cluster,
                 request_id,
@@ -699,22 +777,16 @@ impl Adoption {
         let present = entry.map(|entry| entry.files_named(self.found.keys())).unwrap_or_default();
         let worker = |id: &NodeId| cluster.workers()[*id].name.clone();
         let mut files = Vec::new();
-        let is_said_to_be_shared = self.options.roll_call == RollCall::AnyOne;
         for (name, replicas) in &self.found {
             // It stays so, though only one machine may be up to find it again.
             let was_shared = present.get(name).is_some_and(|old| {
                 let is_at = |(_, copy): &(_, FoundFile)| copy.file == old.proved_copies()[0].1;
                 old.on_shared_storage && replicas.iter().all(is_at)
             });
-            let is_shared = was_shared
-                || is_on_shared_storage(
-                    cluster,
-                    replicas,
-                    self.hashing.is_some(),
-                    is_said_to_be_shared,
-                );
+            let is_shared = was_shared || self.is_shared(cluster, replicas);
             let fewer =
                 self.hashing.as_ref().map(|hashing| hashing.to_record(name, replicas, is_shared));
+            let finders = Vec::from_iter(replicas.iter().map(|(finder, _)| *finder));
             let replicas = fewer.as_ref().unwrap_or(replicas);
             let (first_holder, first) = &replicas[0];
             let differs = |copy: &FoundFile| (copy.bytes, copy.hash) != (first.bytes, first.hash);
@@ -762,6 +834,11 @@ impl Adoption {
                 ids.extend(unseen);
             }
             let on_shared_storage = is_shared && held.iter().all(|(_, copy)| *copy == first.file);
+            let hashers = Vec::from_iter(replicas.iter().map(|(hasher, _)| *hasher));
+            let next_readers = match on_shared_storage {
+                true => cluster.choose_next_readers(name, &hashers, &finders),
+                false => Vec::new(),
+            };
             let file =
                 DataFile::new(name.clone(), first.bytes, Some(first.hash), Location::Adopted(held));
             let trusts_copies = self.options.trust_copies;
@@ -770,6 +847,7 @@ impl Adoption {
                 by_operator,
                 trusts_copies,
                 on_shared_storage,
+                next_readers,
                 labels: (&first.inspection).into(),
                 ..file
             });

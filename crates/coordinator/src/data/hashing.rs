@@ -17,7 +17,7 @@ use std::collections::{BTreeMap, BTreeSet};
 pub(super) type Found = BTreeMap<String, Vec<(NodeId, FoundFile)>>;
 
 /// The names of the files that each worker is to hash.
-type Orders = BTreeMap<NodeId, BTreeSet<String>>;
+pub(super) type Orders = BTreeMap<NodeId, BTreeSet<String>>;
 
 pub(super) struct Hashing {
     trusts_copies: bool,
@@ -32,15 +32,15 @@ fn are_one(one: &FoundFile, other: &FoundFile) -> bool {
         && one.local_disk.zip(other.local_disk).is_none_or(|(one, other)| one == other)
 }
 
-/// Whether all who have found a file see one on shared storage. Its hashing `is_shared_out` or not, and its user may have
-/// `said` that it is shared.
+/// Whether all who have found a file see one on shared storage. That `is_expected` or not, and its user may have
+/// `said` so.
 ///
 /// Nothing would protect a file that is wrongly taken for shared. So several machines must have found it, or its user must say so of
-/// a file that is on no local disk. A few workers whose machines share a kernel's disk each count as its holder.
+/// a file that is on no local disk. Unless it is expected, machines that see one kernel's disk count as the file's holders.
 pub(super) fn is_on_shared_storage(
     cluster: &Cluster,
     copies: &[(NodeId, FoundFile)],
-    is_shared_out: bool,
+    is_expected: bool,
     said: bool,
 ) -> bool {
     let local_disks = BTreeSet::from_iter(copies.iter().filter_map(|(_, copy)| copy.local_disk));
@@ -48,7 +48,7 @@ pub(super) fn is_on_shared_storage(
     let are_several = cluster.workers().machines(copies.iter().map(|(id, _)| *id)) > 1;
     local_disks.len() <= 1
         && copies.iter().all(|(_, copy)| are_one(copy, &copies[0].1))
-        && (are_several && (is_shared_out || is_mounted) || said && local_disks.is_empty())
+        && (are_several && (is_expected || is_mounted) || said && local_disks.is_empty())
 }
 
 impl Hashing {

@@ -161,7 +161,9 @@ impl LazyAdoptions {
     }
 
     pub fn hashed(&mut self, cluster: &Cluster, worker: NodeId, copy: HashedCopy) {
-        self.hashed.push((cluster.workers()[worker].name.clone(), copy));
+        if !cluster.is_mapped_ahead(&copy.listed) {
+            self.hashed.push((cluster.workers()[worker].name.clone(), copy));
+        }
     }
 
     pub fn applied(&mut self, cluster: &mut Cluster, step: &AdoptionStep) {

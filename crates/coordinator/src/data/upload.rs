@@ -282,6 +282,7 @@ impl Upload {
                 declared_copies: Default::default(),
                 trusts_copies: false,
                 on_shared_storage: false,
+                next_readers: Vec::new(),
                 ids: file.source.iter().map(id).collect(),
                 by_operator: false,
                 labels: (&file.inspection).into(),

@@ -24,9 +24,9 @@ impl Drop for Suspect {
 }
 
 impl JobCore {
-    /// Upkeep is no job of the log's, and cannot be failed.
+    /// A step without a night is no job of the log's, and cannot be failed.
     pub(super) fn suspect(&self) -> Suspect {
-        Suspect((!self.goal.is_background()).then(|| self.users_job()))
+        Suspect(self.goal.step().map_or(Some(self.id), |_| self.goal.night()))
     }
 }
 

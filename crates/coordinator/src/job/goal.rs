@@ -42,6 +42,8 @@ pub(super) enum Sponsor {
     Export(JobId),
     /// Nobody waits for it. It adds to the index.
     Index,
+    /// An adoption waits for it.
+    Adoption,
 }
 
 pub(super) enum Work {
@@ -58,6 +60,8 @@ pub(super) enum Work {
     /// Some members are copied. The order has a label if that is to erase somebody, and none if it is to rename.
     Carve(Box<CopyOrder>),
     Index(Box<NewIndex>),
+    /// Some files are only mapped, for the sake of their kept runs.
+    MapAhead,
 }
 
 pub(super) struct NewIndex {
@@ -118,7 +122,7 @@ impl Goal {
     pub fn sponsor(&self) -> Option<JobId> {
         match self.step()?.sponsor {
             Sponsor::Night { job, .. } | Sponsor::Fill(job) => Some(job),
-            Sponsor::Upkeep | Sponsor::Index | Sponsor::Export(_) => None,
+            Sponsor::Upkeep | Sponsor::Index | Sponsor::Export(_) | Sponsor::Adoption => None,
         }
     }
 
@@ -129,7 +133,13 @@ impl Goal {
 
     /// Whether nobody waits for it.
     pub fn is_background(&self) -> bool {
-        self.step().is_some_and(|step| !matches!(step.sponsor, Sponsor::Night { .. }))
+        self.step()
+            .is_some_and(|step| !matches!(step.sponsor, Sponsor::Night { .. } | Sponsor::Adoption))
+    }
+
+    /// Whether its runs stay where they were mapped.
+    pub fn only_maps(&self) -> bool {
+        self.step().is_some_and(|step| matches!(step.work, Work::MapAhead))
     }
 
     /// Whether it should rather fail than wait for the store.
@@ -139,7 +149,7 @@ impl Goal {
     }
 
     pub fn has_input(&self) -> bool {
-        self.step().is_none_or(|step| matches!(step.work, Work::Append(_)))
+        self.step().is_none_or(|step| matches!(step.work, Work::Append(_) | Work::MapAhead))
     }
 
     pub fn version(&self) -> Option<&NewSummaries> {
@@ -154,7 +164,7 @@ impl Goal {
     pub fn blobs_to_read(&self, meta: &MetaState, range: Partition) -> Vec<BasePart> {
         let Some(step) = self.step() else { return Vec::new() };
         match &step.work {
-            Work::Append(_) => Vec::new(),
+            Work::Append(_) | Work::MapAhead => Vec::new(),
             Work::Merge { lost, .. } if lost.contains_key(&range) => Vec::new(),
             Work::Merge { members, .. } => step.blobs_of(meta, members, range),
             Work::Carve(order) => step.blobs_of(meta, &order.members, range),
@@ -224,6 +234,7 @@ impl Goal {
     /// What the reduce of a partition that [is ready](Goal::is_ready) does, if not the usual.
     pub fn task(&self, meta: &MetaState, range: Partition) -> Option<Box<CohortTask>> {
         let (step, read) = match &self.step()?.work {
+            Work::MapAhead => return None,
             Work::Append(append) => {
                 (CohortStep::Append(append.members.clone()), Members::default())
             }
@@ -284,7 +295,7 @@ impl Step {
         match &self.work {
             Work::Append(_) => true,
             Work::Carve(order) => order.label.is_none(),
-            Work::Version(_) | Work::Merge { .. } | Work::Index(_) => false,
+            Work::Version(_) | Work::Merge { .. } | Work::Index(_) | Work::MapAhead => false,
         }
     }
 
@@ -296,6 +307,7 @@ impl Step {
     pub fn commit(&self, output: VerifiedOutput, input: &MapStage) -> StoreChange {
         let blobs = output.into_blobs();
         match &self.work {
+            Work::MapAhead => unreachable!("it has no parts"),
             Work::Append(Append { first, files, units, .. }) => {
                 let units = (*first..).zip(units);
                 let units =

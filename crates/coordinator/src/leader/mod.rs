@@ -221,6 +221,7 @@ impl Leader {
             self.deliver_attachments();
         }
         self.advance_operations();
+        self.cluster.release_maps_ahead();
         self.adoptions.advance(&mut self.cluster);
         self.render_ahead.advance(&mut self.cluster);
         self.wake_watchers();

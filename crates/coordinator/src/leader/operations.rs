@@ -160,6 +160,7 @@ impl Leader {
     pub(super) fn finish_operation(&mut self, request_id: RequestId, mut finish: OperationResult) {
         let (cluster, job) = (&mut self.cluster, self.tries.jobs.remove(&request_id));
         let mut search = None;
+        cluster.end_mapping_ahead(request_id);
         match self.operations.remove(&request_id) {
             Some(Operation::Upload(upload)) => cluster.suspend_upload(&upload.pending),
             Some(Operation::Export(export)) => {

@@ -54,6 +54,9 @@ impl Leader {
                 .with(cluster, job, |job, cluster| job.moved(cluster, route, items, outcome)),
             Flow::Loans(client) => self.loans.ended(cluster, client, items, outcome),
             Flow::Repair => cluster.advance_repair(),
+            Flow::SpareRuns if route.purpose == sluice_protocol::Purpose::ChunkHashes => {
+                cluster.chunk_hashes_moved(items.len())
+            }
             Flow::SpareRuns => cluster.spare_runs_moved(route, items, outcome),
             Flow::Request(node, number) => {
                 self.operation_moved(RequestId(node, number), route, items, outcome)

@@ -48,7 +48,7 @@ pub fn number(item: &Item) -> u64 {
         Item::Segment { map_output, .. } => map_output.0,
         Item::RemoteRange { file, .. } => u64::from(*file),
         Item::Foreign { number, .. } => *number,
-        Item::Filler { bytes } => *bytes,
+        Item::Filler { bytes } | Item::ChunkHashes { file_bytes: bytes, .. } => *bytes,
     }
 }
 

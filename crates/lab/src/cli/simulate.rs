@@ -72,6 +72,9 @@ pub struct Simulate {
     /// Run it on so many workers, with data and slots in step
     #[arg(long, value_parser = clap::value_parser!(u32).range(2..))]
     workers: Option<u32>,
+    /// How many samples a biobank's store has before its night [default: 100000]
+    #[arg(long, value_parser = clap::value_parser!(u32).range(10..=1_000_000))]
+    samples: Option<u32>,
     /// How many times faster than it maps input a core reduces a byte, in a plan of one stage
     #[arg(long)]
     merge_speedup: Option<f64>,
@@ -97,6 +100,10 @@ impl Simulate {
         night.disturbance = self.lose_at.map(Disturbance::WorkerLost).or(night.disturbance);
         if let Some(workers) = self.workers {
             night = night.scaled_to(workers);
+        }
+        if let Some(samples) = self.samples {
+            anyhow::ensure!(night.stored_samples > 0, "--samples is for a biobank's night");
+            night.stored_samples = samples as usize;
         }
         night.forced_plan = (self.stages, self.waves);
         let timing =

@@ -29,17 +29,20 @@ const RACKS: usize = 8;
 const COHORT: usize = 100_000;
 const NEW_GENOMES: usize = 500;
 /// As `variants` divides a human genome, and as the leader makes its batches.
-const RANGES: u32 = 1024;
+const RANGES_PER_WORKER: u32 = 4;
 const BATCH_MEMBERS: usize = 1024;
 /// A genome at 30× as CRAM, as BAM and as pileups.
 const CRAM_BYTES: f64 = 15e9;
 const BAM_BYTES: f64 = 48e9;
-const PILEUP_BYTES: f64 = 1.7e9;
+const PILEUP_BYTES: f64 = 2e9;
 /// The cohort's sums, and a member's entry in the ledger.
-const SUMMARY_BYTES: f64 = 62e9;
-const LEDGER_BYTES: f64 = 500.0;
+const SUMMARY_BYTES: f64 = 76e9;
+const LEDGER_BYTES: f64 = 5700.0;
 /// So many old samples get a further lane, and so many others are withdrawn.
 const TOUCHED_SAMPLES: usize = 5;
+
+/// What a worker's own disk reads in a second. It is assumed.
+const DISK_SPEED: f64 = 2e9;
 
 // The bytes that one core of a real worker gets through in a second.
 const HASH_SPEED: f64 = 1.7e9;
@@ -50,13 +53,15 @@ const COLUMNS_SPEED: f64 = 85e6;
 /// Sums that are brought up to date, or rendered as sites.
 const UPDATE_SPEED: f64 = 10e6;
 const SITES_SPEED: f64 = 21e6;
+/// The ledger, as the review goes over it.
+const REVIEW_SPEED: f64 = 46e6;
 
 /// What a biobank does.
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub enum Biobank {
-    /// It adds 500 genomes. A worker still has the two that it has hashed in its page cache when it maps them.
+    /// It adds 500 genomes, which are mapped while they are hashed. No read finds them in the page cache.
     Night,
-    /// The same, but they are read from the storage again.
+    /// The same on workers that keep no runs, so that the genomes are read twice.
     UncachedNight,
     /// It counts its whole cohort, which is adopted already, and delivers only the sites.
     ///
@@ -74,22 +79,27 @@ impl Biobank {
         if self == Biobank::Rebuild { RACKS as u32 } else { 1 }
     }
 
-    /// How many genomes the store has, and how many the job adds.
-    fn genomes(self) -> (usize, usize) {
+    /// How many genomes the job adds on all 256 machines.
+    fn genomes(self) -> usize {
         match self {
-            Biobank::Night | Biobank::UncachedNight => (COHORT, NEW_GENOMES),
-            Biobank::Rebuild => (0, COHORT),
-            Biobank::ThreeRounds => (0, 3 * BATCH_MEMBERS),
+            Biobank::Night | Biobank::UncachedNight => NEW_GENOMES,
+            Biobank::Rebuild => COHORT,
+            Biobank::ThreeRounds => 3 * BATCH_MEMBERS,
         }
+    }
+
+    /// Whether the store has the cohort already.
+    fn is_night(self) -> bool {
+        matches!(self, Biobank::Night | Biobank::UncachedNight)
     }
 }
 
 impl NightlyJob {
     /// The same machines, 256 of them, with a cohort of 100,000. They share 100 GB/s of storage.
     pub(crate) fn at_a_biobank(self, what: Biobank) -> NightlyJob {
-        let ((stored, added), scale) = (what.genomes(), what.scale());
-        let genomes = added as f64 / f64::from(scale);
-        let columns = if stored > 0 { genomes } else { 0.0 };
+        let scale = what.scale();
+        let genomes = what.genomes() as f64 / f64::from(scale);
+        let columns = if what.is_night() { genomes } else { 0.0 };
         let core_speed = MAP_SPEED * CRAM_BYTES / BAM_BYTES;
         let rendering_s = SUMMARY_BYTES / SITES_SPEED + columns * PILEUP_BYTES / COLUMNS_SPEED;
         let (input_bytes, shuffle_bytes) = (genomes * CRAM_BYTES, genomes * PILEUP_BYTES);
@@ -98,6 +108,7 @@ impl NightlyJob {
             workers: 256 / scale,
             switch: Switch { slots: self.switch.slots / scale, ..self.switch },
             biobank: Some(what),
+            stored_samples: if what.is_night() { COHORT } else { 0 },
             mean_speed: 100e9 / 256.0,
             cores: Cores::Alike(core_speed),
             merge_speedup,
@@ -132,20 +143,24 @@ impl NightlyJob {
                 ..DataFile::new(name, bytes, Some(hash), location)
             }
         };
-        let (stored, added) = what.genomes();
+        // Fewer machines get fewer genomes, and a store of as many ranges each.
+        let stored = self.stored_samples;
+        let added = (self.load.input_bytes / CRAM_BYTES * f64::from(what.scale())).round() as usize;
+        let ranges = RANGES_PER_WORKER * self.workers;
         let files = Vec::from_iter((0..if stored > 0 { stored } else { added }).map(file));
         let dataset = Arc::new(Dataset { name: DATASET.into(), files, copies: Copies::Default });
         world.add_public(dataset.clone());
         let mut script = Vec::new();
         if stored > 0 {
-            world.lay_store(&dataset.files, workers);
-            let touched = (0..TOUCHED_SAMPLES).map(|nth| nth * COHORT / TOUCHED_SAMPLES);
+            world.lay_store(&dataset.files, workers, ranges, self.load.output_bytes);
+            world.lay_lists();
+            let touched = (0..TOUCHED_SAMPLES).map(|nth| nth * stored / TOUCHED_SAMPLES);
             let lanes = touched.clone().map(|sample| (sample, 1, CRAM_BYTES / 4.0));
-            let genomes = (COHORT..COHORT + NEW_GENOMES).map(|sample| (sample, 0, CRAM_BYTES));
+            let genomes = (stored..stored + added).map(|sample| (sample, 0, CRAM_BYTES));
             let new = |(sample, lane, bytes): (_, _, f64)| {
                 (name(sample, lane), bytes as u64 + sample as u64)
             };
-            let remove = touched.map(|sample| name(COHORT - 1 - sample, 0)).collect();
+            let remove = touched.map(|sample| name(stored - 1 - sample, 0)).collect();
             let edit = Some(Edit { remove, replace: false });
             script.push(world.adoption_of(
                 "tonight",
@@ -154,15 +169,10 @@ impl NightlyJob {
             ));
         }
         let job = JobId(1 + world.quorum.meta.jobs.len() as u64);
-        script.extend([
-            Request::Submit(night("tonight", RANGES / what.scale())),
-            Request::Trace(job),
-        ]);
+        script.extend([Request::Submit(night("tonight", ranges)), Request::Trace(job)]);
         world.checker.stores.storage_speed = Some(self.mean_speed);
-        for node in (0..workers).filter(|_| what == Biobank::Night) {
-            let worker = world.worker(node);
-            worker.speed = worker.core_speed() * f64::from(worker.threads);
-        }
+        world.workload.keep_limit = if what == Biobank::Night { 1 << 40 } else { 0 };
+        (0..workers).for_each(|node| world.worker(node).disk_speed = Some(DISK_SPEED));
         let unread =
             HeldFile { bytes: self.load.input_bytes as u64, holders: (0..workers).collect() };
 
@@ -193,8 +203,9 @@ fn night(token: &str, ranges: u32) -> JobSpec {
 impl World {
     /// A worker takes the time to hash these files.
     pub(super) fn hash_arrived(&mut self, node: usize, number: u64, files: Vec<FoundFile>) {
-        let stores = &self.checker.stores;
-        let sizes = files.iter().map(|file| file.bytes as f64);
+        let stores = &mut self.checker.stores;
+        let unread = Vec::from_iter(files.iter().map(|file| stores.folder.hash(node, file)));
+        let sizes = unread.iter().map(|bytes| *bytes as f64);
         let reading_s =
             sizes.clone().fold(0.0, |sum, bytes| sum + bytes) / stores.storage_speed.unwrap_or(1e6);
         let took = Duration::from_secs_f64(reading_s.max(sizes.fold(0.0, f64::max) / HASH_SPEED));
@@ -210,15 +221,31 @@ impl World {
 
     /// For how long a task on the store keeps a core busy, if it reads so many bytes.
     pub(crate) fn store_task_s(task: &CohortTask, bytes: u64) -> f64 {
-        let CohortStep::Summarize(order) = &task.step else { return bytes as f64 / APPEND_SPEED };
+        let order = match &task.step {
+            CohortStep::Summarize(order) => order,
+            CohortStep::Review(_) => return bytes as f64 / REVIEW_SPEED,
+            _ => return bytes as f64 / APPEND_SPEED,
+        };
         let sums = order.earlier.iter().map(|earlier| earlier.bytes).sum::<u64>();
         (bytes - sums) as f64 / SUM_SPEED + sums as f64 / UPDATE_SPEED
     }
 
+    /// Gives the workers the lists of copies that they would have from last night.
+    fn lay_lists(&mut self) {
+        let entry = &self.quorum.meta.datasets[DATASET];
+        for name in entry.list_names() {
+            let node = self.nodes.iter_mut().find(|node| node.name == name.worker);
+            let worker = node.and_then(|node| node.worker.as_mut()).expect("it has hashed a file");
+            let list = worker.lists.entry(name.number(DATASET)).or_default();
+            list.apply(entry.list_update(name, list.digest()));
+        }
+    }
+
     /// Leaves the catalog and the disks as a first job over these files would, once it is delivered.
-    fn lay_store(&mut self, files: &[DataFile], workers: usize) {
-        let (job, spec) = (JobId(1), Arc::new(night("first", RANGES)));
-        let homes = |range: u32| (0..3).map(move |rank| (range as usize + rank * 85) % workers);
+    fn lay_store(&mut self, files: &[DataFile], workers: usize, ranges: u32, summary_bytes: f64) {
+        let (job, spec) = (JobId(1), Arc::new(night("first", ranges)));
+        let homes =
+            |range: u32| (0..3).map(move |rank| (range as usize + rank * (workers / 3)) % workers);
         let placement = |range| {
             (
                 range,
@@ -231,15 +258,15 @@ impl World {
         self.commit(&Change::Submit { spec: spec.clone(), unix_ms: 0 });
         let mut changes = vec![
             StoreChange::Open(spec),
-            StoreChange::Placed((0..=RANGES).map(placement).collect()),
+            StoreChange::Placed((0..=ranges).map(placement).collect()),
         ];
         let mut lay = |held: Held, ledger_bytes: f64, other_bytes: f64| {
-            Vec::from_iter((0..=RANGES).map(|range| {
+            Vec::from_iter((0..=ranges).map(|range| {
                 let blob = BlobId(1 + self.checker.stores.blobs.len() as u64);
                 self.checker.stores.blobs.insert(blob, (job, range, held.clone()));
                 homes(range).for_each(|home| self.store(home, blob));
                 let bytes =
-                    if range == LEDGER { ledger_bytes } else { other_bytes / f64::from(RANGES) };
+                    if range == LEDGER { ledger_bytes } else { other_bytes / f64::from(ranges) };
                 BasePart { blob, bytes: bytes as u64, hash: ContentHash::default() }
             }))
         };
@@ -270,7 +297,7 @@ impl World {
         let summary =
             Summary { members: members.clone(), sum: sum_of(&totals(mapped.iter())), fresh: None };
         let (summaries, summary_key) =
-            (lay(Held::Summary(summary), LEDGER_BYTES, SUMMARY_BYTES), ContentHash::of(&[0]));
+            (lay(Held::Summary(summary), LEDGER_BYTES, summary_bytes), ContentHash::of(&[0]));
         let version = Version {
             job: Some(job),
             twin: None,

@@ -10,10 +10,10 @@ use rand::Rng;
 use rand::seq::IteratorRandom;
 use sluice_coordinator::{Change, Ending};
 use sluice_protocol::{
-    AdoptOptions, Alteration, ContentHash, Edit, Failure, FileId, FoundFile, JobId, PlainFile,
-    Request, RollCall, Source, Sweep, Swept, ToLeader,
+    AdoptOptions, Alteration, ContentHash, Edit, Failure, FileId, FoundFile, JobId, MapTask,
+    PlainFile, Request, RollCall, Source, Sweep, Swept, ToLeader,
 };
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 /// The folder in which the files arrive.
@@ -30,12 +30,41 @@ pub(crate) struct SharedFolder {
     /// While the first file has other content, the jobs that have been accepted since.
     rewritten_for: Option<BTreeSet<JobId>>,
     was_rewritten: bool,
+    /// How much of each file each node has hashed by mapping it.
+    hashed: BTreeMap<(usize, String), u64>,
+    /// The bytes that have been read from the folder, and those of the leader's questions about files.
+    pub read_bytes: u64,
+    pub asked_bytes: u64,
 }
 
 impl SharedFolder {
     /// Whether a job has failed for the rewritten file.
     pub fn explains(&self, reason: &str) -> bool {
         self.was_rewritten && reason.contains(FIRST_FILE) && reason.contains("has changed on")
+    }
+
+    /// Counts what a map has read. Says whether it has hashed that too.
+    pub fn note_mapped(&mut self, node: usize, task: &MapTask) -> bool {
+        let (Source::Adopted(file, _) | Source::Unproved(file)) = &task.source else {
+            return false;
+        };
+        if !file.path.starts_with(FOLDER) {
+            return false;
+        }
+        self.read_bytes += task.split.bytes();
+        let is_hashing = matches!(task.source, Source::Unproved(_));
+        if is_hashing {
+            *self.hashed.entry((node, file.path.clone())).or_default() += task.split.bytes();
+        }
+        is_hashing
+    }
+
+    /// How much of a file a worker still has to read for its hash.
+    pub(super) fn hash(&mut self, node: usize, found: &FoundFile) -> u64 {
+        let before = self.hashed.insert((node, found.file.path.clone()), found.bytes);
+        let left = found.bytes.saturating_sub(before.unwrap_or(0));
+        self.read_bytes += left;
+        left
     }
 
     /// Why a worker cannot open a file, if it cannot.

@@ -58,7 +58,7 @@ fn a_night_makes_one_call_for_each_old_file_and_still_notices_a_rewritten_one() 
         let one_each = vec!["statx"; size as usize];
         let calls = calls_on_old_files(&sandbox, || {
             let new = write_files(&sandbox, "new-", 2);
-            sandbox.shell(&format!("sluice data add reads --shared --adopt $PWD/reads {new}"));
+            sandbox.shell(&format!("sluice data add reads --adopt $PWD/reads {new}"));
             night(&sandbox);
         });
         assert_eq!(calls, one_each);
@@ -84,10 +84,7 @@ fn a_loss_and_a_drain_touch_no_file_on_shared_storage_and_other_workers_answer_f
     sandbox.shell("sluice data adopt reads $PWD/reads --shared");
     let calls = calls_on_old_files(&sandbox, || {
         sandbox.ok("admin drain worker-1");
-        let is_drained = |worker: &serde_json::Value| worker["drained"] == true;
-        until("it is drained", || {
-            sandbox.ok("status")["workers"].as_array().unwrap().iter().any(is_drained)
-        });
+        until("it is drained", || sandbox.nodes().workers.iter().any(|worker| worker.drained));
         sandbox.ok("admin undrain worker-1");
         sandbox.signal("worker-2", Signal::KILL);
         until("it is down", || sandbox.workers_up() == 2);
@@ -110,4 +107,58 @@ fn a_loss_and_a_drain_touch_no_file_on_shared_storage_and_other_workers_answer_f
         sandbox.fails(&run, &format!("{file} has changed"));
         sandbox.shell(&format!("cp saved reads/{file}"));
     }
+}
+
+/// Writes a file of 6 MB, which is large enough for its chunks' hashes to be copied.
+fn write_large_file(sandbox: &Sandbox, name: &str) {
+    let padding = "x".repeat(1000);
+    let read = |number: u32| {
+        let at = 1 + number;
+        format!("{name}{number}\t0\tc\t{at}\t60\t1M\t*\t0\t0\tC\tI\tRG:Z:g\tXX:Z:{padding}\n")
+    };
+    let reads = String::from_iter((0..6000).map(read));
+    sandbox.write(
+        &format!("reads/{name}.sam"),
+        format!("@SQ\tSN:c\tLN:10000\n@RG\tID:g\tSM:{name}\n{reads}"),
+    );
+    // A file that has only just been written could change again unnoticed, and so its runs are not kept.
+    let written = std::time::Instant::now();
+    until("it is old enough", || written.elapsed().as_millis() > 50);
+}
+
+#[test]
+fn a_new_file_is_mapped_while_it_is_hashed_and_its_chunk_hashes_are_copied() {
+    let sandbox = Sandbox::with_cluster("--schedulers 1 --threads 2");
+    write_files(&sandbox, "old-file-", 3);
+    sandbox.shell("sluice data adopt reads $PWD/reads --shared");
+    night(&sandbox);
+    write_large_file(&sandbox, "large");
+    sandbox.shell("sluice data add reads --adopt $PWD/reads large.sam");
+    let large = || {
+        sandbox.shell("find cluster/worker-?/chunk-hashes -type f -size +2k -not -name 'draft-*'")
+    };
+    until("all three workers have the hashes", || large().lines().count() == 3);
+
+    let report = &night(&sandbox)["report"];
+    assert_eq!(report["reused_bytes"], report["input_bytes"], "the night has read the file again");
+    sandbox.ok(&format!("run {VARIANTS} --cluster= -o here reads"));
+    sandbox.ok("data get job-2 -o whole");
+    assert!(sandbox.vcf("whole") == sandbox.vcf("here"));
+}
+
+#[test]
+fn nothing_stays_of_a_file_that_was_mapped_and_then_refused() {
+    let sandbox = Sandbox::with_cluster("--schedulers 1 --threads 2");
+    write_files(&sandbox, "old-file-", 3);
+    sandbox.shell("sluice data adopt reads $PWD/reads --shared");
+    night(&sandbox);
+    let kept = || sandbox.shell("find cluster/worker-?/kept -type f | sort");
+    let before = kept();
+    write_large_file(&sandbox, "old-file-0");
+    let add = format!("data add reads --adopt {} old-file-0.sam", sandbox.path("reads").display());
+    sandbox.fails(&add, "give --replace");
+    until("its runs are gone", || kept() == before);
+    sandbox.ok(&format!("{add} --replace"));
+    let report = &night(&sandbox)["report"];
+    assert_eq!(report["reused_bytes"], report["input_bytes"]);
 }

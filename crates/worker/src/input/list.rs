@@ -9,7 +9,7 @@ use crate::files::file_hashes::FileState;
 use crate::files::plain::{open_regular, unreadable};
 use crate::worker::Worker;
 use crate::{files::mounts, lock};
-use rustix::fs::{AtFlags, Dir, FileType, OFlags, StatxFlags, statx};
+use rustix::fs::{AtFlags, Dir, FileType, OFlags, StatxFlags, statat, statx};
 use rustix::io::Errno;
 use sluice_mapreduce::folder::{
     HEAD_BYTES, RECEIPT, doubt_of_empty, is_hidden, is_input, is_left_by_overwrite, shows_use,
@@ -21,8 +21,8 @@ use sluice_protocol::{
 };
 use sluice_wire::{PerUser, Uplink};
 use std::cmp::Reverse;
-use std::collections::{BTreeMap, HashSet};
-use std::ffi::OsStr;
+use std::collections::{BTreeMap, HashMap, HashSet};
+use std::ffi::{OsStr, OsString};
 use std::fs::File;
 use std::io::Read;
 use std::os::fd::OwnedFd;
@@ -310,6 +310,10 @@ fn walk(host: &Host, top: &Path, options: &AdoptOptions) -> Result<Walked> {
     // A night names its few new files, and must not pay for the old ones beside them.
     let wanted =
         HashSet::<_>::from_iter(options.only.iter().flat_map(|name| Path::new(name).ancestors()));
+    let mut by_folder = HashMap::<_, Vec<_>>::new();
+    for (folder, name) in wanted.iter().filter_map(|path| path.parent().zip(path.file_name())) {
+        by_folder.entry(folder).or_default().push(name);
+    }
     let (mut walked, mut folders, mut entries) = (Walked::default(), vec![PathBuf::new()], 0);
     while let Some(below) = folders.pop() {
         let (here, opened) =
@@ -318,17 +322,25 @@ fn walk(host: &Host, top: &Path, options: &AdoptOptions) -> Result<Walked> {
         let failed = |error: Errno| unreadable(&here, error.into());
         // A file that is named is missed anyway.
         let mut may_be_bare = wanted.is_empty() && !below.as_os_str().is_empty();
-        for entry in Dir::new(opened).map_err(failed)? {
+        let mut found = Vec::new();
+        for entry in Dir::read_from(&opened).map_err(failed)? {
             let entry = entry.map_err(failed)?;
             let name = OsStr::from_bytes(entry.file_name().to_bytes());
-            let below = below.join(name);
             may_be_bare &= !shows_use(name);
             if is_hidden(name.as_ref()) {
                 continue;
-            } else if !wanted.is_empty() && !wanted.contains(&*below) {
+            } else if !wanted.is_empty() && !wanted.contains(&*below.join(name)) {
                 walked.has_skipped_some = true;
-                continue;
+                found = look_up(&opened, by_folder.get(&*below).map_or(&[], Vec::as_slice))
+                    .map_err(failed)?;
+                break;
+            } else if found.len() > MAX_ENTRIES {
+                break;
             }
+            found.push((name.to_owned(), entry.file_type()));
+        }
+        for (name, file_type) in &found {
+            let below = below.join(name);
             let path = here.join(name);
             entries += 1;
             if entries > MAX_ENTRIES {
@@ -338,7 +350,7 @@ fn walk(host: &Host, top: &Path, options: &AdoptOptions) -> Result<Walked> {
                 )));
             } else if host.is_private(&path) {
                 continue;
-            } else if entry.file_type() == FileType::RegularFile {
+            } else if *file_type == FileType::RegularFile {
                 walked.files.push(below);
                 continue;
             }
@@ -365,6 +377,19 @@ fn walk(host: &Host, top: &Path, options: &AdoptOptions) -> Result<Walked> {
         }
     }
     Ok(walked)
+}
+
+/// Those of these names that a folder has, and are not hidden, without reading its other entries.
+fn look_up(folder: &OwnedFd, names: &[&OsStr]) -> rustix::io::Result<Vec<(OsString, FileType)>> {
+    let mut found = Vec::new();
+    for name in names.iter().filter(|name| !is_hidden(name.as_ref())) {
+        match statat(folder, *name, AtFlags::SYMLINK_NOFOLLOW) {
+            Ok(entry) => found.push((name.into(), FileType::from_raw_mode(entry.st_mode))),
+            Err(Errno::NOENT | Errno::NAMETOOLONG | Errno::INVAL) => {}
+            Err(other) => return Err(other),
+        }
+    }
+    Ok(found)
 }
 
 /// It follows no link, which might lead where the user may not look.

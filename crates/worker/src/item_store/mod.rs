@@ -1,5 +1,6 @@
 //! Where the items of a transfer lie on this worker, and where they go when they arrive.
 
+mod chunk_hashes;
 mod spare_runs;
 
 use crate::disk::compressed_part::{self, Decompressor};
@@ -9,6 +10,7 @@ use crate::disk::remote_ranges::RemoteRangeWriter;
 use crate::input::Input;
 use crate::state::SegmentId;
 use crate::worker::Worker;
+use chunk_hashes::{ChunkHashesIn, ChunkHashesOut};
 use sluice_exchange::{Incoming, ItemStore, Outgoing};
 use sluice_mapreduce::{Result, disk};
 use sluice_protocol::{BlobId, Failure, Item, JobId, MapOutputId, ToLeader};
@@ -72,6 +74,9 @@ impl ItemStore for WorkerItemStore {
             })),
             Item::Filler { .. } => Ok(Box::new(Filler)),
             Item::KeptRun(ref run) => Ok(Box::new(KeptRunOut::open(worker, run)?)),
+            Item::ChunkHashes { hash, .. } => {
+                Ok(Box::new(ChunkHashesOut::open(&worker.hashes.folder, hash)?))
+            }
             Item::Upload { .. } => Err(Failure::Fatal("only a client can send an upload".into())),
             Item::Foreign { .. } => Err(Failure::Fatal("a worker has no part in a loan".into())),
         }
@@ -80,7 +85,7 @@ impl ItemStore for WorkerItemStore {
     fn write(&self, item: &Item) -> Result<Box<dyn Incoming>> {
         let WorkerItemStore(worker) = self;
         match *item {
-            Item::Filler { .. } | Item::KeptRun(_) => {}
+            Item::Filler { .. } | Item::KeptRun(_) | Item::ChunkHashes { .. } => {}
             Item::CompressedPart { plain_bytes, .. } => worker.store.check_room(plain_bytes)?,
             _ => worker.store.check_room(item.bytes())?,
         }
@@ -106,6 +111,9 @@ impl ItemStore for WorkerItemStore {
             | Item::Upload { blob, hash, .. }
             | Item::StandIn { blob, hash, .. } => Ok(blob_in(blob, hash)?),
             Item::KeptRun(run) => Ok(Box::new(SpareRunIn::create(worker, run)?)),
+            Item::ChunkHashes { hash, file_bytes } => {
+                Ok(Box::new(ChunkHashesIn::create(&worker.hashes.folder, hash, file_bytes)))
+            }
             Item::Remains((blob, bytes, hash)) => {
                 Ok(Box::new(RemainsIn(Joiner::create(&worker.store, blob, bytes, hash)?)))
             }

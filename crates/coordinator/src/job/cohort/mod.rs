@@ -11,6 +11,7 @@
 //! | [`sweep`] | which of the files that it does not read have been touched |
 //! | [`rewritten`] | whether the files that it does not read are still those that the store has |
 //! | [`staying`] | whether it can leave a store that has failed it |
+//! | [`ahead`] | how long an adoption's files are mapped before their night |
 //! | [`upkeep`] | the next step that nobody waits for: filling, moving the head, merging and erasing |
 //! | [`merging`] | which batches are merged |
 //! | [`indexing`] | which layer of the index is made |
@@ -24,6 +25,7 @@
 //!
 //! A store has one append at a time, so that no file is shuffled twice.
 
+mod ahead;
 pub(super) mod choice;
 mod indexing;
 mod night;
@@ -60,6 +62,7 @@ type Running = BTreeMap<JobId, RunningJob>;
 pub(super) struct Cohorts {
     nights: BTreeMap<JobId, Night>,
     pub upkeep: Upkeep,
+    ahead: ahead::StepsAhead,
     /// The steps whose changes to a store are on their way into the log. Each keeps its blobs until then.
     committing: Vec<(JobId, Arc<StoreChange>)>,
     /// The night whose append was committed last. No night with other labels may undo that before it goes on.
@@ -103,6 +106,7 @@ impl Cohorts {
 
     /// Commits the steps that are done, and begins those that are due. Says whether it has begun any.
     pub fn advance(&mut self, cluster: &mut Cluster, running: &mut Running) -> bool {
+        let has_begun = self.ahead.advance(cluster, running);
         let is_done = |job: &RunningJob| {
             matches!(job.core.phase, Phase::Concluded(_))
                 || misfits(&job.core.goal).is_some()
@@ -112,7 +116,7 @@ impl Cohorts {
             self.conclude(cluster, running, id);
         }
         if !std::mem::take(&mut self.is_due) {
-            return false;
+            return has_begun;
         }
         if cluster.now() >= self.review_at {
             self.review_at = cluster.now() + Duration::from_secs(1);
@@ -130,7 +134,7 @@ impl Cohorts {
             self.advance_night(cluster, running, job);
         }
         self.upkeep.advance(cluster, running, !self.nights.is_empty());
-        running.keys().next_back().copied() > newest
+        has_begun || running.keys().next_back().copied() > newest
     }
 
     fn advance_night(&mut self, cluster: &mut Cluster, running: &mut Running, job: JobId) {

@@ -172,13 +172,16 @@ impl Night {
         if !self.advance_sweeps(cluster) {
             return Ok(false);
         }
+        let sweeps = self.sweeps.as_ref().expect("they begin before any step");
+        let stored = &cluster.meta().stores[&store];
+        sweeps.refuse_rewritten(cluster, self.job, stored, members)?;
         // It must then know whether every file is there.
-        let may_read_all = self.is_optional && !cluster.meta().stores[&store].to_renew.is_empty();
-        let sweeps = self.sweeps.as_ref().filter(|_| !may_read_all);
-        self.rewritten.narrow_to(sweeps.and_then(Sweeps::suspects));
+        let may_read_all = self.is_optional && !stored.to_renew.is_empty();
+        let is_narrow = sweeps.is_conclusive() && !may_read_all;
+        self.rewritten.narrow_to(is_narrow.then(|| sweeps.suspects()));
         let is_done = self.rewritten.advance(cluster, self.job, Some((store, members)))?;
         if is_done {
-            self.rewritten.report_unchecked(cluster, self.job, sweeps);
+            self.rewritten.report_unchecked(cluster, self.job, Some(sweeps));
         }
         Ok(is_done)
     }

@@ -19,8 +19,8 @@ use crate::tuning::{MAX_LOOK_BYTES, MAX_PATIENCE};
 use sluice_catalog::cohort::{Store, StoreId};
 use sluice_catalog::{Change, ListName, MetaState};
 use sluice_protocol::{
-    AdoptedCopy, Alteration, DataFile, Finding, Input, JobId, MemberId, Members, PlainFile,
-    Question, Refusal, Reuse, Time, encoded_size,
+    AdoptedCopy, DataFile, Finding, Input, JobId, MemberId, Members, PlainFile, Question, Refusal,
+    Reuse, Time, encoded_size,
 };
 use sluice_slots::NodeId;
 use std::collections::{BTreeMap, BTreeSet};
@@ -269,7 +269,7 @@ impl RewriteCheck {
         workers.filter(|(id, worker)| worker.up && !self.met.contains(id)).map(|(id, _)| id)
     }
 
-    /// Those files of these members that sweeps do not settle. Fails if they have found one rewritten.
+    /// Those files of these members that sweeps do not settle.
     fn narrowed<'a>(
         cluster: &'a Cluster,
         job: JobId,
@@ -283,11 +283,6 @@ impl RewriteCheck {
             |file: &&DataFile| store.member_of(file).is_some_and(|id| members.contains(id));
         let mut files = entry.files_named(suspects.keys());
         files.retain(|_, file| is_member(&&**file));
-        for name in files.keys() {
-            if let (Alteration::Rewritten, worker) = suspects[*name] {
-                return Err(refusal(cluster, job, worker, name));
-            }
-        }
         // The lists no longer have a file that was dropped after the job came.
         let dropped = entry.edited_since(Some(job)).0.into_iter().filter(is_member);
         files.extend(dropped.map(|file| (&file.name, file)));
@@ -420,7 +415,7 @@ impl Holder {
     }
 }
 
-fn refusal(cluster: &Cluster, job: JobId, worker: NodeId, file: &str) -> Refusal {
+pub(super) fn refusal(cluster: &Cluster, job: JobId, worker: NodeId, file: &str) -> Refusal {
     let worker = &cluster.workers()[worker].name;
     let dataset = match &cluster.meta().jobs[&job].spec.inputs[..] {
         [Input::Dataset(name)] => name,

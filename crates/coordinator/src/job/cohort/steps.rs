@@ -61,6 +61,11 @@ impl Order<'_> {
         })
     }
 
+    /// Maps these files as an append would.
+    pub fn map_ahead(self, cluster: &mut Cluster, files: Vec<DataFile>) -> RunningJob {
+        self.build(cluster, files, |_, _, _| Work::MapAhead)
+    }
+
     fn night(&self) -> Option<JobId> {
         if let Sponsor::Night { job, .. } = self.sponsor { Some(job) } else { None }
     }
@@ -214,7 +219,7 @@ impl Order<'_> {
         let rules = rules.unwrap_or_else(|| self.rules(cluster));
         let (Order { store, spec, sponsor }, id) = (self, JobId(FIRST_STEP | cluster.fresh_id()));
         let (user, priority) = match sponsor {
-            Sponsor::Night { .. } => (spec.user.clone(), spec.priority),
+            Sponsor::Night { .. } | Sponsor::Adoption => (spec.user.clone(), spec.priority),
             Sponsor::Fill(_) | Sponsor::Index => (UPKEEP_USER.into(), IDLE_PRIORITY),
             // An erasure must end even in a cluster that is never idle.
             Sponsor::Upkeep | Sponsor::Export(_) => (UPKEEP_USER.into(), 0),
@@ -330,7 +335,7 @@ pub(super) fn lost_members_of(cluster: &Cluster, store: &Store, baseline: &Basel
 pub(super) fn is_outdated(cluster: &Cluster, step: &Step, job: &RunningJob) -> bool {
     let Some(store) = cluster.meta().stores.get(&step.store) else { return true };
     match &step.work {
-        Work::Append(_) => !store.is_attached(),
+        Work::Append(_) | Work::MapAhead => !store.is_attached(),
         Work::Carve(order) if step.appends() => {
             let readable = store.held().difference(&cluster.lost_members(store));
             !store.is_attached() || !order.members.difference(&readable).is_empty()

@@ -9,10 +9,11 @@
 use crate::cluster::Cluster;
 use crate::cluster::examinations::Examined;
 use crate::tuning::{MAX_LOOK_BYTES, MAX_SHARED_READERS};
-use sluice_catalog::{Entry, ListName, hash_of};
+use sluice_catalog::cohort::Store;
+use sluice_catalog::{Entry, ListName};
 use sluice_protocol::{
-    Alteration, Finding, ListDigest, ListUpdate, ListedCopy, MAX_SUSPECTS, Question, Sweep, Swept,
-    encoded_size,
+    Alteration, Finding, JobId, ListDigest, ListUpdate, ListedCopy, MAX_SUSPECTS, Members,
+    Question, Refusal, Sweep, Swept, encoded_size,
 };
 use sluice_slots::NodeId;
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
@@ -86,14 +87,40 @@ impl Sweeps {
         self.lists.values().all(|progress| progress.asking.is_none())
     }
 
-    /// All files that have changed, unless each file has to be asked about by its name.
-    pub fn suspects(&self) -> Option<&Suspects> {
-        (!self.is_inconclusive).then_some(&self.suspects)
+    /// The files that are known to have changed.
+    pub fn suspects(&self) -> &Suspects {
+        &self.suspects
+    }
+
+    /// Whether those are all. Otherwise each file has to be asked about by its name.
+    pub fn is_conclusive(&self) -> bool {
+        !self.is_inconclusive
     }
 
     /// Whether some worker has looked at a list, unless the sweeps cannot tell.
     pub fn has_answer_for(&self, name: &ListName) -> Option<bool> {
-        Some(self.lists.get(name).filter(|_| !self.is_inconclusive)?.is_answered)
+        let progress = self.lists.get(name)?;
+        // Of shared storage, a worker that is asked by name may lack the mount too.
+        (progress.is_answered || name.is_shared || self.is_conclusive())
+            .then_some(progress.is_answered)
+    }
+
+    /// Fails if the file of one of these members has been found rewritten.
+    pub fn refuse_rewritten(
+        &self,
+        cluster: &Cluster,
+        job: JobId,
+        store: &Store,
+        members: &Members,
+    ) -> Result<(), Refusal> {
+        for (name, file) in cluster.meta().entry(&self.dataset)?.files_named(self.suspects.keys()) {
+            if let (Alteration::Rewritten, worker) = self.suspects[name]
+                && store.member_of(file).is_some_and(|member| members.contains(member))
+            {
+                return Err(super::rewritten::refusal(cluster, job, worker, name));
+            }
+        }
+        Ok(())
     }
 
     fn take_answer(&mut self, cluster: &mut Cluster, name: &ListName, progress: &mut Progress) {
@@ -168,7 +195,7 @@ impl Sweeps {
             size += encoded_size(&entry) as usize;
             update.added.push(entry);
         }
-        let list = hash_of(&(&self.dataset, name)).id().0;
+        let list = name.number(&self.dataset);
         let question = Question::Sweep(Sweep { list, update, digest });
         let examination = cluster.examine(worker, None, vec![question]);
         Asking { worker, examination, digest, unsent }

@@ -134,7 +134,7 @@ impl Upkeep {
         }
         let is_upset = |step: &Step, job: &RunningJob| match change {
             Change::Unshare(_) | Change::Recall(_) => {
-                job.core.goal.is_background() && job.core.program.folders.is_some()
+                job.core.goal.night().is_none() && job.core.program.folders.is_some()
             }
             _ if !matches!((&step.sponsor, &step.work), (Sponsor::Fill(_), Work::Append(_))) => {
                 false
@@ -197,6 +197,7 @@ impl Upkeep {
         self.look_at = Time(0);
         let what = match (&step.work, &step.sponsor) {
             (Work::Append(_) | Work::Carve(_), _) => "a cohort store has taken in a batch",
+            (Work::MapAhead, _) => return,
             (Work::Merge { .. }, _) => "a cohort store has rewritten some batches",
             (_, Sponsor::Export(job)) => {
                 self.old_versions.note_success(*job);

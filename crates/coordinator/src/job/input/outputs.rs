@@ -114,6 +114,9 @@ impl MapStage {
         worker: NodeId,
         attempts: Vec<AttemptId>,
     ) {
+        if cx.job.goal.only_maps() {
+            return;
+        }
         let output = MapOutputId(cx.cluster.fresh_id());
         for &id in &attempts {
             let attempt = self.remove(cx, id);
