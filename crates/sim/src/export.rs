@@ -332,7 +332,8 @@ impl World {
         let rendered_bytes =
             if !reads_back && worker.rendered.insert(order.blob) { bytes } else { 0.0 };
         let written_bytes = if order.step == ExportStep::Render { 0.0 } else { bytes };
-        let reading = Duration::from_secs_f64(rendered_bytes / worker.speed);
+        let reading =
+            Duration::from_secs_f64(rendered_bytes / worker.disk_speed.unwrap_or(worker.speed));
         let work = rendered_bytes * rendering_work + written_bytes * WRITING_WORK;
         let writing = self.storage_time(node, written_bytes * RENDERED_PER_PART_BYTE);
         let pieces = match reads_back {
