@@ -49,7 +49,7 @@ impl ListDigest {
 
 /// An order to bring a list up to date, and then to look at its files.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-pub struct Sweep {
+pub struct StampCheck {
     /// Names the list.
     pub list: u64,
     /// What to change first.
@@ -69,9 +69,9 @@ pub struct ListUpdate {
     pub added: Vec<ListedCopy>,
 }
 
-/// What has come of a [`Sweep`].
+/// What has come of a [`StampCheck`].
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-pub enum Swept {
+pub enum StampsChecked {
     /// The worker's list has this other digest, so nothing was looked at.
     OtherList(ListDigest),
     /// All files were looked at, unless [`MAX_SUSPECTS`] have changed.
@@ -92,7 +92,7 @@ pub enum Alteration {
     Rewritten,
 }
 
-/// A sweep ends once it has found so many files changed.
+/// A check ends once it has found so many files changed.
 pub const MAX_SUSPECTS: usize = 1000;
 
 /// A list as its worker keeps it.

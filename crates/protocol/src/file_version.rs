@@ -145,7 +145,7 @@ pub enum Question {
     /// The length and the hash of this blob, of which the catalog knows nothing.
     Content(crate::BlobId),
     /// Which files of a list [are rewritten](Question::Rewritten), cut short or [relinked](Question::Relinked).
-    Sweep(crate::Sweep),
+    StampCheck(crate::StampCheck),
 }
 
 /// The answer to a [`Question`].
@@ -174,7 +174,7 @@ pub enum Finding {
     /// The worker cannot tell, for this reason.
     Failed(crate::Failure),
     /// This has come of looking at the list.
-    Sweep(crate::Swept),
+    StampCheck(crate::StampsChecked),
 }
 
 /// What the catalog says of one worker's copy of an adopted file.

@@ -11,7 +11,7 @@ use rand::seq::IteratorRandom;
 use sluice_coordinator::{Change, Ending};
 use sluice_protocol::{
     AdoptOptions, Alteration, ContentHash, Edit, Failure, FileId, FoundFile, JobId, MapTask,
-    PlainFile, Request, RollCall, Source, Sweep, Swept, ToLeader,
+    PlainFile, Request, RollCall, Source, StampCheck, StampsChecked, ToLeader,
 };
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -152,11 +152,11 @@ impl World {
     }
 
     /// Brings a worker's list up to date, and says how many files it looks at and what it finds.
-    pub(crate) fn sweep(
+    pub(crate) fn check_stamps(
         &mut self,
         node: usize,
-        Sweep { list, update, digest }: Sweep,
-    ) -> (usize, Swept) {
+        StampCheck { list, update, digest }: StampCheck,
+    ) -> (usize, StampsChecked) {
         if update.clears || !update.added.is_empty() {
             self.marks.note(if update.clears { "a list was sent" } else { "a list was updated" });
         }
@@ -164,14 +164,14 @@ impl World {
         let (list, folder) = (worker.lists.entry(list).or_default(), &self.checker.stores.folder);
         list.apply(update);
         if list.digest() != digest {
-            return (0, Swept::OtherList(list.digest()));
+            return (0, StampsChecked::OtherList(list.digest()));
         }
         let has_blind_spots = folder.unmounted.contains(&node);
         let shows = folder.rewritten_for.is_some() && !has_blind_spots;
         let names = list.entries().iter().map(|entry| &entry.listed.name);
         let rewritten = names.filter(|name| shows && name.starts_with(FIRST_FILE));
         let suspects = rewritten.map(|name| (name.clone(), Alteration::Rewritten)).collect();
-        (list.entries().len(), Swept::Looked { suspects, has_blind_spots })
+        (list.entries().len(), StampsChecked::Looked { suspects, has_blind_spots })
     }
 
     /// Whether a worker that is asked about this one file finds it rewritten. It may not find it at all.

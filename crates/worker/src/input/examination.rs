@@ -2,7 +2,7 @@
 
 use crate::files::plain::open_regular;
 use crate::input::Input;
-use crate::input::{look, set_aside, sweep, undeclared, unproved, watch};
+use crate::input::{look, set_aside, stamps, undeclared, unproved, watch};
 use crate::worker::Worker;
 use sluice_mapreduce::{Host, Result, local_disk};
 use sluice_protocol::{
@@ -85,8 +85,8 @@ fn answer_now(worker: &Arc<Worker>, examination: &Examination, uplink: &Uplink) 
                 doubted.extend(needs_reading.then_some(copy));
                 Ok(Finding::Soundness(state))
             }
-            Question::Sweep(order) => {
-                Ok(Finding::Sweep(sweep::sweep(worker, order, &report_if_due)))
+            Question::StampCheck(order) => {
+                Ok(Finding::StampCheck(stamps::check(worker, order, &report_if_due)))
             }
             Question::Batch(blob) => set_aside::label_of(&worker.store, blob).map(Finding::Batch),
             Question::Content(blob) => {

@@ -7,7 +7,7 @@ pub(crate) mod list;
 pub(crate) mod look;
 mod set_aside;
 pub(crate) mod shared_input;
-mod sweep;
+mod stamps;
 mod undeclared;
 pub(crate) mod unproved;
 pub(crate) mod watch;

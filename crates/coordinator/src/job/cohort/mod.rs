@@ -8,7 +8,7 @@
 //! |---|---|
 //! | [`choice`] | whether a user's job runs on a store |
 //! | [`night`] | the next step of such a job |
-//! | [`sweep`] | which of the files that it does not read have been touched |
+//! | [`stamps`] | which of the files that it does not read have been touched |
 //! | [`rewritten`] | whether the files that it does not read are still those that the store has |
 //! | [`staying`] | whether it can leave a store that has failed it |
 //! | [`ahead`] | how long an adoption's files are mapped before their night |
@@ -32,9 +32,9 @@ mod night;
 mod old_versions;
 mod rewritten;
 mod stacking;
+mod stamps;
 mod staying;
 mod steps;
-mod sweep;
 mod upkeep;
 
 pub(super) use night::complete_report;
@@ -140,7 +140,7 @@ impl Cohorts {
     fn advance_night(&mut self, cluster: &mut Cluster, running: &mut Running, job: JobId) {
         let Some(night) = self.nights.get_mut(&job) else { return };
         night.review_stay(cluster);
-        night.advance_sweeps(cluster);
+        night.check_stamps(cluster);
         while step_of(running, job).is_none() {
             match night.advance(cluster, running) {
                 Next::Wait => return,

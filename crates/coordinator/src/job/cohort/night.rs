@@ -10,9 +10,9 @@
 //! done the ones before. The user sees one job, whose report adds the steps up.
 
 use super::rewritten::RewriteCheck;
+use super::stamps::StampChecks;
 use super::staying::FileSearch;
 use super::steps::{self, Order};
-use super::sweep::Sweeps;
 use super::{Running, append_to, choice};
 use crate::cluster::Cluster;
 use crate::job::goal::{Sponsor, Step, Work};
@@ -56,7 +56,7 @@ pub(super) struct Night {
     /// Whether that has failed, so that it waits for their holders after all.
     awaits_holders: bool,
     /// Begun with its first step, and awaited before its version.
-    sweeps: Option<Sweeps>,
+    stamps: Option<StampChecks>,
     rewritten: RewriteCheck,
     /// Whether some file is only in the store, which it then uses however little else that has.
     has_archived_files: bool,
@@ -120,7 +120,7 @@ impl Night {
             doubted: Members::default(),
             remade: Members::default(),
             awaits_holders: false,
-            sweeps: None,
+            stamps: None,
             rewritten: RewriteCheck::default(),
             has_archived_files: false,
             stay: None,
@@ -158,8 +158,8 @@ impl Night {
     }
 
     /// Has the old files looked at beside its steps. Says whether no answer is awaited.
-    pub fn advance_sweeps(&mut self, cluster: &mut Cluster) -> bool {
-        self.sweeps.as_mut().is_none_or(|sweeps| sweeps.advance(cluster))
+    pub fn check_stamps(&mut self, cluster: &mut Cluster) -> bool {
+        self.stamps.as_mut().is_none_or(|stamps| stamps.advance(cluster))
     }
 
     /// Whether the files of these members have been looked at. Fails if one has been rewritten.
@@ -169,19 +169,19 @@ impl Night {
         store: StoreId,
         members: &Members,
     ) -> Result<bool, Refusal> {
-        if !self.advance_sweeps(cluster) {
+        if !self.check_stamps(cluster) {
             return Ok(false);
         }
-        let sweeps = self.sweeps.as_ref().expect("they begin before any step");
+        let stamps = self.stamps.as_ref().expect("they begin before any step");
         let stored = &cluster.meta().stores[&store];
-        sweeps.refuse_rewritten(cluster, self.job, stored, members)?;
+        stamps.refuse_rewritten(cluster, self.job, stored, members)?;
         // It must then know whether every file is there.
         let may_read_all = self.is_optional && !stored.to_renew.is_empty();
-        let is_narrow = sweeps.is_conclusive() && !may_read_all;
-        self.rewritten.narrow_to(is_narrow.then(|| sweeps.suspects()));
+        let is_narrow = stamps.is_conclusive() && !may_read_all;
+        self.rewritten.narrow_to(is_narrow.then(|| stamps.suspects()));
         let is_done = self.rewritten.advance(cluster, self.job, Some((store, members)))?;
         if is_done {
-            self.rewritten.report_unchecked(cluster, self.job, Some(sweeps));
+            self.rewritten.report_unchecked(cluster, self.job, Some(stamps));
         }
         Ok(is_done)
     }
@@ -312,7 +312,7 @@ impl Night {
         };
 
         let id = store.id;
-        self.sweeps.get_or_insert_with(|| Sweeps::new(entry));
+        self.stamps.get_or_insert_with(|| StampChecks::new(entry));
         let mut step = if coverage.lacking.is_empty() {
             let is_edited = entry.retired_files().next().is_some();
             if spec.refuses_equal_inputs && (entry.may_have_duplicates() || is_edited) {
@@ -374,7 +374,7 @@ impl Night {
             self.remade = members.difference(&self.stale);
             self.order(id).append(cluster, files)
         };
-        self.advance_sweeps(cluster);
+        self.check_stamps(cluster);
         step.core.queued_for = self.elapsed(cluster);
         step.core.trace = std::mem::take(&mut self.trace);
         Ok(Next::Run(Box::new(steps::launch(cluster, step))))

@@ -10,9 +10,9 @@
 //! The job's report names the files of which no holder has answered.
 //!
 //! Asking about each file is for jobs that may read them all. A night on its store [narrows](RewriteCheck::narrow_to) the check
-//! to the files that its [sweeps](super::sweep) have found changed, and to the few that those do not cover.
+//! to the files that its [checks of stamps](super::stamps) have found changed, and to the few that those do not cover.
 
-use super::sweep::{Suspects, Sweeps};
+use super::stamps::{StampChecks, Suspects};
 use crate::cluster::Cluster;
 use crate::cluster::examinations::Examined;
 use crate::tuning::{MAX_LOOK_BYTES, MAX_PATIENCE};
@@ -146,7 +146,12 @@ impl RewriteCheck {
     }
 
     /// Has the catalog note the job's files of which no holder has answered. That costs nothing if all workers have.
-    pub fn report_unchecked(&mut self, cluster: &mut Cluster, job: JobId, sweeps: Option<&Sweeps>) {
+    pub fn report_unchecked(
+        &mut self,
+        cluster: &mut Cluster,
+        job: JobId,
+        stamps: Option<&StampChecks>,
+    ) {
         if std::mem::replace(&mut self.is_reported, true) {
             return;
         }
@@ -154,7 +159,7 @@ impl RewriteCheck {
         let record = &meta.jobs[&job];
         let has_answered = |name: &String, is_shared: bool| {
             let list = ListName { worker: name.clone(), is_shared };
-            sweeps.and_then(|sweeps| sweeps.has_answer_for(&list)).unwrap_or_else(|| {
+            stamps.and_then(|stamps| stamps.has_answer_for(&list)).unwrap_or_else(|| {
                 let asked = workers.answering_for(name, is_shared);
                 asked.is_some_and(|id| self.met.contains(&id) && !self.stuck.contains(&id))
             })
@@ -269,7 +274,7 @@ impl RewriteCheck {
         workers.filter(|(id, worker)| worker.up && !self.met.contains(id)).map(|(id, _)| id)
     }
 
-    /// Those files of these members that sweeps do not settle.
+    /// Those files of these members that the checks of stamps do not settle.
     fn narrowed<'a>(
         cluster: &'a Cluster,
         job: JobId,

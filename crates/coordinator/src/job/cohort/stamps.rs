@@ -13,7 +13,7 @@ use sluice_catalog::cohort::Store;
 use sluice_catalog::{Entry, ListName};
 use sluice_protocol::{
     Alteration, Finding, JobId, ListDigest, ListUpdate, ListedCopy, MAX_SUSPECTS, Members,
-    Question, Refusal, Sweep, Swept, encoded_size,
+    Question, Refusal, StampCheck, StampsChecked, encoded_size,
 };
 use sluice_slots::NodeId;
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
@@ -24,7 +24,7 @@ const MAX_UPDATES: u32 = 8;
 /// The names of the files that have changed, each with how, and with a worker that says so.
 pub(super) type Suspects = BTreeMap<String, (Alteration, NodeId)>;
 
-pub(super) struct Sweeps {
+pub(super) struct StampChecks {
     dataset: String,
     lists: BTreeMap<ListName, Progress>,
     /// The workers that have seen all files of some list on shared storage.
@@ -51,9 +51,9 @@ struct Asking {
     unsent: VecDeque<ListedCopy>,
 }
 
-impl Sweeps {
-    pub fn new(entry: &Entry) -> Sweeps {
-        Sweeps {
+impl StampChecks {
+    pub fn new(entry: &Entry) -> StampChecks {
+        StampChecks {
             dataset: entry.dataset.name.clone(),
             lists: BTreeMap::new(),
             mounted: BTreeSet::new(),
@@ -97,7 +97,7 @@ impl Sweeps {
         !self.is_inconclusive
     }
 
-    /// Whether some worker has looked at a list, unless the sweeps cannot tell.
+    /// Whether some worker has looked at a list, unless these checks cannot tell.
     pub fn has_answer_for(&self, name: &ListName) -> Option<bool> {
         let progress = self.lists.get(name)?;
         // Of shared storage, a worker that is asked by name may lack the mount too.
@@ -133,19 +133,21 @@ impl Sweeps {
             Examined::Stuck => None,
         };
         match finding {
-            Some(Finding::Sweep(Swept::OtherList(_))) if !unsent.is_empty() => {
+            Some(Finding::StampCheck(StampsChecked::OtherList(_))) if !unsent.is_empty() => {
                 let update = ListUpdate::default();
                 progress.asking = Some(self.send(cluster, name, worker, update, digest, unsent));
             }
-            Some(Finding::Sweep(Swept::OtherList(_))) if progress.updates == MAX_UPDATES => {
+            Some(Finding::StampCheck(StampsChecked::OtherList(_)))
+                if progress.updates == MAX_UPDATES =>
+            {
                 self.is_inconclusive = true;
                 progress.tried.insert(worker);
             }
-            Some(Finding::Sweep(Swept::OtherList(held))) => {
+            Some(Finding::StampCheck(StampsChecked::OtherList(held))) => {
                 progress.updates += 1;
                 progress.asking = Some(self.ask(cluster, name, worker, Some(held)));
             }
-            Some(Finding::Sweep(Swept::Looked { suspects, has_blind_spots })) => {
+            Some(Finding::StampCheck(StampsChecked::Looked { suspects, has_blind_spots })) => {
                 self.is_inconclusive |= suspects.len() >= MAX_SUSPECTS;
                 for (file, how) in suspects {
                     let worst = self.suspects.entry(file).or_insert((how, worker));
@@ -196,7 +198,7 @@ impl Sweeps {
             update.added.push(entry);
         }
         let list = name.number(&self.dataset);
-        let question = Question::Sweep(Sweep { list, update, digest });
+        let question = Question::StampCheck(StampCheck { list, update, digest });
         let examination = cluster.examine(worker, None, vec![question]);
         Asking { worker, examination, digest, unsent }
     }

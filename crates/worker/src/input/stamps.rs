@@ -7,7 +7,7 @@ use super::examination::{is_cut_short, is_deleted, is_relinked, is_rewritten};
 use crate::lock;
 use crate::worker::Worker;
 use sluice_protocol::{
-    Alteration, KeptCopy, KeptList, ListedCopy, MAX_SUSPECTS, Stamp, Sweep, Swept,
+    Alteration, KeptCopy, KeptList, ListedCopy, MAX_SUSPECTS, Stamp, StampCheck, StampsChecked,
 };
 use std::collections::BTreeMap;
 use std::path::{Path, PathBuf};
@@ -26,14 +26,18 @@ enum Sight {
     Unseen,
 }
 
-pub fn sweep(worker: &Worker, Sweep { list, update, digest }: Sweep, beat: &dyn Fn()) -> Swept {
+pub fn check(
+    worker: &Worker,
+    StampCheck { list, update, digest }: StampCheck,
+    beat: &dyn Fn(),
+) -> StampsChecked {
     // No lock is held while files are looked at, since a mount may hang.
     let entries = {
         let list = find(list);
         let mut list = lock(&list);
         list.apply(update);
         if list.digest() != digest {
-            return Swept::OtherList(list.digest());
+            return StampsChecked::OtherList(list.digest());
         }
         list.entries().to_vec()
     };
@@ -51,7 +55,7 @@ pub fn sweep(worker: &Worker, Sweep { list, update, digest }: Sweep, beat: &dyn 
             break;
         }
     }
-    Swept::Looked { suspects, has_blind_spots }
+    StampsChecked::Looked { suspects, has_blind_spots }
 }
 
 fn find(number: u64) -> Arc<Mutex<KeptList>> {
