@@ -37,6 +37,9 @@ Until the commit, over Tm, with the leader's messages:
 Seed 1 of `thousand-16`, which used to choose one stage, committed at 1.170 with the plans that were kept. So sweeps alone save the leader two thirds of its messages and no time. The time comes from the
 reducers that they make affordable: `thousand-16` has 2.0 million transfers where it had 0.48 million.
 
+With parts delivered while the job runs as well, the nights were delivered at 1.161, 1.169 and 1.288 (seed 1), and `customer-16-gigabit` at 2.07. The maps of `customer-16` and `thousand-16` alone end at 1.11 and 1.12,
+since the stages' maps take their threads. `congested` stayed at 1.05 and `congested-400` at 1.26, since neither sweeps much.
+
 **Where the switch is the limit, sweeps lose.** We first swept from 2,000 transfers a second on. `congested-400` then took 1.33 to 1.34, against 1.28 without, and `congested` 1.06 to 1.10 against
 1.05 to 1.07, though the former's leader took a third less CPU. A turn has one more packet, a slot waits for its last senders, and the leader's matching never does. So a job sweeps only if the switch could carry over
 8,000 of its transfers a second, and it has a backlog of 1,000 pairs or has long been busy. A threshold on the rate alone would not do, since a slow leader never reaches it.

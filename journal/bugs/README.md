@@ -79,6 +79,7 @@ Each page is as it was written. [Rules](../README.md#all-entries) have since rep
 - [A drain waited for an archived file](drain-waits-for-an-archived-file.md)
 - [A drained worker that still runs stands in for its replacement](drained-worker-stands-in-for-its-replacement.md)
 - [A drop after a restore destroyed a newer night](a-drop-after-a-restore-destroyed-a-newer-batch.md)
+- [A job waited for minutes behind stand-ins that waited for each other](job-waits-behind-stand-ins.md)
 - [A failed adoption kept a stand-in for good](a-failed-adoption-kept-a-stand-in.md)
 - [A failed command in a `stream` script did not always fail the job](failures-that-errexit-skips.md)
 - [A failed join left a file behind](failed-join-leaves-a-file.md)

@@ -18,11 +18,24 @@ impl SlotTable {
     }
 
     fn has_had_its_turn(&self, now: Time, transfer: &Transfer) -> bool {
-        let Transfer { batch: Batch { route, .. }, user, phase, since, .. } = *transfer;
+        let Transfer { batch: Batch { route, .. }, claim, user, phase, since, .. } = *transfer;
+        // While stand-ins have every booking, nothing else can even become ready.
+        let shuts_others_out = || {
+            let total = self.admission.limits(self.topology.slots()).total;
+            claim.trunks().any(|link| self.trunks.is_booked_up(&self.topology, link, total))
+                && self.queue.waiting_users().any(|other| other != user)
+        };
+        // Nor can it while one that waits for this slot has its port.
+        let holds_up_a_port = || {
+            let mut ready = self.ready.iter().filter_map(|(id, _)| self.transfers.get(id));
+            ready.any(|waiting| self.queue.is_wanted_by_others(user, waiting.batch.route))
+        };
         // Stand-ins that took turns with each other would all end late.
         let holds_up_others = || {
             self.ready.iter().any(|(_, flow)| *flow != route.flow)
                 || self.queue.is_wanted_by_others(user, route)
+                || shuts_others_out()
+                || holds_up_a_port()
         };
         route.takes_turns()
             && matches!(phase, Phase::Granted { .. })

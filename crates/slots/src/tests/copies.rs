@@ -67,3 +67,28 @@ fn a_jobs_long_transfer_gives_way_to_a_copy_that_has_waited_for_its_slot_or_its_
         assert_eq!(scenario.granted[1].1.flow, Flow::Repair);
     }
 }
+
+#[test]
+fn stand_ins_that_wait_for_each_other_do_not_keep_a_job_from_its_port_or_its_booking() {
+    // One slot has three bookings. Stand-in 1 waits for the slot with the ports 2 and 3.
+    for (stand_ins, sender) in [(3, 50), (2, 2)] {
+        let mut scenario = Scenario::with_slots(1);
+        scenario.table.open(Flow::Repair, "", 0);
+        for nth in 0..stand_ins {
+            let [from, to] = [2 * nth, 2 * nth + 1]
+                .map(|node| Endpoint { node: NodeId(node), port: Port(node) });
+            let item = Item::Blob { blob: BlobId(0), bytes: 600 * RATE, hash: Default::default() };
+            let route = Route { flow: Flow::Repair, purpose: Purpose::StandIn, from, to };
+            scenario.table.want(route, item);
+            scenario.settle();
+        }
+        scenario.want(2, sender, 51);
+        for tenth in 1..=200 {
+            let latest = scenario.granted.len() - 1;
+            scenario.receiver_says(latest, TransferEvent::Progress(tenth * RATE / 10));
+            scenario.pass(Duration::from_millis(100));
+        }
+        let mut flows = scenario.granted.iter().map(|(_, route)| route.flow);
+        assert!(flows.any(|flow| flow == Flow::Job(JobId(2))), "behind {stand_ins} stand-ins");
+    }
+}
