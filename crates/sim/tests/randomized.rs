@@ -190,6 +190,16 @@ fn every_promise_holds_when_kept_runs_and_the_log_make_up_for_losses() {
 }
 
 #[test]
+fn equal_reads_are_refused_though_checkpoints_leave_them_out() {
+    let rare = [
+        "equal reads were refused",
+        "a map output was logged without its reads",
+        "a logged wave outlived its leader",
+    ];
+    check_seeds(Variation::EqualReads, 400, &rare);
+}
+
+#[test]
 fn every_promise_holds_when_several_threads_map_a_split() {
     let rare = [
         "a slice was told its start",

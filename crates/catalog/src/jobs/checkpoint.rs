@@ -26,16 +26,23 @@ pub struct LoggedOutput {
     pub maker: String,
     /// Whether it is only what has yet to be recomputed of a larger one, whose counters it has.
     pub is_remainder: bool,
+    /// Whether it lacks its sampled reads, which are most of a description.
+    pub is_abridged: bool,
     /// Every scheduler keeps the description, and hardly ever reads it. Decoded, each of its small maps
     /// would take kilobytes.
     encoded: (Version, Vec<u8>),
 }
 
 impl LoggedOutput {
-    pub fn new(maker: String, output: &MapOutput, is_remainder: bool) -> LoggedOutput {
+    pub fn new(
+        maker: String,
+        output: &MapOutput,
+        is_remainder: bool,
+        is_abridged: bool,
+    ) -> LoggedOutput {
         let version = Versions::SUPPORTED.newest;
         let encoded = (version, encode(version, output).expect("any can be encoded"));
-        LoggedOutput { maker, is_remainder, encoded }
+        LoggedOutput { maker, is_remainder, is_abridged, encoded }
     }
 
     /// Its description, unless a release with another format has logged it.

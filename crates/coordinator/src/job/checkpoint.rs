@@ -87,13 +87,19 @@ fn update(cx: &Context, map: &MapStage, last: &Stage, logged: &Checkpoint) -> Ch
     let mut lacking = BTreeMap::from_iter(needed.map(|(id, _)| (map.lasting_name(id), id)));
     waves.retain(|wave, finished| logged.waves.get(wave) != Some(finished));
     update.added.waves = waves;
-    update.dropped.extend(logged.outputs.keys().filter(|name| lacking.remove(name).is_none()));
+    let is_held = |id| last.absent_maker(id).is_none();
+    for (name, output) in &logged.outputs {
+        match lacking.get(name) {
+            None => update.dropped.push(*name),
+            Some(id) if output.is_abridged && map.must_log_reads(*id, is_held(*id)) => {}
+            Some(_) => _ = lacking.remove(name),
+        }
+    }
     if lacking.is_empty() {
         return update;
     }
 
     // Those that no worker holds come first, and may use the reserve.
-    let is_held = |id| last.absent_maker(id).is_none();
     let mut lacking = Vec::from_iter(lacking.into_iter().map(|(name, id)| (is_held(id), name, id)));
     lacking.sort_unstable();
     let taken: u64 = cx.cluster.meta().jobs.values().map(|record| record.checkpoint.bytes()).sum();

@@ -65,6 +65,13 @@ impl Anchors {
         self.by_names.absorb(&other.by_names, NAME_TOKENS);
     }
 
+    /// Drops what is beyond the anchors of `more` splits, which include its own.
+    pub(crate) fn narrow_to(&mut self, more: &Anchors) {
+        self.bare.narrow_to(&more.bare);
+        self.by_qualities.narrow_to(&more.by_qualities);
+        self.by_names.narrow_to(&more.by_names);
+    }
+
     /// Hashes of the tokens that it has once, the lowest so many of each tally. A copy has some of them too.
     pub(super) fn keys(&self, most: usize) -> impl Iterator<Item = u64> {
         let marked = [&self.by_qualities, &self.by_names].into_iter();

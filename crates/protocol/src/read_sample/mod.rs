@@ -182,6 +182,17 @@ impl ReadSample {
         }
     }
 
+    /// Drops what is not in the sample of `more` splits, which include its own. The file's sample stays the same.
+    pub(crate) fn narrow_to(&mut self, more: &ReadSample) {
+        let kept = BTreeSet::from_iter(more.reads().map(|read| content_key(&read)));
+        for (owner, reads) in &mut self.by_owner {
+            reads.retain(|read| kept.contains(&content_key(&(*owner, *read))));
+        }
+        self.by_owner.retain(|(_, reads)| !reads.is_empty());
+        self.by_name.retain(|read| more.by_name.contains(read));
+        self.ceiling = self.ceiling.min(more.ceiling);
+    }
+
     /// Gives the reads of each of these owners to those that it has become.
     pub(crate) fn rename(&mut self, owners: &BTreeMap<String, BTreeSet<String>>) {
         let hash = |name: &String| ReadSample::owner(name.as_bytes());

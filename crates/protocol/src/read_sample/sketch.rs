@@ -247,6 +247,13 @@ impl ReadSketch {
             *self = both.finish();
         }
     }
+
+    /// Drops what is not in the sketch of `more` splits, which include its own.
+    pub(crate) fn narrow_to(&mut self, more: &ReadSketch) {
+        let mut draft = Draft { limit: self.marks.limit, reads: self.marks.unpack() };
+        draft.prune(more.marks.limit);
+        self.marks = Marks::pack(draft);
+    }
 }
 
 /// Makes the [`ReadSketch`] of a split. The reads that it [wants](Self::wants) are [added](Self::add).

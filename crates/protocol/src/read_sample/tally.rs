@@ -110,6 +110,13 @@ impl Tally {
         }
     }
 
+    /// Drops what is beyond the tally of `more` splits, which include its own.
+    pub fn narrow_to(&mut self, more: &Tally) {
+        let limit = self.limit.min(more.limit);
+        let kept = Vec::from_iter(self.unpack().take_while(|(token, _)| *token < limit));
+        *self = Tally::pack(limit, &kept);
+    }
+
     fn evidence(&self) -> impl Iterator<Item = (Token, Count)> {
         self.unpack().filter(|(token, _)| !self.is_marked || token.mark() != Token::UNMARKED)
     }

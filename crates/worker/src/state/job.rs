@@ -1,5 +1,6 @@
 //! What a worker holds for one job, and the tasks that it runs for it.
 
+use super::reported_reads::ReportedReads;
 use super::running::RunningTasks;
 use super::segments::{Description, SegmentTable};
 use super::slices::SlicedMap;
@@ -31,6 +32,7 @@ pub struct OpenJob<D: Disk> {
     /// The kept runs that it has taken up, and that have not been checked since.
     pub(super) reused: Vec<KeptRun>,
     pub(super) segments: SegmentTable<D>,
+    reported_reads: ReportedReads,
     pub(super) parts: BTreeMap<BlobId, Part>,
     /// Declared last, so that the job's folder is dropped after the files in it.
     context: D::Context,
@@ -75,6 +77,7 @@ impl<D: Disk> OpenJob<D> {
             offers: VecDeque::new(),
             reused: Vec::new(),
             segments: SegmentTable::default(),
+            reported_reads: ReportedReads::default(),
             parts: BTreeMap::new(),
             context,
         }
@@ -208,7 +211,8 @@ impl<D: Disk> OpenJob<D> {
                 self.runs.insert(run.mapped.attempt, *run);
                 Some(report)
             }
-            Product::MapOutput(output, file) => {
+            Product::MapOutput(mut output, file) => {
+                self.reported_reads.narrow(&mut output);
                 self.segments.add_output(
                     output.id,
                     Description::Flushed(output.clone().into()),

@@ -21,6 +21,7 @@ mod job;
 mod kept;
 mod lost;
 mod outbox;
+mod reported_reads;
 mod running;
 mod segments;
 mod slices;

@@ -5,7 +5,7 @@ use super::coverage::Claim;
 use super::outputs::Lineage;
 use crate::job::context::Context;
 use sluice_catalog::checkpoint::LoggedOutput;
-use sluice_protocol::{AttemptId, FlushedSplit, MapOutput, MapOutputId, Segment, Split};
+use sluice_protocol::{AttemptId, FileReads, FlushedSplit, MapOutput, MapOutputId, Segment, Split};
 use sluice_slots::NodeId;
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
@@ -22,8 +22,19 @@ impl MapStage {
         MapOutputId(xxh3_64_with_seed(&Vec::from_iter(starts.flat_map(u64::to_le_bytes)), id.0))
     }
 
-    /// A map output as its maker would describe it.
-    pub fn describe(&self, id: MapOutputId, maker: String, segments: &[Segment]) -> LoggedOutput {
+    /// Whether the log should have a map output's sampled reads, since no later leader could get them otherwise.
+    pub fn must_log_reads(&self, id: MapOutputId, is_held: bool) -> bool {
+        !is_held && self.outputs.get(&id).is_some_and(|output| !output.reads.are_abridged)
+    }
+
+    /// A map output as its maker would describe it, but perhaps without its sampled reads.
+    pub fn describe(
+        &self,
+        id: MapOutputId,
+        maker: String,
+        segments: &[Segment],
+        is_held: bool,
+    ) -> LoggedOutput {
         let &Lineage {
             ref splits,
             ref accumulators,
@@ -54,14 +65,20 @@ impl MapStage {
                 kept: Vec::new(),
             }
         };
+        let mut files = reads.unpack();
+        let is_sampled = files.values().any(|file| !file.sample.is_empty());
+        let is_abridged = is_sampled && !self.must_log_reads(id, is_held);
+        if is_abridged {
+            files.values_mut().for_each(FileReads::keep_only_sums);
+        }
         let output = MapOutput {
             id: self.lasting_name(id),
             splits: splits.iter().enumerate().map(describe).collect(),
             segments: segments.to_vec(),
             accumulators: accumulators.clone(),
-            reads: reads.unpack(),
+            reads: files,
         };
-        LoggedOutput::new(maker, &output, is_remainder)
+        LoggedOutput::new(maker, &output, is_remainder, is_abridged)
     }
 
     /// Takes one in as if its maker had reported it. The stages must then hear that it has left.
@@ -69,6 +86,7 @@ impl MapStage {
         let Some(output) = logged.output() else { return };
         let id = output.id;
         self.flushed(cx, maker, output);
+        self.outputs.entry(id).and_modify(|output| output.reads.are_abridged = logged.is_abridged);
         if logged.is_remainder {
             self.recompute(id);
             self.lost.entry(id).and_modify(|lost| lost.is_remainder = true);

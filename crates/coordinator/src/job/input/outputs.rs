@@ -131,7 +131,10 @@ impl MapStage {
     /// either a replacement or has nothing of a lost map output.
     pub fn flushed(&mut self, cx: &mut Context, worker: NodeId, output: MapOutput) {
         let MapOutput { id, splits, segments, accumulators, reads } = output;
-        if self.outputs.contains_key(&id) {
+        if let Some(known) = self.outputs.get_mut(&id) {
+            if known.reads.are_abridged {
+                known.reads = PackedReads::new(&reads);
+            }
             return self.events.push(MapEvent::Returned { id, holder: worker });
         }
         splits.iter().for_each(|it| self.follow_copy(cx, it.split.file, Some(it.content)));

@@ -4,6 +4,9 @@
 //! selects, so it can be compared only with others of that kind. If a sample has several files and
 //! both kinds of run, the kept ones are given up, and their input is mapped. A file that only its name
 //! gives a sample may be any sample's.
+//!
+//! A checkpoint has only the sums of a map output that some worker holds, since that worker tells a new leader the rest. If
+//! both are lost at once, the map output is recomputed for the sake of its reads.
 
 use super::*;
 use rustc_hash::FxHashMap;
@@ -18,21 +21,39 @@ struct Runs {
 }
 
 /// The fingerprints of a map output, encoded. Their small maps would otherwise take kilobytes.
-pub(super) struct PackedReads(Box<[u8]>);
+pub(super) struct PackedReads {
+    bytes: Box<[u8]>,
+    /// Whether a checkpoint has left out some sampled reads.
+    pub are_abridged: bool,
+}
 
 impl PackedReads {
     pub fn new(reads: &BTreeMap<u32, FileReads>) -> PackedReads {
-        PackedReads(encode(Versions::SUPPORTED.newest, reads).expect("any can be encoded").into())
+        let bytes = encode(Versions::SUPPORTED.newest, reads).expect("any can be encoded");
+        PackedReads { bytes: bytes.into(), are_abridged: false }
     }
 
     pub fn unpack(&self) -> BTreeMap<u32, FileReads> {
-        decode(Versions::SUPPORTED.newest, &self.0).expect("this process encoded them")
+        decode(Versions::SUPPORTED.newest, &self.bytes).expect("this process encoded them")
     }
 }
 
 impl MapStage {
     pub fn compare_reads(&mut self, cx: &mut Context) {
         if self.are_reads_compared || !self.is_complete() {
+            return;
+        }
+        let abridged = self.outputs.iter().filter(|(_, output)| output.reads.are_abridged);
+        let abridged = Vec::from_iter(abridged.map(|(id, _)| *id));
+        if cx.job.spec.refuses_equal_inputs && !abridged.is_empty() {
+            // Their makers may be about to report them.
+            if !cx.cluster.awaits_returns() {
+                let is_deterministic =
+                    cx.job.spec.staged.is_some_and(|staging| staging.is_deterministic);
+                for id in abridged {
+                    if is_deterministic { self.recompute(id) } else { self.invalidate(id) }
+                }
+            }
             return;
         }
         self.are_reads_compared = true;

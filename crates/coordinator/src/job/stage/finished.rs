@@ -58,7 +58,7 @@ impl Stage {
         id: MapOutputId,
     ) -> LoggedOutput {
         let maker = cluster.workers()[self.sources.maker(id)].name.clone();
-        input.describe(id, maker, &self.source_segments[&id])
+        input.describe(id, maker, &self.source_segments[&id], self.absent_maker(id).is_none())
     }
 
     /// Takes in what the log has of a wave.

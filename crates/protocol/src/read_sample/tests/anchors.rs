@@ -172,6 +172,53 @@ fn anchors_depend_neither_on_the_splits_nor_on_the_order_nor_on_the_places() {
 }
 
 #[test]
+fn splits_that_are_narrowed_by_earlier_ones_add_up_to_the_same_in_a_third_of_the_bytes() {
+    let bytes = |reads: &FileReads| postcard::to_stdvec(reads).unwrap().len();
+    for (qualities, starts) in QUALITIES.into_iter().zip([1 << 24, 40, 5000, 1, 300]) {
+        let mut reads = Run { qualities, starts, reads: 20_000, ..SHOTGUN }.all();
+        reads.sort_by_key(|read| read.position);
+        let splits =
+            Vec::from_iter(reads.chunks(1000).map(|split| sketched(split, drawn(split, 0, 0))));
+        // Two workers have mapped all splits, in opposite orders. Each has every second one in use.
+        let narrowed = |order: &mut dyn Iterator<Item = &FileReads>| {
+            let mut so_far = FileReads::default();
+            let narrow = |split: &FileReads| {
+                let mut split = split.clone();
+                so_far.absorb(&split);
+                split.narrow_to(&so_far);
+                split
+            };
+            Vec::from_iter(order.map(narrow))
+        };
+        let forward = narrowed(&mut splits.iter());
+        let backward = narrowed(&mut splits.iter().rev());
+        let mut joined = FileReads::default();
+        forward
+            .iter()
+            .step_by(2)
+            .chain(backward.iter().step_by(2))
+            .for_each(|split| joined.absorb(split));
+        assert_eq!(joined, sketched(&reads, drawn(&reads, 0, 0)), "{qualities:?}");
+        let [before, after] = [&splits, &forward].map(|all| all.iter().map(bytes).sum::<usize>());
+        assert!(starts < 1 << 24 || 3 * after < before, "{after} of {before} bytes");
+    }
+}
+
+/// The same, with the sketch of these reads.
+fn sketched(reads: &[Sequenced], file: FileReads) -> FileReads {
+    let mut sketcher = ReadSketcher::new(0, 12, None);
+    for read in reads {
+        let place = ReadPlace { contig: 0, position: read.position };
+        let content =
+            ReadContent { owner: 0, place, is_reverse: read.is_reverse, hash: 0, bases: 100 };
+        if sketcher.wants(place, 100) {
+            sketcher.add(&content, 100, Some(read.name), &read.qualities);
+        }
+    }
+    FileReads { sketch: sketcher.finish(), ..file }
+}
+
+#[test]
 fn the_quick_search_of_a_large_file_misses_no_anchor() {
     for length in (20..40).chain(75..220) {
         for start in 7..=length - 13 {
