@@ -51,6 +51,8 @@ const BY_NAME: usize = 24;
 const STRETCH_POSITIONS: u32 = 512;
 /// A file of fewer bytes has few splits, so each may choose as if it were the whole file.
 const SMALL_FILE_BYTES: u64 = 16 << 20;
+/// A sampler keeps so many bytes of reads whose cores it may never need.
+const MAX_CORELESS_BYTES: usize = 256 << 10;
 /// Qualities that change so often along a read are not equal to another's by chance.
 const DISTINCTIVE_CHANGES: usize = 12;
 
@@ -269,6 +271,9 @@ pub struct ReadSampler {
     settled: Cell<Option<(u64, ReadPlace)>>,
     /// Those that are no longer wanted are dropped when there are so many.
     prune_at: usize,
+    /// The letters of the reads whose cores are yet to be found, and their size. Most reads are dropped before that.
+    coreless: Vec<(ContentKey, Box<[u8]>)>,
+    coreless_bytes: usize,
 }
 
 impl ReadSampler {
@@ -297,6 +302,8 @@ impl ReadSampler {
             last_name,
             settled,
             prune_at: FIRST,
+            coreless: Vec::new(),
+            coreless_bytes: 0,
         }
     }
 
@@ -360,13 +367,13 @@ impl ReadSampler {
         for [one, next] in qualities[qualities.len() / 3..].as_chunks().0.iter().take(8) {
             slopes = [slopes[0] << 1 | u8::from(one < next), slopes[1] << 1 | u8::from(one > next)];
         }
-        let sampled = SampledRead {
+        let mut sampled = SampledRead {
             rank: read.rank(),
             place: read.place,
             is_reverse: read.is_reverse,
             span: span.max(1),
             name,
-            core: trimmed::core_of(bases.filter(|_| has_unique_name).unwrap_or(qualities)),
+            core: ABSENT,
             has_unique_name,
             qualities: match changes {
                 ..DISTINCTIVE_CHANGES => ABSENT,
@@ -375,11 +382,33 @@ impl ReadSampler {
             count: 1,
             slopes,
         };
-        self.add_by_name((read.owner, sampled));
+        let letters = bases.filter(|_| has_unique_name).unwrap_or(qualities);
+        if name_key(read.place, name) <= self.last_name {
+            sampled.core = trimmed::core_of(letters);
+            self.add_by_name((read.owner, sampled));
+        } else {
+            self.coreless.push((content_key(&(read.owner, sampled)), letters.into()));
+            self.coreless_bytes += size_of::<(ContentKey, Box<[u8]>)>() + letters.len();
+        }
         self.reads.extend(is_included.then_some((read.owner, sampled)));
-        if self.reads.len() >= self.prune_at {
+        if self.coreless_bytes > MAX_CORELESS_BYTES {
+            self.prune();
+            self.find_cores();
+        } else if self.reads.len() >= self.prune_at {
             self.prune();
         }
+    }
+
+    /// Gives the reads their cores. They must have been pruned.
+    fn find_cores(&mut self) {
+        self.reads.sort_unstable_by_key(content_key);
+        for (content, letters) in self.coreless.drain(..) {
+            if let Ok(at) = self.reads.binary_search_by_key(&content, content_key) {
+                let read = &mut self.reads[at].1;
+                read.core = read.core.min(trimmed::core_of(&letters));
+            }
+        }
+        self.coreless_bytes = 0;
     }
 
     fn add_by_name(&mut self, new: Owned) {
@@ -419,6 +448,7 @@ impl ReadSampler {
             return ReadSample::default();
         }
         self.prune();
+        self.find_cores();
         self.reads.sort_unstable_by_key(|(owner, read)| (*owner, read.rank, read.place));
         let groups = self.reads.chunk_by(|one, other| one.0 == other.0);
         let of_owner = |all: &[Owned]| (all[0].0, all.iter().map(|(_, read)| *read).collect());
