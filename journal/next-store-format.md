@@ -86,7 +86,7 @@ That is about six cells for a column's window, or 1.5% of the pileups. A store o
 
 ### Equal reads
 
-A night looks its new files' keys up in the `keys` layers, which are sorted and have an index, and reads `facts` only for the members that share a key. [The rule for equal reads](same-reads-twice.md) says what the keys are.
+A night seeks its new files' keys among the others', and reads `facts` only for the members that share some. As built, the keys are unsorted sections of the ledger's blobs. [The rule for equal reads](same-reads-twice.md) says what the keys are.
 The census of a version is its `columns`, brought up to date from the last. Nothing else in a night goes over all members.
 
 ### The size of a layer

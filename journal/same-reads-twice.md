@@ -145,7 +145,7 @@ qualities that was refused, and the files of the first report are lost. A mark n
 **Two more were found by an independent test,** in 10 of 500 simulated sound inputs. Recalibrated qualities follow from the bases, so a deep lane repeats them, but a thin top-up does not. Each of the top-up's reads then matched many,
 if the lane's name came first. The thinner file's reads are now the ones that are counted, and chance is also taken from the other's repeats. And in a single amplicon no reads lie apart, so nothing showed that two files had one series of qualities. The marks that they have on opposite strands now do.
 
-**Cost.** A sketch has up to 9 kB, or about 7 kB if its reads lie in deep stacks. It lies beside the sample's 6 kB in a map output's report and in the ledger. That is the price of this change, until the index below takes both out of a night's way. A night holds the whole sketch only of suspects.
+**Cost.** A sketch has up to 9 kB, or about 7 kB if its reads lie in deep stacks. It lies beside the sample's 6 kB in a map output's report and in the ledger. That is the price of this change, until [it was halved](#samples-of-reads-and-the-leader).
 The seven searches are now one, over the keys of `read_sample/keys.rs`, and a read with a sequencer's name gives two keys where it gave four. Finding a read's core got cheaper, which pays for most of the additional ones.
 
 | input, on one thread | instructions, by cachegrind on a lightly optimized build |
@@ -169,7 +169,7 @@ Every read was chosen by its place or by all of its bases, and these copies keep
 | Choose by a hash of the name. | A renamed copy chooses other reads, and CRAM would decode all names. Not built. |
 | Put the probes where the reference has certain k-mers, and mark reads by their mismatches. | FASTQ has no reference, and a thin lane's mismatches are mostly its variants, which every lane has. Not built. |
 | Keep each read's least k-mer. | Trimming changes it in a tenth of the reads, so a copy is no subset. An error is seldom in it. Not built. |
-| Count how often the file has each of its 1,024 lowest 20-mers. | Chosen (`read_sample/anchors.rs`). A copy's counts are never above the original's, and no name or quality is needed. |
+| Count how often the file has each of its 512 lowest 20-mers. | Chosen (`read_sample/anchors.rs`). A copy's counts are never above the original's, and no name or quality is needed. |
 
 To hash every k-mer would cost more than to count the read. So only those with `GC` in their middle take part, and those with `CAGCTG` rank first. A file of 16 MiB or more is searched only for that, with a few vector instructions, and one read in 30 has it.
 
@@ -193,19 +193,48 @@ which is far under [the smallest overlap](#what-no-program-can-tell) that a stor
 
 ## An index for nights
 
-This is not built. The verdict, `overlap`, is a function of two files' records, and a pair is compared only if it shares keys. So a night need look only at its new files.
+**Problem.** Every night decoded and compared the record of every member, on one thread. At 100,000 files that took 12.5 s and 1.5 GB.
 
-| What is stored of a file | Bytes | Where | Who reads it |
-|---|---|---|---|
-| Its samples | 8 each | the index | A new file of that sample. |
-| Its general keys: of each sampled read, the content with the qualities, and the name. Also 16 cores. | about 470 keys of 8, and the member | the index, sorted and spread over the homes by key | A new file that has the same key. |
-| Its record: sums, sample and sketch | up to 15,000 | the ledger, by member | A worker that compares it with a new file. |
+The verdict on two files depends on nothing else, and a pair is compared only if it has a sample in common or shares keys. So the store remembers which members the last review has judged (`Judged`, in the catalog and in a folder's manifest), and only the others are new.
+A file that was relabelled is a new member, and one that `--allow-duplicates` let in was never judged. The set is replaced each night and never joined, so a file that returns is new too. A restore brings back an older set, which is still true. It is kept with the store, since a withdrawal drops the head.
 
-A mapper sends a new file's record to its home with the pileups, and not to the leader. Its keys are looked up in the index and among the night's other files. A shared sample, or enough shared keys, fetches the other's record. The keys that only
-suspects give, and the sums, need no index, since all records of a new file's samples are fetched. A key that many members have is evidence of nothing, so a look-up takes only the latest few. A file that was relabelled, or let in by `--allow-duplicates`, is new.
-Two kinds of key depend on whether any file lacks a sample's name. A store adds those when its first such file arrives.
+| A ledger's blob has | Bytes for a member | Who reads it |
+|---|---|---|
+| Its totals: counters, and which members are unnamed or renamed | none | every night |
+| Each member's samples | 13 | a night with a new or a dropped file |
+| Each member's keys | about 1,500, and 600 that matter only beside an unnamed file | a night with a new file |
+| Each member's facts: its name, its notes and its counters | a few hundred | a night with other rules for the labels, or with a sample sheet |
+| Each member's record | about 11,000 | a night in which it is a suspect |
 
-All keys follow from the record, so one pass over version 7's ledger makes its index without any read file. Its entries have no sketch, and give no cores. The hashes of the sample are unchanged, and must stay so.
+All are sections of the batch's own blob (`cohort/ledger_index.rs`), so they are copied, merged and erased with no rule of their own. The bytes are calculated for files with a sequencer's names and one contig.
+
+**The roofline, and a wrong guess.** The design called for a sorted index, so that a night would cost only its new files. But 100 new files have 30,000 keys, and 100,000 old ones have 30 million. A blob is verified in chunks of 64 kB, which hold 14,000 keys, so every chunk has
+about fourteen that are sought. Even pages of 4 kB would mostly be read. So the keys are not sorted. They are scanned against a bitmap of the new ones, and a night still reads 1.5 kB for each old member, where it read and decoded 15. To read less, there would have to be fewer keys, and a small copy under another sample's name would be missed.
+
+As on one machine, a key pairs a file only with the last before it that has the same. "Before" goes by the members' numbers here, and by the names there. That matters only for a copy all of whose keys are common, which has no names, qualities or errors.
+A test of 320 random nights, with copies in several disguises, old batches and unnamed files, gets the verdict of one machine in each. When all members are new, their keys are sought a million at a time, and records are read 512 at a time, so memory does not grow with the cohort.
+
+| option | why, or why not |
+|---|---|
+| Keep what was judged in the ledger's summary. | A job with other thresholds has no earlier summary, and a withdrawal deletes it. Not built. |
+| Drop the keys that many files have. | Six copies of one file would have no keys left. Not built. |
+| Give a batch of version 7 its index by rewriting only its ledger's blob. | A restore takes in a rewritten batch only if all of its ranges carry one label, so it would lose these members. Not built. |
+| Make that index from the records in each night, in a temporary file. | Chosen. It needs no read file and little memory, but reads 6 kB for each such member, until a merge or an erasure has rewritten its batch. |
+
+## Samples of reads and the leader
+
+**Problem.** In `congested-400` at version 7, samples of reads were 70 of the 160 MB of control traffic, and checkpoints repeated them. Its 1,200 files have 8 MB each, and each split of so small a file draws a whole sample. The sketch and the anchors made that worse.
+
+| change | what it does |
+|---|---|
+| A night's maps send the leader none. | They were in the ledger anyway, and the review compares them. |
+| A worker drops from a map output what its earlier ones of that file have ruled out (`worker/src/state/reported_reads.rs`). | The file's sample is the same to the byte, even if those outputs are given up. Twenty splits report under a third of the bytes, which a test asserts. |
+| A checkpoint has only the sums, unless the map output's worker is already lost. | If a worker is lost together with the leader, its map outputs are recomputed even for finished waves. The simulator's variation `equal-reads` plants a copy under those faults. |
+| The sketch has 1,024 marks and not 2,048, and there are 512 bare anchors and not 1,024. | A record has about 4 kB less, which crosses the switch three times. No test of what is found or passes had to change. |
+| A sampled read's core is found only if the read is kept. | The hashes are the same. |
+
+**Not built.** An ordinary job's leader still gets the samples, and compares them. To shuffle them to one worker would move the same bytes through the switch, and give every map output a segment in the last wave, so that a lost worker's share would always be mapped again.
+To ask for them only when the mapping ends would send each file's once, but has the same price after a loss.
 
 ## What no program can tell
 
@@ -222,6 +251,8 @@ CRAM of over 256 MiB has at most 64 probes, so that a panel's reads may miss the
 
 The sample's rules take equal qualities on equal reads for evidence, and so may refuse sound files whose qualities follow from their bases. That happened to 7 of those 500 inputs, as it did in version 7.
 
-The refusal comes when the mapping ends, not when the job begins.
+The refusal comes when the mapping ends, not when the job begins. A night's comes after its last batch.
+
+A review still lists every member's labels, at about 30 bytes each. One of a pooled store reads every record, since all are of one label.
 
 With `--regions`, pileups that were kept of whole files are compared as wholes. The job may then be refused for reads outside its regions, or miss a copy that has another sample's name.
