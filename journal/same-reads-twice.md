@@ -145,7 +145,7 @@ qualities that was refused, and the files of the first report are lost. A mark n
 **Two more were found by an independent test,** in 10 of 500 simulated sound inputs. Recalibrated qualities follow from the bases, so a deep lane repeats them, but a thin top-up does not. Each of the top-up's reads then matched many,
 if the lane's name came first. The thinner file's reads are now the ones that are counted, and chance is also taken from the other's repeats. And in a single amplicon no reads lie apart, so nothing showed that two files had one series of qualities. The marks that they have on opposite strands now do.
 
-**Cost.** A sketch has up to 9 kB, or about 7 kB if its reads lie in deep stacks. It lies beside the sample's 6 kB in a map output's report and in the ledger. That is the price of this change, until [it was halved](#samples-of-reads-and-the-leader).
+**Cost.** A sketch has up to 9 kB, or about 7 kB if its reads lie in deep stacks. It lies beside the sample's 6 kB in a map output's report and in the ledger. That is the price of this change.
 The seven searches are now one, over the keys of `read_sample/keys.rs`, and a read with a sequencer's name gives two keys where it gave four. Finding a read's core got cheaper, which pays for most of the additional ones.
 
 | input, on one thread | instructions, by cachegrind on a lightly optimized build |
@@ -169,7 +169,7 @@ Every read was chosen by its place or by all of its bases, and these copies keep
 | Choose by a hash of the name. | A renamed copy chooses other reads, and CRAM would decode all names. Not built. |
 | Put the probes where the reference has certain k-mers, and mark reads by their mismatches. | FASTQ has no reference, and a thin lane's mismatches are mostly its variants, which every lane has. Not built. |
 | Keep each read's least k-mer. | Trimming changes it in a tenth of the reads, so a copy is no subset. An error is seldom in it. Not built. |
-| Count how often the file has each of its 512 lowest 20-mers. | Chosen (`read_sample/anchors.rs`). A copy's counts are never above the original's, and no name or quality is needed. |
+| Count how often the file has each of its 1,024 lowest 20-mers. | Chosen (`read_sample/anchors.rs`). A copy's counts are never above the original's, and no name or quality is needed. |
 
 To hash every k-mer would cost more than to count the read. So only those with `GC` in their middle take part, and those with `CAGCTG` rank first. A file of 16 MiB or more is searched only for that, with a few vector instructions, and one read in 30 has it.
 
@@ -204,7 +204,7 @@ A file that was relabelled is a new member, and one that `--allow-duplicates` le
 | Each member's samples | 13 | a night with a new or a dropped file |
 | Each member's keys | about 1,500, and 600 that matter only beside an unnamed file | a night with a new file |
 | Each member's facts: its name, its notes and its counters | a few hundred | a night with other rules for the labels, or with a sample sheet |
-| Each member's record | about 11,000 | a night in which it is a suspect |
+| Each member's record | about 15,000 | a night in which it is a suspect |
 
 All are sections of the batch's own blob (`cohort/ledger_index.rs`), so they are copied, merged and erased with no rule of their own. The bytes are calculated for files with a sequencer's names and one contig.
 
@@ -230,8 +230,10 @@ A test of 320 random nights, with copies in several disguises, old batches and u
 | A night's maps send the leader none. | They were in the ledger anyway, and the review compares them. |
 | A worker drops from a map output what its earlier ones of that file have ruled out (`worker/src/state/reported_reads.rs`). | The file's sample is the same to the byte, even if those outputs are given up. Twenty splits report under a third of the bytes, which a test asserts. |
 | A checkpoint has only the sums, unless the map output's worker is already lost. | If a worker is lost together with the leader, its map outputs are recomputed even for finished waves. The simulator's variation `equal-reads` plants a copy under those faults. |
-| The sketch has 1,024 marks and not 2,048, and there are 512 bare anchors and not 1,024. | A record has about 4 kB less, which crosses the switch three times. No test of what is found or passes had to change. |
 | A sampled read's core is found only if the read is kept. | The hashes are the same. |
+
+**What failed.** A record crosses the switch three times in a first count, so the commit "Halve a file's sketch and anchors, and find cores only for kept reads" took 4 kB out of it. All tests of rates still passed. But a trimmed copy of a file's last ten reads was missed,
+and so were two copies that only their few errors show. The sizes were put back. Shorter marks would save a quarter of the sketch, but a deep amplicon needs all of their bits.
 
 **Not built.** An ordinary job's leader still gets the samples, and compares them. To shuffle them to one worker would move the same bytes through the switch, and give every map output a segment in the last wave, so that a lost worker's share would always be mapped again.
 To ask for them only when the mapping ends would send each file's once, but has the same price after a loss.

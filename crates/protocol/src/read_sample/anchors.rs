@@ -16,11 +16,11 @@ use xxhash_rust::xxh3::xxh3_64;
 
 const BASES: usize = 20;
 /// How many tokens each tally keeps. A bare one takes about 2.5 bytes, and a marked one 4.
-const BARE_TOKENS: usize = 512;
+const BARE_TOKENS: usize = 1024;
 const QUALITY_TOKENS: usize = 128;
 const NAME_TOKENS: usize = 64;
 /// The splits of a large file take only the ranks under which it is expected to have so many anchors, with their repeats.
-const BARE_ANCHORS: u64 = 64 * BARE_TOKENS as u64;
+const BARE_ANCHORS: u64 = 32 * BARE_TOKENS as u64;
 const MARKED_ANCHORS: u64 = 32 * QUALITY_TOKENS as u64;
 const COSTLY_ANCHORS: u64 = QUALITY_TOKENS as u64;
 /// Qualities that change less often under an anchor say nothing about its read.

@@ -1,4 +1,4 @@
-//! Three or four bytes for each of up to 1,024 reads, by which two files of one sample are compared thoroughly.
+//! Three or four bytes for each of up to 2,048 reads, by which two files of one sample are compared thoroughly.
 //!
 //! Each position has a *level*: 1 for every second one, 2 for every fourth, and so on. A read's *probe* is the position of
 //! the highest level that it covers, and a sketch has the reads of the highest probes. That choice needs neither names nor
@@ -14,8 +14,8 @@ use super::{ABSENT, ReadContent, ReadName, ReadPlace, SMALL_FILE_BYTES, trimmed}
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64;
 
-/// Two files that share a hundredth of their reads then have 10 marks in common.
-const MAX_MARKS: usize = 1024;
+/// Two files that share a hundredth of their reads then have 20 marks in common.
+const MAX_MARKS: usize = 2048;
 /// A file whose reads lie in a few places may miss all high probes. It gives so many reads of lower ones.
 const MIN_READS: u64 = 48;
 /// A large CRAM file has at most so many probes in the whole reference, since each costs a slice's names and qualities.
