@@ -1,5 +1,6 @@
 //! The sums of old versions and the index of calls, which a store drops and makes again by itself.
 
+use crate::backup::wipe_and_restore;
 use crate::sandbox::{Sandbox, until};
 use crate::store_homes::{files_with, store, until_at_rest};
 use rand::{Rng, SeedableRng, rngs::StdRng};
@@ -18,8 +19,9 @@ struct Study {
 }
 
 impl Study {
-    fn new() -> Study {
-        let sandbox = Sandbox::with_cluster("--workers 3 --threads 1 --schedulers 1");
+    fn new(schedulers: u32) -> Study {
+        let sandbox =
+            Sandbox::with_cluster(&format!("--workers 3 --threads 1 --schedulers {schedulers}"));
         let mut rng = StdRng::seed_from_u64(1);
         let genome = Vec::from_iter((0..LENGTH).map(|_| b"ACGT"[rng.random_range(0..4)]));
         fs::write(sandbox.path("wide.fa"), [b">wide\n", &genome[..], b"\n"].concat()).unwrap();
@@ -57,10 +59,10 @@ impl Study {
         (report["job"].as_u64().unwrap(), self.sandbox.vcf("here"))
     }
 
-    /// How often the leader has logged this.
+    /// How often the leaders have logged this.
     fn logged(&self, text: &str) -> usize {
         self.sandbox
-            .shell(&format!("cat cluster/scheduler-1*.log | grep -c '{text}' || true"))
+            .shell(&format!("cat cluster/scheduler-*.log | grep -c '{text}' || true"))
             .trim()
             .parse()
             .unwrap()
@@ -80,7 +82,7 @@ impl Study {
 
 #[test]
 fn old_versions_do_without_their_sums_until_somebody_asks() {
-    let mut study = Study::new();
+    let mut study = Study::new(1);
     let mut nights = Vec::new();
     for number in 0..8 {
         study.add(&format!("s{number}"), LENGTH);
@@ -116,7 +118,7 @@ fn old_versions_do_without_their_sums_until_somebody_asks() {
 
 #[test]
 fn a_small_night_shares_the_sums_and_an_erasure_leaves_no_layer_with_its_sample() {
-    let mut study = Study::new();
+    let mut study = Study::new(1);
     study.add("Ada", LENGTH);
     let first = study.night();
     study.add("Zebedee", 5000);
@@ -155,4 +157,20 @@ fn a_small_night_shares_the_sums_and_an_erasure_leaves_no_layer_with_its_sample(
     until("no worker has the sample", || files_with(sandbox, "*", "Zebedee").is_empty());
     assert_eq!(store(sandbox).files, 2);
     study.reads_back(&fifth);
+}
+
+#[test]
+fn a_backup_brings_back_a_version_whose_sums_were_dropped_after_it() {
+    let mut study = Study::new(3);
+    study.add("Ada", LENGTH);
+    let first = study.night();
+    study.sandbox.ok("admin backup early");
+    for number in 0..5 {
+        study.add(&format!("s{number}"), LENGTH);
+        study.night();
+    }
+    let dropped = format!("does without its sums job={}$", first.0);
+    until("the first sums are dropped", || study.logged(&dropped) > 0);
+    wipe_and_restore(&study.sandbox, "early");
+    study.reads_back(&first);
 }

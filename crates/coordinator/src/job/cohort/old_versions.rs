@@ -68,13 +68,12 @@ impl OldVersions {
         self.remade.retain(|job| cluster.last_read(*job).is_some());
         let mut all = FxHashMap::<ContentHash, Series>::default();
         all.extend(store.head().map(|head| (head.summary_key, Series::of(&store.stack(head)))));
-        let may_have_lost = store.versions().len() > 1 && !cluster.has_every_range(store);
+        // A restored catalog may name sums that were dropped since its backup, even as those of its head.
+        let may_have_lost = !cluster.has_every_range(store) && !cluster.lacks_disks();
         let with_sums = store.versions().iter().rev().filter(|(_, version)| version.has_sums());
         for (&job, version) in with_sums {
             let is_current = |program: &Program| program.revision == store.spec.program.revision;
-            if !program_of(cluster, store, job).is_some_and(is_current)
-                || store.head().is_some_and(|head| head.is(version))
-            {
+            if !program_of(cluster, store, job).is_some_and(is_current) {
                 continue;
             }
             let stack = store.stack(version);
@@ -89,6 +88,9 @@ impl OldVersions {
             if (!has_room && !is_read || may_have_lost && is_lost())
                 && can_be_remade(cluster, store, version)
             {
+                if store.head().is_some_and(|head| head.is(version)) {
+                    return Some(StoreChange::DropHead);
+                }
                 tracing::info!(job = job.0, "an old version does without its sums");
                 return Some(StoreChange::Sums { job, blobs: Vec::new(), under: Vec::new() });
             }
