@@ -57,6 +57,12 @@ impl Export {
         partitions.div_ceil(32).max(1)
     }
 
+    /// The longest range of an [`ExportStep::Sum`] in the last check of so many bytes. The delivery waits for the last reader,
+    /// so a large part is shared among many. Each range is still worth several threads, and one request has room for all.
+    pub fn range_of_last_check(total_bytes: u64) -> u64 {
+        total_bytes.div_ceil(Export::MAX_TASKS as u64 / 2).max(64 << 20)
+    }
+
     /// Whether it has no task but to plan a selection, as the first request of a look-up.
     pub fn only_plans(&self) -> bool {
         self.tasks.iter().all(|task| matches!(task.step, ExportStep::PlanSelection(_)))
@@ -149,6 +155,8 @@ pub enum ExportStep {
     Write { target: Target, offset: u64, ends_file: bool, expected: Option<Rendering> },
     /// Read back what lies at `offset` of the `file`. Any worker that mounts it can do this.
     Check { file: Secret, offset: u64, expected: Rendering },
+    /// The same for a range whose hash is not known. Only the [CRC](ReadBack::crc) of the result counts.
+    Sum { file: Secret, offset: u64, bytes: u64 },
 }
 
 impl ExportStep {
@@ -157,8 +165,17 @@ impl ExportStep {
         use ExportStep::*;
         match self {
             ReadHeader | Render | Write { target: Target::Upload(..), .. } => true,
-            Write { target: Target::File(_), .. } | Check { .. } => is_for_owner,
+            Write { target: Target::File(_), .. } | Check { .. } | Sum { .. } => is_for_owner,
             ReadPrologue | PlanSelection(_) | Select => false,
+        }
+    }
+
+    /// How many bytes it reads back, if that is all that it does. It then needs neither the part nor a holder of it.
+    pub fn bytes_read_back(&self) -> Option<u64> {
+        match self {
+            ExportStep::Check { expected, .. } => Some(expected.bytes),
+            ExportStep::Sum { bytes, .. } => Some(*bytes),
+            _ => None,
         }
     }
 
@@ -178,7 +195,8 @@ impl ExportStep {
         let destination = destination.map(Path::new).filter(|it| is_plain(it));
         match self {
             ExportStep::Write { target: Target::File(Secret(file)), .. }
-            | ExportStep::Check { file: Secret(file), .. } => {
+            | ExportStep::Check { file: Secret(file), .. }
+            | ExportStep::Sum { file: Secret(file), .. } => {
                 let beside = staged_in(file.as_ref()).filter(|_| is_plain(file.as_ref()));
                 destination.zip(beside).is_some_and(|(it, beside)| it.starts_with(beside))
             }

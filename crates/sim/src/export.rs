@@ -40,8 +40,8 @@ pub(crate) struct Delivery {
     /// What its export does, and to which parts.
     phase: Phase,
     round: Range<u32>,
-    /// The parts of the tasks that have not ended.
-    parts: BTreeMap<u32, BlobId>,
+    /// The places of the tasks that have not ended.
+    parts: BTreeMap<u32, u32>,
     /// The tasks that one request had no room for.
     later: Vec<ExportTask>,
     /// The selections that have been announced in this session, and their tasks.
@@ -181,28 +181,39 @@ impl World {
         let delivery = &mut self.client_mut(node).delivery;
         let Staging { number, dataset, kind, places, .. } = &delivery.staging;
         let file = Secret(format!("/{STAGING_PREFIX}{node}-{number}"));
-        let task = |id: u32| {
-            let Block { hash, range, .. } = &places[id as usize];
-            let (file, offset) = (file.clone(), id.into());
-            let step = match phase {
-                Phase::Render => ExportStep::Render,
-                Phase::Select => ExportStep::Select,
+        let rendered_bytes =
+            |block: &Block| (block.range.end as f64 * RENDERED_PER_PART_BYTE) as u64;
+        let range_bytes = Export::range_of_last_check(places.iter().map(rendered_bytes).sum());
+        let steps = |part: u32| {
+            let (file, offset) = (file.clone(), part.into());
+            let steps = match phase {
+                Phase::Render => vec![ExportStep::Render],
+                Phase::Select => vec![ExportStep::Select],
                 Phase::Write => {
                     let target = Target::File(file);
-                    ExportStep::Write { target, offset, ends_file: true, expected: None }
+                    vec![ExportStep::Write { target, offset, ends_file: true, expected: None }]
                 }
                 Phase::LastCheck => {
-                    let expected = Rendering { bytes: range.end - range.start, hash: *hash };
-                    ExportStep::Check { file, offset, expected }
+                    let bytes = rendered_bytes(&places[part as usize]).max(1);
+                    let sum = |start| {
+                        let bytes = range_bytes.min(bytes - start);
+                        ExportStep::Sum { file: file.clone(), offset, bytes }
+                    };
+                    (0..bytes).step_by(range_bytes as usize).map(sum).collect()
                 }
             };
-            ExportTask { id, part: id, hash: Some(*hash), step }
+            steps.into_iter().map(move |step| (part, step))
         };
-        let mut all = round.clone().map(task);
-        let tasks = all.by_ref().take(Export::MAX_TASKS).collect();
-        delivery.later = all.collect();
+        let task = |(id, (part, step))| ExportTask {
+            id,
+            part,
+            hash: Some(places[part as usize].hash),
+            step,
+        };
+        let mut tasks = Vec::from_iter((0..).zip(round.clone().flat_map(steps)).map(task));
+        delivery.parts = tasks.iter().map(|task| (task.id, task.part)).collect();
+        delivery.later = tasks.split_off(tasks.len().min(Export::MAX_TASKS));
         delivery.selections.clear();
-        delivery.parts = round.clone().map(|id| (id, places[id as usize].blob)).collect();
         delivery.is_look_up = phase == Phase::Select && node.is_multiple_of(2);
         (delivery.phase, delivery.round) = (phase, round);
         let look_up = delivery.is_look_up.then_some(Reach::Rows);
@@ -241,24 +252,27 @@ impl World {
             });
         }
         let Delivery { staging, phase, parts, left_over, is_look_up, .. } = &mut client.delivery;
-        let part = parts.remove(&task);
+        // A selection may have arrived from another holder.
+        let Some(place) = parts.remove(&task) else { return };
+        let Block { blob, hash, .. } = staging.places[place as usize];
         let mark = match result {
-            Ok(
-                Exported::Written(Written { read_back: Some(_), .. }) | Exported::Checked(Some(_)),
-            ) => {
-                assert!(staging.has(task), "a place that was read back has not its part");
+            Ok(Exported::Written(Written { read_back: Some(_), .. })) => {
+                assert!(staging.has(place), "a place that was read back has not its part");
                 "worker delivered a part"
             }
             Ok(Exported::Written(_)) => {
                 assert!(
-                    staging.has(task) || staging.lost.contains(&task),
+                    staging.has(place) || staging.lost.contains(&place),
                     "a part was never written"
                 );
                 "client had to read a part back"
             }
+            Ok(Exported::Checked(Some(found))) if found.crc == hash.id().0 => {
+                "worker read a part once more"
+            }
             _ if *phase == Phase::LastCheck => {
                 left_over
-                    .extend(part.filter(|part| !staging.has(task) && !left_over.contains(part)));
+                    .extend((!staging.has(place) && !left_over.contains(&blob)).then_some(blob));
                 "client had to read a part back"
             }
             Ok(Exported::Rendered(_)) => "worker rendered a part for an export",
@@ -271,7 +285,7 @@ impl World {
                 "no worker could render a part"
             }
             Err(_) => {
-                left_over.extend(part);
+                left_over.push(blob);
                 "client had to download a part"
             }
         };
@@ -327,8 +341,12 @@ impl World {
     /// How long a worker takes over a step, if rendering a byte is so much work. It keeps what it has
     /// rendered.
     fn step_time(&mut self, node: usize, order: &ExportOrder, rendering_work: f64) -> Duration {
-        let (bytes, worker) = (self.checker.part_bytes[&order.blob] as f64, self.worker(node));
-        let reads_back = matches!(order.step, ExportStep::Check { .. });
+        let bytes = match order.step {
+            ExportStep::Sum { bytes, .. } => bytes as f64 / RENDERED_PER_PART_BYTE,
+            _ => self.checker.part_bytes[&order.blob] as f64,
+        };
+        let reads_back = order.step.bytes_read_back().is_some();
+        let worker = self.worker(node);
         let rendered_bytes =
             if !reads_back && worker.rendered.insert(order.blob) { bytes } else { 0.0 };
         let written_bytes = if order.step == ExportStep::Render { 0.0 } else { bytes };
@@ -396,6 +414,13 @@ impl World {
                     let found =
                         world.staging_of(&file).and_then(|to| to.on_storage.get(&(offset as u32)));
                     Ok(Exported::Checked((found == Some(&expected.hash)).then(ReadBack::default)))
+                }
+                ExportStep::Sum { file, offset, .. } => {
+                    let found =
+                        world.staging_of(&file).and_then(|to| to.on_storage.get(&(offset as u32)));
+                    let sum =
+                        |hash: &ContentHash| ReadBack { crc: hash.id().0, ..ReadBack::default() };
+                    Ok(Exported::Checked(found.map(sum)))
                 }
                 _ if !world.worker(node).disk.blobs.contains(&order.blob) => {
                     Err(Failure::LostBlob(order.blob))

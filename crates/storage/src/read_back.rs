@@ -101,6 +101,18 @@ impl WrittenRange<'_> {
 
     /// Reads all of it on up to so many threads, and returns `None` unless it is what was expected.
     pub fn check(&self, gate: &dyn Gate, threads: usize) -> Result<Option<ReadBack>> {
+        Ok(self.read_all(gate, threads)?.and_then(|stretches| self.judge(&stretches)))
+    }
+
+    /// The same without a hash to expect. The result has only a CRC.
+    pub fn sum(&self, gate: &dyn Gate, threads: usize) -> Result<Option<ReadBack>> {
+        Ok(self.read_all(gate, threads)?.map(|stretches| ReadBack {
+            crc: crc_of_joined(stretches.iter().map(|stretch| (stretch.crc, stretch.bytes))),
+            ..ReadBack::default()
+        }))
+    }
+
+    fn read_all(&self, gate: &dyn Gate, threads: usize) -> Result<Option<Vec<Stretch>>> {
         let count = self.stretches().end;
         let threads = (count / MIN_STRETCHES_PER_THREAD).min(threads as u64).clamp(1, MAX_THREADS);
         let read_share = &|nth: u64| {
@@ -121,7 +133,7 @@ impl WrittenRange<'_> {
             });
             [read_share(0)].into_iter().chain(others).collect::<Result<_>>()
         })?;
-        Ok(shares.and_then(|shares| self.judge(&Vec::from_iter(shares.into_iter().flatten()))))
+        Ok(shares.map(|shares| shares.into_iter().flatten().collect()))
     }
 
     /// Whether its ends are here as another machine has found them. That shows that both see the same

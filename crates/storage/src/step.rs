@@ -4,9 +4,7 @@ use crate::renderings::Measured;
 use crate::sink::{Sink, open_staged};
 use crate::{RenderingKey, Renderings, Writer, WrittenRange};
 use sluice_mapreduce::{Failure, OutputFormat, PartBytes, Result};
-use sluice_protocol::{
-    ExportStep, Exported, Reach, Rendering, Secret, StorageAccess, Target, Written,
-};
+use sluice_protocol::{ExportStep, Exported, Reach, Rendering, StorageAccess, Target, Written};
 use std::io::{self, Write};
 
 /// What the steps on one part work with.
@@ -50,9 +48,7 @@ impl Exporter<'_> {
             &ExportStep::Write { ref target, offset, ends_file, expected } => {
                 Ok(Exported::Written(self.write(target, offset, ends_file, expected)?))
             }
-            &ExportStep::Check { ref file, offset, expected } => {
-                Ok(check(self.writer, file, offset, expected, 1)?)
-            }
+            ExportStep::Check { .. } | ExportStep::Sum { .. } => Ok(check(self.writer, step, 1)?),
         }
         .map_err(failure_of)
     }
@@ -105,16 +101,21 @@ impl Exporter<'_> {
     }
 }
 
-/// Carries out an [`ExportStep::Check`], which needs neither the part nor its format.
-pub fn check(
-    reader: Writer<'_>,
-    file: &Secret,
-    start: u64,
-    expected: Rendering,
-    threads: usize,
-) -> Result<Exported> {
+/// Carries out an [`ExportStep::Check`] or an [`ExportStep::Sum`], which need neither the part nor its format.
+pub fn check(reader: Writer<'_>, step: &ExportStep, threads: usize) -> Result<Exported> {
+    let (file, start, expected) = match *step {
+        ExportStep::Check { ref file, offset, expected } => (file, offset, expected),
+        ExportStep::Sum { ref file, offset, bytes } => {
+            (file, offset, Rendering { bytes, ..Rendering::default() })
+        }
+        _ => return Err(Failure::Fatal("this step reads nothing back".into())),
+    };
     let file = &open_staged(file.0.as_ref(), reader.host, StorageAccess::Read)?;
-    let found = WrittenRange { file, start, expected }.check(reader.gate, threads)?;
+    let range = WrittenRange { file, start, expected };
+    let found = match step {
+        ExportStep::Sum { .. } => range.sum(reader.gate, threads)?,
+        _ => range.check(reader.gate, threads)?,
+    };
     // The next check is to read the storage, and not this machine's memory of it.
     let _ = rustix::fs::fadvise(
         file,
@@ -149,7 +150,7 @@ pub fn failure_of(error: io::Error) -> Failure {
 mod tests {
     use super::*;
     use sluice_mapreduce::Layout;
-    use sluice_protocol::{BlobId, ContentHash, ExportSetup};
+    use sluice_protocol::{BlobId, ContentHash, ExportSetup, Secret};
     use std::fs;
     use std::os::unix::fs::FileExt;
     use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};

@@ -6,8 +6,8 @@ use crate::{Entry, MetaState};
 use sluice_protocol::FileId;
 use sluice_protocol::units::show_bytes;
 use sluice_protocol::{
-    BatchesRead, Cautions, DataFile, Export, Input, JobSpec, Location, Principal, Program, Refusal,
-    Request, Sharing, Unproved,
+    BatchesRead, Cautions, DataFile, Export, ExportStep, Input, JobSpec, Location, Principal,
+    Program, Refusal, Request, Sharing, Unproved,
 };
 use sluice_protocol::{CohortSpec, CohortUse, Copies, Legend};
 pub use sluice_protocol::{encoded_size as size_of, shorten};
@@ -231,7 +231,8 @@ fn check_export(Export { destination, setup, tasks, .. }: &Export) -> Result<(),
     }
     // So one request costs the workers no more time and space than its output does.
     let mut parts = BTreeSet::new();
-    if !tasks.iter().all(|task| parts.insert(task.part)) {
+    let mut on_parts = tasks.iter().filter(|task| !matches!(task.step, ExportStep::Sum { .. }));
+    if !on_parts.all(|task| parts.insert(task.part)) {
         return Err(Refusal::invalid("an export may read each part only once"));
     }
     Ok(())

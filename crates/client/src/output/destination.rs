@@ -528,7 +528,7 @@ impl StagingFolder {
 
     /// Has the workers read some pieces again, just before they are published.
     pub(crate) fn check_at_last(&mut self, check: LastCheck) {
-        self.last_checks.extend((!check.steps.is_empty()).then_some(check));
+        self.last_checks.extend((!check.pieces.is_empty()).then_some(check));
     }
 
     /// Lets `fill` finish the folder, on a thread that may block, and publishes it. If this future

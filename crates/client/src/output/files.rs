@@ -8,13 +8,15 @@
 
 use crate::error::{Error, Result};
 use crate::output::export::{Output, Watcher};
-use crate::output::read_back::{LastCheck, Piece};
+use crate::output::read_back::{LastCheck, Piece, Vouched};
 use crate::output::s3::object_size::{self, SizeForecast};
 use crate::output::takeover::{DeliveryLog, Entry, key_of};
 use crate::{Client, Notice, StagingFolder, blocking, is_s3};
 use rayon::prelude::*;
 use sluice_mapreduce::{Layout, OutputFormat, Placement, Shards};
-use sluice_protocol::{DataFile, ExportStep, ExportTask, Exported, Rendering, Target, Written};
+use sluice_protocol::{
+    DataFile, ExportStep, ExportTask, Exported, ReadBack, Rendering, Target, Written,
+};
 use sluice_storage::UploadPlan;
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -40,8 +42,8 @@ pub(crate) struct Files {
     planned: Vec<(Placement, ExportStep)>,
     /// On S3, the steps that make the chunks which lie across written parts, each with its file's name.
     gatherings: Vec<(String, (u32, ExportStep))>,
-    /// The steps that read the written parts once more.
-    last_checks: Steps,
+    /// The written parts that the workers are to read once more.
+    vouched: Vec<Vouched>,
 }
 
 /// What the steps of one round have in common.
@@ -66,7 +68,7 @@ impl Files {
             header: None,
             planned: Vec::new(),
             gatherings: Vec::new(),
-            last_checks: Vec::new(),
+            vouched: Vec::new(),
         }
     }
 
@@ -126,8 +128,8 @@ impl Files {
 
         if more_parts == 0 {
             self.gather(round.client, &round.output, (round.staging, log)).await?;
-            let steps = std::mem::take(&mut self.last_checks);
-            round.staging.check_at_last(LastCheck { output: round.output.clone(), steps });
+            let pieces = std::mem::take(&mut self.vouched);
+            round.staging.check_at_last(LastCheck { output: round.output.clone(), pieces });
         }
         Ok(())
     }
@@ -185,8 +187,10 @@ impl Files {
                 }
             }
             Target::File(file) => {
-                let step = ExportStep::Check { file: file.clone(), offset: place.offset, expected };
-                self.last_checks.extend(part.filter(|_| piece.read_back.is_some()).zip(Some(step)));
+                if let Some((part, ReadBack { crc, .. })) = part.zip(piece.read_back) {
+                    let file = file.clone();
+                    self.vouched.push(Vouched { part, file, offset: place.offset, expected, crc });
+                }
             }
         }
         let trailer = Piece::from(Rendering::of(self.format.layout().trailer()));

@@ -5,14 +5,16 @@
 //! whose ends differ.
 //!
 //! The first piece may have been written hours before the last. So once all are there, the workers read
-//! those again that this machine has not.
+//! those again that this machine has not. They share a large piece out, since the CRCs of its ranges add up to its own.
 
 use crate::error::{Error, Result, at};
 use crate::output::destination::LOST_WRITE;
 use crate::output::export::Output;
 use crate::{Client, blocking};
 use rayon::prelude::*;
-use sluice_protocol::{ContentHash, ContentHasher, ExportStep, Exported, ReadBack, Rendering};
+use sluice_protocol::{
+    ContentHash, ContentHasher, Export, ExportStep, Exported, ReadBack, Rendering, Secret,
+};
 use sluice_storage::{Object, ObjectInfo, OpenGate, WrittenRange, crc_of_joined};
 use std::fs::File;
 use std::io;
@@ -35,26 +37,63 @@ impl From<Rendering> for Piece {
     }
 }
 
-/// The steps by which the workers read an output's pieces back, each with its part.
+/// A piece that a worker has found intact.
+pub(crate) struct Vouched {
+    pub part: u32,
+    pub file: Secret,
+    pub offset: u64,
+    pub expected: Rendering,
+    pub crc: u64,
+}
+
+impl Vouched {
+    /// The steps that read it in ranges of up to so many bytes.
+    fn steps(&self, range_bytes: u64) -> impl Iterator<Item = ExportStep> {
+        (0..self.expected.bytes).step_by(range_bytes as usize).map(move |start| ExportStep::Sum {
+            file: self.file.clone(),
+            offset: self.offset + start,
+            bytes: range_bytes.min(self.expected.bytes - start),
+        })
+    }
+
+    /// Fails unless it is still intact, given what came of those steps. If they do not show that, this machine reads it.
+    fn confirm(&self, range_bytes: u64, findings: &[Exported]) -> Result<()> {
+        let crc = |(step, found): (ExportStep, &Exported)| match found {
+            Exported::Checked(Some(found)) => Some((found.crc, step.bytes_read_back()?)),
+            _ => None,
+        };
+        let crcs: Option<Vec<_>> = self.steps(range_bytes).zip(findings).map(crc).collect();
+        if crcs.map(crc_of_joined) == Some(self.crc) {
+            return Ok(());
+        }
+        let file = &File::open(&self.file.0).map_err(at(self.file.0.as_ref()))?;
+        let found = read_whole(WrittenRange { file, start: self.offset, expected: self.expected })?;
+        found.map(drop).ok_or_else(|| Error::Local(LOST_WRITE.into()))
+    }
+}
+
+/// The pieces of an output that the workers are to read once more.
 pub(crate) struct LastCheck {
     pub output: Output,
-    pub steps: Vec<(u32, ExportStep)>,
+    pub pieces: Vec<Vouched>,
 }
 
 impl LastCheck {
-    /// Fails unless all pieces are intact. This machine reads those that no worker finds so.
+    /// Fails unless all pieces are intact.
     pub async fn run(self, client: &mut Client) -> Result<()> {
-        let findings = client.export(&self.output, Vec::new(), self.steps.clone()).await?;
-        let confirm = |((_, step), found)| match (step, found) {
-            (_, Exported::Checked(Some(_))) => Ok(()),
-            (ExportStep::Check { file: path, offset: start, expected }, _) => {
-                let file = &File::open(&path.0).map_err(at(path.0.as_ref()))?;
-                let found = read_whole(WrittenRange { file, start, expected })?;
-                found.map(drop).ok_or_else(|| Error::Local(LOST_WRITE.into()))
-            }
-            _ => Err(Error::Local(LOST_WRITE.into())),
-        };
-        blocking(move || self.steps.into_par_iter().zip(findings).try_for_each(confirm)).await
+        let lengths = self.pieces.iter().map(|piece| piece.expected.bytes);
+        let range_bytes = Export::range_of_last_check(lengths.fold(0, u64::saturating_add));
+        let mut steps = Vec::new();
+        for piece in &self.pieces {
+            steps.extend(piece.steps(range_bytes).map(|step| (piece.part, step)));
+        }
+        let mut findings = client.export(&self.output, Vec::new(), steps).await?.into_iter();
+        let pieces = Vec::from_iter(self.pieces.into_iter().map(|piece| {
+            let own = Vec::from_iter(findings.by_ref().take(piece.steps(range_bytes).count()));
+            (piece, own)
+        }));
+        let confirm = move |(piece, own): (Vouched, Vec<_>)| piece.confirm(range_bytes, &own);
+        blocking(move || pieces.into_par_iter().try_for_each(confirm)).await
     }
 }
 
@@ -186,6 +225,31 @@ mod tests {
         // This machine has the last word.
         pieces[2].read_back = Some(ReadBack { ends: ContentHash::default(), crc: 0 });
         assert_eq!(check(&whole, &pieces), Some(crc_of(&whole)));
+    }
+
+    #[test]
+    fn the_ranges_of_a_piece_add_up_and_show_damage_to_any() {
+        let (content, file) = (patterned(2500), tempfile::NamedTempFile::new().unwrap());
+        let piece = Vouched {
+            part: 0,
+            file: Secret(file.path().display().to_string()),
+            offset: 100,
+            expected: Rendering::of(&content[100..]),
+            crc: crc_of(&content[100..]),
+        };
+        let findings = |content: &[u8]| {
+            std::fs::write(&file, content).unwrap();
+            let sum =
+                |step| sluice_storage::check(sluice_storage::Writer::CLIENT, &step, 1).unwrap();
+            Vec::from_iter(piece.steps(1000).map(sum))
+        };
+        for at in [100, 1100, 2499] {
+            assert!(piece.confirm(1000, &findings(&flipped(&content, at))).is_err(), "{at}");
+        }
+        let intact = findings(&content);
+        // This machine then need not read it.
+        std::fs::remove_file(&file).unwrap();
+        assert!(intact.len() == 3 && piece.confirm(1000, &intact).is_ok());
     }
 
     #[test]

@@ -14,7 +14,7 @@ use std::time::Duration;
 
 /// A range that is yet to be found intact.
 pub(super) struct Check {
-    /// The [`ExportStep::Check`] that reads it.
+    /// The step that reads it.
     pub step: ExportStep,
     /// `None` if the client asks about what an earlier export has written.
     pub write: Option<Write>,
@@ -32,7 +32,7 @@ pub(super) struct Write {
 impl Check {
     /// The check that a client asks for with this step, if it is one.
     pub fn requested(step: &ExportStep) -> Option<Check> {
-        let is_check = matches!(step, ExportStep::Check { .. });
+        let is_check = step.bytes_read_back().is_some();
         is_check.then(|| Check { step: step.clone(), write: None, missed_by: Vec::new() })
     }
 
@@ -89,9 +89,7 @@ impl Readers {
     ) -> Option<NodeId> {
         let (workers, writer) = (cluster.workers(), check.write.as_ref().map(|write| write.writer));
         let involved = cluster.spread(reading.chain(writer).chain(check.missed_by.iter().copied()));
-        let ExportStep::Check { expected: Rendering { bytes, .. }, .. } = check.step else {
-            return None;
-        };
+        let bytes = check.step.bytes_read_back()?;
         if self.speeds.len() < workers.len() {
             self.speeds = workers.speeds(kind);
             self.given_bytes.resize(workers.len(), 0);
