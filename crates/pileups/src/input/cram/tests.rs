@@ -28,6 +28,9 @@ thread_local! {
 
 const BASES: usize = 20_000;
 
+/// Takes the reference, a position and the levels of quality.
+type LineMaker = fn(&mut StdRng, &[u8], usize, &[u8]) -> String;
+
 /// A line of SAM, usually of a plain read.
 fn random_line(rng: &mut StdRng, letters: &[u8], position: usize, levels: &[u8]) -> String {
     let length = if rng.random_bool(0.7) { 151 } else { rng.random_range(12..340) };
@@ -60,7 +63,7 @@ fn random_line(rng: &mut StdRng, letters: &[u8], position: usize, levels: &[u8])
 fn prepare(
     folder: &Path,
     rng: &mut StdRng,
-    (reads, line): (usize, fn(&mut StdRng, &[u8], usize, &[u8]) -> String),
+    (reads, line): (usize, LineMaker),
     levels: &[u8],
     format: &str,
 ) -> LazyReference {

@@ -224,7 +224,7 @@ impl Quartet {
     fn shift_in(&mut self, cpu: Avx2, needs: Words, window: Words, bytes: Words) {
         let low_byte = needs.right(8);
         let (byte, factor) = (window.pick_bytes(bytes) & low_byte, low_byte + Words::splat(cpu, 1));
-        self.high = self.high * factor | self.low.mul_high(factor);
+        self.high = (self.high * factor) | self.low.mul_high(factor);
         self.low = self.low * factor + (byte + byte);
     }
 }
@@ -286,16 +286,19 @@ fn round<const SYMBOLS: usize, const N: usize>(
 ) -> [[usize; 4]; N] {
     let (mut quartets, zeros) = (*stored, Words::splat(cpu, 0));
     let starts = bytes.map(|four| four.map(|input| input.as_ptr().expose_provenance() as u64));
-    // SAFETY: whatever a stream holds, a step takes at most eight of its bytes. So a round looks at no more than
-    // `NARROW_INPUT`, and the addresses stay within those.
     let open = {
         #[inline(always)]
-        |addresses: Words| unsafe { Inputs::at(cpu, addresses) }
+        |addresses: Words| {
+            // SAFETY: whatever a stream holds, a step takes at most eight of its bytes. So a round looks at no more
+            // than `NARROW_INPUT`, and the addresses stay within those.
+            unsafe { Inputs::at(cpu, addresses) }
+        }
     };
     let mut inputs = [open(Words::of_quads(cpu, starts[0])); N];
     for index in 0..N {
         inputs[index] = open(Words::of_quads(cpu, starts[index]));
     }
+    #[expect(clippy::needless_range_loop, reason = "it is the inner index")]
     for word in 0..steps.min(ROUND_STEPS) / WORD_STEPS {
         let mut collected = [zeros; N];
         for _ in 0..WORD_STEPS / 2 {
