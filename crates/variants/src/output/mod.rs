@@ -42,4 +42,4 @@ pub use select::{Places, select_text};
 pub use stored::{Carrier, Scope, Sieve, View};
 pub use table::{Block, Row, RowVisitor, Table};
 pub use tsv::tsv_cell;
-pub use vcf::{Info, check_contig_names, preamble, share, titles};
+pub use vcf::{Info, check_contig_names, number as append_number, preamble, share, titles};

@@ -1,16 +1,21 @@
 //! Answers that are plain tables, and not rows of a VCF. The user gets them as text with tabs, or as Parquet.
 //!
-//! Such an answer is a series of *frames* that have the same columns. Only one is held in memory at a time.
+//! Such an answer is a series of *frames* that have the same columns. Only a few are held in memory at a time.
 
 use super::series::{items_of, write_item};
-use crate::output::{begin_parquet, tsv_cell, write_column};
+use crate::output::{append_number, begin_parquet, tsv_cell, write_column};
 use parquet::basic::{Repetition, Type as Physical};
 use parquet::data_type::{ByteArray, ByteArrayType, DoubleType, Int64Type};
+use rayon::iter::{IntoParallelRefIterator, ParallelIterator};
 use serde::{Deserialize, Serialize};
 use sluice_mapreduce::{Answer, Layout, OutputFormat, PartBytes, Result, disk};
 use std::fs::File;
-use std::io::{self, BufWriter, Write};
+use std::io::{self, Write};
 use std::path::{Path, PathBuf};
+
+/// Frames of about so many bytes are turned into text side by side, unless they have fewer than the second figure.
+const HELD_BYTES: usize = 32 << 20;
+const MIN_SHARED_BYTES: usize = 256 << 10;
 
 #[derive(Clone, Copy, PartialEq, Serialize, Deserialize)]
 pub enum Kind {
@@ -33,6 +38,7 @@ pub enum Value<'a> {
 pub struct Frame {
     columns: Vec<(String, Kind)>,
     /// Each row's encoded values.
+    #[serde(with = "super::series::bytes")]
     values: Vec<u8>,
 }
 
@@ -89,6 +95,35 @@ impl Frame {
         write_item(self, out)
     }
 
+    /// Its rows as lines with tabs.
+    fn text(&self) -> io::Result<Vec<u8>> {
+        let (mut rest, mut text) = (&self.values[..], Vec::with_capacity(2 * self.values.len()));
+        // Spelling a fraction takes longest, and all of a row's carriers have the same frequency.
+        let mut last = (0.0, "0".to_owned());
+        while !rest.is_empty() {
+            let start = text.len();
+            for _ in 0..self.columns.len().max(1) {
+                let value;
+                (value, rest) = postcard::take_from_bytes(rest).map_err(io::Error::other)?;
+                match value {
+                    Value::Integer(number) => append_number(b'\t', number, &mut text),
+                    Value::Text(cell) => append_cell(&tsv_cell(cell), &mut text),
+                    Value::Missing => append_cell(".", &mut text),
+                    Value::Float(number) => {
+                        if last.0 != number {
+                            last = (number, (number as f32).to_string());
+                        }
+                        append_cell(&last.1, &mut text);
+                    }
+                }
+            }
+            // Each cell has a tab before it.
+            text.remove(start);
+            text.push(b'\n');
+        }
+        Ok(text)
+    }
+
     fn values(&self) -> io::Result<Vec<Value<'_>>> {
         let (mut rest, mut values) = (&self.values[..], Vec::new());
         while !rest.is_empty() {
@@ -98,6 +133,11 @@ impl Frame {
         }
         Ok(values)
     }
+}
+
+fn append_cell(cell: &str, text: &mut Vec<u8>) {
+    text.push(b'\t');
+    text.extend_from_slice(cell.as_bytes());
 }
 
 fn frames_of(series: PartBytes<'_>) -> impl Iterator<Item = io::Result<Frame>> {
@@ -158,22 +198,23 @@ impl OutputFormat for TableFile {
     }
 
     fn print(&self, series: PartBytes<'_>, out: &mut dyn Write) -> io::Result<()> {
-        let mut out = BufWriter::with_capacity(1 << 16, out);
-        for (number, frame) in frames_of(series).enumerate() {
-            let frame = frame?;
-            if number == 0 {
-                let titles = frame.columns.iter().map(|(title, _)| title_in_text(title));
-                writeln!(out, "{}", Vec::from_iter(titles).join("\t"))?;
+        let mut frames = frames_of(series).peekable();
+        if let Some(Ok(first)) = frames.peek() {
+            let titles = first.columns.iter().map(|(title, _)| title_in_text(title));
+            writeln!(out, "{}", Vec::from_iter(titles).join("\t"))?;
+        }
+        while frames.peek().is_some() {
+            let (mut some, mut bytes) = (Vec::new(), 0);
+            while let Some(frame) = frames.next_if(|_| bytes < HELD_BYTES).transpose()? {
+                bytes += frame.values.len();
+                some.push(frame);
             }
-            for (value, place) in frame.values()?.into_iter().zip(1..) {
-                match value {
-                    Value::Text(text) => out.write_all(tsv_cell(text).as_bytes())?,
-                    Value::Integer(number) => write!(out, "{number}")?,
-                    Value::Float(number) => write!(out, "{}", number as f32)?,
-                    Value::Missing => out.write_all(b".")?,
-                }
-                out.write_all(if place % frame.columns.len() == 0 { b"\n" } else { b"\t" })?;
-            }
+            // A short answer is not worth starting the threads.
+            let texts: io::Result<Vec<_>> = match bytes < MIN_SHARED_BYTES {
+                true => some.iter().map(Frame::text).collect(),
+                false => some.par_iter().map(Frame::text).collect(),
+            };
+            texts?.iter().try_for_each(|text| out.write_all(text))?;
         }
         out.flush()
     }

@@ -35,3 +35,16 @@ pub fn for_each_in<T: DeserializeOwned>(
     }
     Ok(())
 }
+
+/// Lets a field be copied whole. serde would go through it byte by byte.
+pub mod bytes {
+    use serde::{Deserialize, Deserializer, Serializer};
+
+    pub fn serialize<S: Serializer>(bytes: &[u8], serializer: S) -> Result<S::Ok, S::Error> {
+        serializer.serialize_bytes(bytes)
+    }
+
+    pub fn deserialize<'de, D: Deserializer<'de>>(deserializer: D) -> Result<Vec<u8>, D::Error> {
+        <&[u8]>::deserialize(deserializer).map(Vec::from)
+    }
+}

@@ -34,7 +34,9 @@ const MAX_ID_LETTERS: usize = 1000;
 struct Stretch {
     /// Each record's type and length.
     index: Vec<(u8, u32)>,
+    #[serde(with = "super::series::bytes")]
     records: Vec<u8>,
+    #[serde(with = "super::series::bytes")]
     variants: Vec<u8>,
     /// Only the first has any.
     samples: Vec<(String, Option<u8>)>,
