@@ -130,6 +130,7 @@ These ten, in this order, explain most of the design. They use today's names and
 - [Thirty million known sites](thirty-million-sites.md)
 - [Compact parts, rendered at delivery](compact-parts.md)
 - [Look-ups](look-ups.md): answering analysts from the counts
+- [Filters, files for PLINK, and kinship](questions.md)
 - [Expiring, renewing and revoking credentials](credentials.md)
 - [Showing a job without slowing it](dashboard.md)
 - [One function decides the cluster's health](one-health.md)

@@ -127,3 +127,31 @@ fn relatives_have_the_kinship_that_plink2_finds_and_a_wrong_father_is_named() {
     );
     sandbox.fails("fetch 3 --kinship --regions 1:1-200 -o none", "these are too few");
 }
+
+#[test]
+fn a_cohort_in_a_folder_gives_the_answers_of_a_store() {
+    let sandbox = counted();
+    sandbox.write("trios.ped", PEDIGREE);
+    sandbox.write("normals", "n2\nn1\n");
+    sandbox.write("genes.bed", "1\t1000\t9000\tONE\nX\t0\t900\tTWO\n");
+    sandbox.shell(
+        r#"sluice cohort init ./shelf --reference cohort/reference.fa --genotypes --ploidy-file ploidy
+        for night in first later; do
+            sluice cohort add ./shelf $night/*.sam --sexes sexes
+            sluice cohort update ./shelf
+        done
+        bcftools query -f '%CHROM:%POS:%REF:%ALT\n' whole/*.gz | awk 'NR % 3' > alleles
+        while read -r question; do
+            rm -rf found due
+            sluice fetch ./shelf $question -o found; sluice fetch 3 $question -o due
+            for file in due/*; do
+                diff <(zcat -f $file | grep -av '^##') <(zcat -f found/${file#due/} | grep -av '^##')
+            done
+        done <<< "--carriers --regions genes.bed --max-af 0.2 --min-gq 20 --exclude-alleles-file alleles
+            --carriers --de-novo --pedigree trios.ped --background normals
+            --format pgen --min-ac 1 --min-depth 10 --samples gus,ann
+            --kinship --pedigree trios.ped
+            --coverage --regions genes.bed --by-name
+            --coverage --regions genes.bed --gaps 10""#,
+    );
+}
