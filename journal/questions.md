@@ -23,7 +23,7 @@ It was then read four times, by one thread. The carriers in 3 kb took 8 s.
 That is only a short cut, so an ordinary output and a store cannot come to differ.
 
 **One function gives the cohort's calls.** It takes some rows, and returns each one's `AC` and `AN`, and the carriers of those that pass.
-Carriers, frequencies and the bounds on them need no more. So an index can serve them all by serving that.
+Carriers, frequencies and the bounds on them need no more. So the index of calls serves them all by serving that.
 
 **A failed call is marked in the answer's manifest, and not in its cells.** The cells already had a mark for a genotype that is withheld.
 That one also empties `GQ` and `PL`, which an analyst needs in order to see why the call failed.
@@ -78,5 +78,5 @@ The first version of the test of kinship found the lost second degree.
 ## Not built
 
 - The workers could write a `.pgen` in place, if a delivery could put a header before the parts that depends on all of them.
-- `--de-novo` and `--background` read the pileups of every row that passes the filters. With an index they could skip the rows without a carrier.
+- `--de-novo` and `--background` read the pileups of every row that passes the filters. With the index they could skip the rows without a carrier.
 - Kinship could read the fingerprints of earlier nights, in place of all pileups at the markers.

@@ -9,6 +9,7 @@ use super::rivals::{Asked, Rivals};
 use super::{ANALYSTS, Morning, RATE};
 use crate::Lab;
 use crate::bench::client::Client;
+use crate::bench::cost::Cost;
 use crate::bench::growing_cohort::{lay_out, start};
 use crate::bench::trial::INPUT;
 use crate::bench::{Figures, Options, is_right, percentile};
@@ -125,7 +126,8 @@ fn store(
         client.remove_output(earlier)?;
     }
     archive(&lab, &files)?;
-    client.await_store(INPUT)?;
+    // The index of calls is made in idle time, and this returns once the cluster has come to rest.
+    Cost::of(&lab, options, || client.await_store(INPUT))?;
     Ok((lab, last))
 }
 

@@ -4,7 +4,7 @@ mod coverage;
 mod families;
 mod filters;
 
-use crate::sandbox::{Sandbox, VARIANTS};
+use crate::sandbox::{Sandbox, VARIANTS, until};
 use rand::{Rng, SeedableRng, rngs::StdRng};
 use std::fmt::Write;
 
@@ -49,6 +49,8 @@ fn counted() -> Sandbox {
     sandbox.ok("data add reads later/*.sam");
     sandbox.ok(&format!("{night} --deliver changes data:reads"));
     assert_eq!([1, 3].map(|job| sandbox.status(job).is_version), [false, true]);
+    let log = || sandbox.shell("cat cluster/scheduler-1*.log");
+    until("the store has an index of calls", || log().contains("has added to its index"));
     sandbox
 }
 
