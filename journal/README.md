@@ -126,11 +126,13 @@ These ten, in this order, explain most of the design. They use today's names and
 - [Private by default](private-by-default.md)
 - [The workers deliver the output](delivery.md)
 - [A delivery with no single port in it](delivery-without-one-port.md)
+- [Writing parts while the job runs](writing-ahead.md)
 - [BCF, Parquet and a second index](bcf-and-parquet.md)
 - [Thirty million known sites](thirty-million-sites.md)
 - [Compact parts, rendered at delivery](compact-parts.md)
 - [Look-ups](look-ups.md): answering analysts from the counts
 - [Filters, files for PLINK, and kinship](questions.md)
+- [Questions do not wait behind a fault](questions-beside-faults.md)
 - [Expiring, renewing and revoking credentials](credentials.md)
 - [Showing a job without slowing it](dashboard.md)
 - [One function decides the cluster's health](one-health.md)
