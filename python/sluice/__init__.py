@@ -5,6 +5,7 @@ to grants should exist once.
 """
 
 from ._cluster import Cluster, Job, NewestOutput
+from ._cohort import Cohort
 from ._errors import Busy, Conflict, Forbidden, JobFailed, NotFound, SluiceError, UnknownOutcome
 from ._questions import Filters
 from ._status import Status
@@ -13,6 +14,7 @@ from ._tables import read_output
 __all__ = [
     "Busy",
     "Cluster",
+    "Cohort",
     "Conflict",
     "Filters",
     "Forbidden",

@@ -18,8 +18,8 @@ pub const LOG: &str = "log";
 /// Has all else.
 pub const DATA: &str = "data";
 /// A larger object goes to S3 in chunks of this size.
-const CHUNK_BYTES: u64 = 16 << 20;
-const CHUNKS_AT_ONCE: usize = 8;
+const CHUNK_BYTES: u64 = 8 << 20;
+const CHUNKS_AT_ONCE: usize = 16;
 /// A question about all samples opens an object of every batch, which may be more than a process can have open.
 const MAX_OPEN_FILES: usize = 256;
 

@@ -1,4 +1,4 @@
-//! The benchmarks `growing-cohort`, `look-ups` and `failures`, in small. They mostly wait, so they run beside the other benchmarks.
+//! The benchmarks `growing-cohort`, `look-ups`, `failures` and `folder`, in small. They mostly wait, so they run beside the other benchmarks.
 
 use serde_json::Value;
 use sluice_testing::printed_by;
@@ -58,4 +58,15 @@ fn rare_carriers_are_those_of_bcftools_in_cohorts_whose_reads_are_gone() {
     {
         assert!(figures[name].is_number(), "there is no `{name}` in {figures}");
     }
+}
+
+#[test]
+fn nights_and_questions_on_a_cohort_in_a_folder_and_on_s3_are_right() {
+    let flags = "--samples 120 --new-samples 5 --genome-size 3kB --size 5MB";
+    let mut lab = Command::new(env!("CARGO_BIN_EXE_sluice-lab"));
+    lab.args(["bench", "folder", "--json"]).args(flags.split(' '));
+    let figures: Value = serde_json::from_str(&printed_by(&mut lab)).unwrap();
+    assert_eq!(figures["correct"], true, "{figures}");
+    assert!(figures["s3_fetched_over_input"].as_f64().unwrap() < 1.05, "{figures}");
+    assert!(figures["s3_gene_requests"].as_u64().unwrap() <= 12, "{figures}");
 }

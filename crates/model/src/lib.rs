@@ -8,6 +8,7 @@
 
 mod checks;
 mod cohort;
+mod folder;
 mod history;
 mod home;
 mod reads;
@@ -16,6 +17,7 @@ mod search;
 mod truth;
 
 pub use checks::{Broken, Promise};
+pub use folder::{Columns, Delivery, FOLDER_LIFE, Folder, play_on_folder};
 pub use history::{Kind, Order, Step, Way};
 pub use home::{Blob, Home, Listing, Number, Place, Refused, Request};
 pub use reads::{Content, Dataset, File, FileName, Job, Lane, Life, Person, Reads, Sheet};

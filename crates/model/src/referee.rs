@@ -54,7 +54,7 @@ pub(crate) fn pick<T: Copy>(fitting: &[T], place: usize) -> Option<T> {
     fitting.get(place.checked_rem(fitting.len())?).copied()
 }
 
-fn granted<T>(outcome: Result<T, Refused>) -> Result<T, Broken> {
+pub(crate) fn granted<T>(outcome: Result<T, Refused>) -> Result<T, Broken> {
     outcome.map_err(|why| Promise::NoRefusal.broken(format!("it is refused: {why}")))
 }
 

@@ -3,7 +3,7 @@
 use crate::checks::{Broken, Promise};
 use crate::history::{Step, history};
 use crate::home::Home;
-use crate::referee::play;
+use crate::referee::{Marks, play};
 use proptest::strategy::{Strategy, ValueTree};
 use proptest::test_runner::{Config, RngSeed, TestRunner};
 use std::collections::BTreeMap;
@@ -50,13 +50,18 @@ impl Search {
 
     /// Plays each history on a new home.
     pub fn run<H: Home>(&self, new_home: impl Fn() -> H) -> Survey {
+        self.run_with(|history| play(history, new_home()))
+    }
+
+    /// Has each history played in this way.
+    pub fn run_with(&self, play: impl Fn(&[Step]) -> Result<Marks, Broken>) -> Survey {
         let strategy = history();
         let mut survey = Survey::default();
         for seed in self.seeds.clone() {
             let mut runner =
                 TestRunner::new(Config { rng_seed: RngSeed::Fixed(seed), ..Config::default() });
             let history = strategy.new_tree(&mut runner).expect("no history is rejected").current();
-            match play(&history, new_home()) {
+            match play(&history) {
                 Ok(marks) => {
                     marks.into_iter().for_each(|mark| *survey.marks.entry(mark).or_default() += 1)
                 }
@@ -64,7 +69,7 @@ impl Search {
                     let count = survey.counts.entry(broken.promise).or_default();
                     *count += 1;
                     if *count <= MAX_FAILURES {
-                        survey.failures.push(Failure { seed, history, broken }.shrunk(&new_home));
+                        survey.failures.push(Failure { seed, history, broken }.shrunk(&play));
                     }
                 }
             }
@@ -78,13 +83,13 @@ impl Search {
 impl Failure {
     /// Leaves out steps and makes them plainer for as long as the same promise is broken. Proptest would go over
     /// the list only once, and so leave many a step that could go after a later one has gone.
-    fn shrunk<H: Home>(mut self, new_home: impl Fn() -> H) -> Failure {
+    fn shrunk(mut self, play: impl Fn(&[Step]) -> Result<Marks, Broken>) -> Failure {
         let mut place = 0;
         let mut unchanged = 0;
         while unchanged < self.history.len() {
             place %= self.history.len();
             let smaller = smaller_at(&self.history, place).into_iter().find_map(|history| {
-                let broken = play(&history, new_home()).err()?;
+                let broken = play(&history).err()?;
                 (broken.promise == self.broken.promise).then_some(Failure {
                     history,
                     broken,

@@ -1,9 +1,11 @@
 //! What the test suites share. Every function here panics if it fails.
 
 mod allocator;
+mod names;
 mod terminal;
 
 pub use allocator::ReportingAllocator;
+pub use names::pack_has_name;
 pub use terminal::{Running, Terminal};
 
 use std::io::Write;

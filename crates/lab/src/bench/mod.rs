@@ -15,6 +15,7 @@ mod disturbed;
 mod exchange;
 mod failures;
 mod fast_port;
+mod folder;
 mod forecast;
 mod genomes;
 mod growing_cohort;
@@ -70,8 +71,10 @@ impl Figures {
     /// Fails if they show a broken promise, or lack a figure that could show one.
     fn require(&self, options: &Options) -> Result<()> {
         ensure!(self.0.get("correct") == Some(&Value::Bool(true)), "an answer was wrong");
-        let is_local =
-            matches!(options.name, Name::Kernel | Name::Cram | Name::Human | Name::FastPort);
+        let is_local = matches!(
+            options.name,
+            Name::Kernel | Name::Cram | Name::Human | Name::FastPort | Name::Folder
+        );
         if !is_local && options.policy.keeps_to_slots() {
             self.require_slots("peak_transfers", "slots")?;
             if self.0.contains_key("uplink_slots") && !options.unstated {
@@ -148,6 +151,7 @@ impl Options {
             Name::SecondNight => second_night::run(&self, scratch),
             Name::GrowingCohort => growing_cohort::run(&self, scratch),
             Name::Questions => look_ups::genes::run(&self, scratch),
+            Name::Folder => folder::run(&self, scratch),
             Name::LookUps => look_ups::run(&self, scratch),
             Name::Failures => failures::run(&self, scratch),
             Name::AgeingCohort => ageing_cohort::run(&self, scratch),

@@ -67,6 +67,9 @@ pub enum Name {
     Questions,
     /// What each of many failures costs a night, and eight questions a second beside it: 12 workers in 3 racks.
     Failures,
+    /// The nights of `growing-cohort` and a gene's rare carriers, on a cohort in a folder and on S3 with 40 ms a
+    /// request. Also 400 MB of BAM, from a disk and from S3, beside a plain run.
+    Folder,
     /// 365 nights of 10 new samples on a cohort of 1,000, with a top-up lane and a withdrawal in every fifth:
     /// the cluster of `growing-cohort`.
     AgeingCohort,

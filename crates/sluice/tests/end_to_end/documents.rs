@@ -106,6 +106,40 @@ fn the_snakemake_example_runs_its_job_on_the_cluster_once() {
 }
 
 #[test]
+fn the_commands_of_the_guide_to_cohorts_work() {
+    let Some(sandbox) = prepared_sandbox() else { return };
+    let printed = sandbox.shell(&commands_of("guide/cohorts.md"));
+    assert!(printed.contains("sample\tchange\nS007\tadded\nS008\tadded\nCHROM\t"), "{printed}");
+    assert!(printed.contains("0 added, 0 changed, 1 withdrawn"), "{printed}");
+}
+
+#[test]
+fn the_examples_for_slurm_and_snakemake_keep_a_cohort() {
+    const SBATCH: &str = r#"#!/bin/bash
+        set -eu; range=1-1
+        while (($#)); do case $1 in --array) range=$2 ;; --wrap) command=$2 ;; esac; shift; done
+        seq ${range/-/ } | xargs -P 0 -I N env SLURM_ARRAY_TASK_ID=N sh -c "$command" >&2
+        echo 7"#;
+    let Some(sandbox) = prepared_sandbox() else { return };
+    let expected = sandbox.cohort(3_000_000);
+    sandbox.write("bin/sbatch", SBATCH);
+    sandbox.shell(
+        r#"chmod +x bin/sbatch; sluice cohort init 'by slurm' --reference cohort/reference.fa
+        PATH=$PWD/bin:$PATH "$REPOSITORY/examples/slurm/night.sh" 'by slurm' cohort tonight 3
+        sluice fetch 'by slurm' -o all"#,
+    );
+    assert_eq!(sandbox.vcf("all"), expected);
+    let told = sandbox.shell(
+        r#"mkdir reads; for night in 123 45; do
+            cp cohort/S00[$night].bam reads
+            snakemake --cores 8 --snakefile "$REPOSITORY/examples/snakemake/cohort.smk" \
+                --config reference=cohort/reference.fa reads=reads night=$night >&2
+        done; xargs <changes/45/changes.tsv"#,
+    );
+    assert_eq!(told, "#since job-1 sample change S004 added S005 added\n");
+}
+
+#[test]
 fn bash_completes_commands_jobs_and_their_options() {
     let complete = |words: &str| {
         let script = format!(

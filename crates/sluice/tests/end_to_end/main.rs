@@ -19,6 +19,7 @@ mod edits;
 mod faults;
 mod first_night;
 mod first_year;
+mod folders;
 mod formats;
 mod full_holders;
 mod full_schedulers;

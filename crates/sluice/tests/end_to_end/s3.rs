@@ -1,5 +1,7 @@
 //! Input, the reference and output on S3, against a real server: SeaweedFS, on loopback.
 
+mod cohorts;
+
 use crate::sandbox::{Running, Sandbox, VARIANTS, has_tool, until};
 use sluice::local_cluster::Signal;
 use sluice_protocol::Purpose;

@@ -1,0 +1,196 @@
+//! A cohort on S3, with no cluster.
+
+use super::{Server, WEED, held_at, keys, s3};
+use crate::folders::{carriers, changes, five_people};
+use crate::sandbox::{Sandbox, VARIANTS, has_tool};
+use std::io::{BufRead, BufReader, Read, Write};
+use std::net::{TcpListener, TcpStream};
+use std::sync::{Arc, Mutex};
+
+const URL: &str = "s3://lab/study";
+
+/// Passes each request on after `edit` has seen its head. If that returns `true`, the answer is lost.
+fn meddling(
+    sandbox: &mut Sandbox,
+    server: &Server,
+    edit: impl FnMut(&mut String) -> bool + Send + 'static,
+) {
+    let listener = TcpListener::bind("127.0.0.1:0").unwrap();
+    let port = server.ports[6];
+    sandbox.set("AWS_ENDPOINT_URL", format!("http://{}", listener.local_addr().unwrap()));
+    let edit = Arc::new(Mutex::new(edit));
+    let serve = move |mut client: TcpStream| {
+        let mut reader = BufReader::new(&client);
+        let mut head = String::new();
+        while reader.read_line(&mut head)? > 2 {}
+        let length = head.lines().find_map(|line| line.strip_prefix("content-length: "));
+        let mut body = vec![0; length.map_or(0, |length| length.parse().unwrap())];
+        reader.read_exact(&mut body)?;
+        let is_lost = edit.lock().unwrap()(&mut head);
+        let mut server = TcpStream::connect(("127.0.0.1", port))?;
+        server.write_all(head.replacen("\r\n", "\r\nConnection: close\r\n", 1).as_bytes())?;
+        server.write_all(&body)?;
+        let mut answer = Vec::new();
+        server.read_to_end(&mut answer)?;
+        client.write_all(if is_lost {
+            b"HTTP/1.1 503 Lost\r\nContent-Length: 0\r\nConnection: close\r\n\r\n"
+        } else {
+            &answer
+        })
+    };
+    std::thread::spawn(move || {
+        for client in listener.incoming().flatten() {
+            let serve = serve.clone();
+            std::thread::spawn(move || serve(client));
+        }
+    });
+}
+
+#[test]
+fn objects_are_counted_into_a_cohort_whose_nights_and_questions_take_few_requests() {
+    if !has_tool(&format!("{WEED} version")) {
+        return;
+    }
+    let mut sandbox = Sandbox::new();
+    let server = Server::start(&mut sandbox);
+    let expected = sandbox.cohort(3_000_000);
+    s3(&sandbox, "cd cohort; for n in 1 2 3; do s3 /reads/S00$n.bam -T S00$n.bam; done");
+    sandbox.ok(&format!("cohort init {URL} {}", VARIANTS.trim_start_matches("variants")));
+    sandbox.ok(&format!("cohort add {URL} s3://lab/reads/"));
+    assert_eq!(changes(&sandbox, URL), "#since none S001 added S002 added S003 added");
+    s3(&sandbox, "cd cohort; for n in 4 5; do s3 /reads/S00$n.bam -T S00$n.bam; done");
+
+    let requests = Arc::new(Mutex::new(Vec::new()));
+    let log = requests.clone();
+    meddling(&mut sandbox, &server, move |head| {
+        log.lock().unwrap().push(head.lines().next().unwrap_or_default().to_owned());
+        false
+    });
+    let made = || std::mem::take(&mut *requests.lock().unwrap());
+    sandbox.ok(&format!("cohort add {URL} s3://lab/reads/"));
+    let reads =
+        Vec::from_iter(made().into_iter().filter(|line| line.starts_with("GET /lab/reads/")));
+    assert_eq!(reads.len(), 2, "{reads:?}");
+    sandbox.ok(&format!("cohort update {URL} -o s3://lab/night"));
+    made();
+    sandbox.shell(&format!("sluice fetch {URL} --carriers --regions chr1:1-5000"));
+    let asked = made();
+    assert!(asked.len() <= 8, "{asked:?}");
+    sandbox.set("AWS_ACCESS_KEY_ID", "reader");
+    sandbox.ok(&format!("fetch {URL} -o all"));
+    assert_eq!(sandbox.vcf("all"), expected);
+    sandbox.shell("rm -r all");
+    // The same objects make a cohort in a folder.
+    let copy = keys(&sandbox, "study")
+        .iter()
+        .map(|key| format!("s3 /{key} --create-dirs -o {key}\n"))
+        .collect::<String>();
+    s3(&sandbox, &copy);
+    sandbox.ok("fetch study -o all");
+    assert_eq!(sandbox.vcf("all"), expected);
+}
+
+#[test]
+fn writes_whose_answers_are_lost_take_effect_once_and_a_store_without_conditions_is_refused() {
+    if !has_tool(&format!("{WEED} version")) {
+        return;
+    }
+    let mut sandbox = Sandbox::new();
+    let server = Server::start_with(&mut sandbox, &[]);
+    let mut seen = std::collections::HashSet::new();
+    meddling(&mut sandbox, &server, move |head| {
+        head.starts_with("PUT") && seen.insert(head.lines().next().unwrap().to_owned())
+    });
+    five_people(&sandbox, URL, "");
+    sandbox.shell(&format!(
+        "sluice cohort add {URL} ann.sam bea.sam & one=$!; sluice cohort add {URL} bea.sam cleo.sam; wait $one"
+    ));
+    assert_eq!(changes(&sandbox, URL), "#since none Ann added Bea added Cleo added");
+    assert_eq!(carriers(&sandbox, URL), "Ann@100 Bea@200 Cleo@300");
+    assert_eq!(sandbox.ok(&format!("cohort verify {URL}"))["manifests"], 8);
+
+    meddling(&mut sandbox, &server, |head| {
+        *head = head.replace("if-none-match", "x-ignored");
+        false
+    });
+    sandbox.fails("cohort init s3://lab/other --reference reference.fa", "must heed If-None-Match");
+    assert_eq!(keys(&sandbox, "other"), [""; 0]);
+}
+
+#[test]
+fn an_erasure_leaves_no_old_version_and_no_upload_and_a_delayed_commit_does_not_undo_it() {
+    if !has_tool(&format!("{WEED} version")) {
+        return;
+    }
+    let mut sandbox = Sandbox::new();
+    let server = Server::start(&mut sandbox);
+    let enable = "<VersioningConfiguration><Status>Enabled</Status></VersioningConfiguration>";
+    s3(&sandbox, &format!("s3 '?versioning=' -X PUT -H content-type:text/xml -d '{enable}'"));
+    five_people(&sandbox, URL, "");
+    sandbox.shell("sed -i s/Ann/Wilhelmina/ ann.sam; sed -i s/Cleo/Wilhelmina/ cleo.sam");
+    sandbox.ok(&format!("cohort add {URL} ann.sam bea.sam"));
+    sandbox.ok(&format!("cohort update {URL}"));
+    // The fifth manifest opens its ticket, and the sixth would name its batch.
+    let (paused, resume) = held_at(
+        &mut sandbox,
+        &server,
+        &format!("cohort add {URL} cleo.sam dora.sam"),
+        ["PUT", ".6.json"],
+    );
+    s3(
+        &sandbox,
+        "s3 '/study/data/5-0123456789abcdef.pack?uploads=' -X POST; s3 '/study/notes?uploads=' -X POST",
+    );
+    let versions_with_the_name = || {
+        let listed = s3(&sandbox, "s3 '?prefix=study%2F&versions='");
+        let field = |entry: &str, tag: &str| {
+            entry.split(&format!("<{tag}>")).nth(1).unwrap().split('<').next().unwrap().to_owned()
+        };
+        let has_it = |entry: &&str| {
+            s3(
+                &sandbox,
+                &format!(
+                    "s3 '/{}?versionId={}' -o got",
+                    field(entry, "Key"),
+                    field(entry, "VersionId")
+                ),
+            );
+            sluice_testing::pack_has_name(
+                &std::fs::read(sandbox.path("got")).unwrap(),
+                "Wilhelmina",
+            )
+        };
+        listed.split("<Version>").skip(1).filter(has_it).count()
+    };
+    assert!(versions_with_the_name() >= 4);
+    sandbox.shell(&format!("sluice cohort withdraw {URL} Wilhelmina; sluice cohort update {URL}; sluice cohort sweep {URL}"));
+    assert_eq!(versions_with_the_name(), 0);
+    assert_eq!(keys(&sandbox, "none"), ["study/notes"]);
+    drop(resume);
+    assert_eq!(paused.ends_with(0)["new_files"], 1);
+    sandbox.shell(&format!("sluice cohort update {URL}; sluice cohort sweep {URL}"));
+    assert_eq!(versions_with_the_name(), 0);
+    assert_eq!(carriers(&sandbox, URL), "Bea@200 Dora@400");
+}
+
+#[test]
+fn a_large_batch_is_uploaded_in_chunks() {
+    if !has_tool(&format!("{WEED} version")) {
+        return;
+    }
+    let mut sandbox = Sandbox::new();
+    let _server = Server::start(&mut sandbox);
+    super::dense_cohort(&sandbox);
+    let has_chunks =
+        |entry: &str| entry.split_once("</ETag>").is_some_and(|(etag, _)| etag.contains('-'));
+    sandbox.ok(&format!("cohort init {URL} --reference cohort/reference.fa {}", super::DENSE));
+    sandbox.shell(&format!(
+        "sluice cohort add {URL} cohort; sluice cohort update {URL}; sluice cohort verify {URL}"
+    ));
+    assert!(
+        s3(&sandbox, "s3 '?list-type=2&prefix=study'").split("<ETag>").any(has_chunks),
+        "no object has several chunks"
+    );
+    sandbox.ok(&format!("fetch {URL} -o all"));
+    assert!(sandbox.vcf("all") == sandbox.vcf("dense"));
+}

@@ -1,0 +1,38 @@
+"""A cohort in a folder, with no cluster."""
+
+import tempfile
+import unittest
+from pathlib import Path
+
+import sluice
+
+
+class CohortTest(unittest.TestCase):
+    def setUp(self):
+        self.folder = Path(self.enterContext(tempfile.TemporaryDirectory()))
+        (self.folder / "reference.fa").write_text(">c\n" + "A" * 1000 + "\n")
+        for position, name in [(100, "Ann"), (200, "Bea"), (300, "Cleo")]:
+            read = f"r{name}\t0\tc\t{position}\t60\t1M\t*\t0\t0\tC\tI\n"
+            (self.folder / f"{name}.sam").write_text("@SQ\tSN:c\tLN:1000\n" + read * 5)
+
+    def test_nights_questions_and_a_withdrawal(self):
+        url = self.folder / "study"
+        cohort = sluice.Cohort.init(url, reference=self.folder / "reference.fa", genotypes=True)
+        cohort.add(self.folder / "Ann.sam")
+        self.assertEqual(cohort.update(self.folder / "monday")["version"], 1)
+        self.assertEqual(cohort.add(self.folder.glob("*.sam"))["new_files"], 2)
+        self.assertEqual(cohort.update(self.folder / "tuesday")["changes"]["added"], ["Bea", "Cleo"])
+
+        carriers = sluice.Cohort(url).carriers(regions="c:150-400")
+        self.assertEqual(carriers["sample"].to_pylist(), ["Bea", "Cleo"])
+        self.assertEqual(carriers.schema.metadata[b"sluice_job"], b"2")
+        self.assertEqual(sluice.Cohort(url, version=1).sites()["pos"].to_pylist(), [100])
+        self.assertTrue((cohort.fetch(self.folder / "all") / "variants.vcf.gz").exists())
+
+        cohort.withdraw("Bea")
+        with self.assertRaisesRegex(sluice.SluiceError, "withdrawn"):
+            cohort.carriers()
+        cohort.update(self.folder / "wednesday")
+        self.assertEqual(cohort.sweep()["versions"], [1, 3])
+        self.assertEqual(cohort.ls()["samples"], ["Ann", "Cleo"])
+        self.assertGreater(cohort.verify()["bytes"], 0)
