@@ -87,7 +87,7 @@ impl Cohort {
         let noted = log::commit(&self.place, |next| {
             next.versions
                 .entry(id)
-                .or_insert_with(|| Version { sums: None, ..version.record.clone() });
+                .or_insert_with(|| Version { sums: Vec::new(), ..version.record.clone() });
             if next.delivered.is_some_and(|later| later > id) {
                 // Its reader may apply these after the later ones.
                 next.offered.insert(id);

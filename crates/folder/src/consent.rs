@@ -25,7 +25,9 @@ impl Register {
             (ruling, preview) = self.persons.plan_withdrawal(&files, &request)?;
         }
         assert!(preview.unread.is_empty(), "each file's member has told what it has");
-        preview.strangers.retain(|label| !self.remarks.contains_key(label));
+        let has_column =
+            |label: &String| self.files.values().any(|entry| entry.columns.contains(label));
+        preview.strangers.retain(|label| !self.remarks.contains_key(label) && !has_column(label));
         self.persons.withdraw(&ruling, &mut self.numbering);
         self.barred.extend(preview.dropped_files.iter().map(|name| self.files[name].stamp));
         self.take_out(&preview.dropped_files);

@@ -1,17 +1,17 @@
 //! The files that an `add` is given: whether the cohort has seen each as it is, and else its hash and its header.
 
 use crate::Cohort;
-use crate::threads::{REQUESTS_AT_ONCE, side_by_side};
 use sluice_mapreduce::{ContentHash, ContentHasher, Failure, Inspection, Opened, Result, disk};
 use sluice_protocol::{
     DataFile, FileLabels, HASH_CHUNK_BYTES, Location, Shown, Sought, Stamp, refuse_truncated,
 };
-use sluice_storage::{Object, is_s3};
+use sluice_storage::{Object, download, is_s3};
+use sluice_storage::{REQUESTS_AT_ONCE, side_by_side};
 use std::fs::File;
 use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 
-/// A file is hashed or downloaded in pieces of this size, side by side.
+/// A file is hashed in pieces of this size, side by side.
 const PIECE_BYTES: u64 = 8 << 20;
 
 /// A file as it was listed.
@@ -78,34 +78,36 @@ pub fn check_names_differ(sources: &[Source]) -> Result<()> {
     Ok(())
 }
 
-/// A source whose pieces are being read.
-struct Reading<'a> {
-    source: &'a Source,
-    local: PathBuf,
-    /// If it is on S3: the object, and its ETag.
-    object: Option<(Object, Option<String>)>,
-}
-
-impl Reading<'_> {
-    /// Reads a piece, copies it if it is an object's, and returns the hash and the length of each of its chunks.
-    fn read_piece(&self, start: u64) -> Result<Vec<([u8; 32], u64)>> {
-        let Reading { source, local, object } = self;
-        let end = source.bytes.min(start + PIECE_BYTES);
-        let hash = |chunk: &[u8]| (ContentHash::of_chunk(chunk), chunk.len() as u64);
-        if let Some((object, etag)) = object {
-            let piece = object.read(Some(start..end), etag.clone())?;
-            let copy = File::options().write(true).open(local);
-            copy.and_then(|copy| copy.write_all_at(&piece, start)).map_err(disk(local))?;
-            return Ok(piece.chunks(HASH_CHUNK_BYTES).map(hash).collect());
-        }
-        let file = File::open(local).map_err(|error| source.unreadable(error))?;
+impl Source {
+    /// The hash and the length of each chunk of one piece of an ordinary file.
+    fn hash_piece(&self, start: u64) -> Result<Vec<([u8; 32], u64)>> {
+        let end = self.bytes.min(start + PIECE_BYTES);
+        let file = File::open(&self.path).map_err(|error| self.unreadable(error))?;
         let mut buffer = vec![0; HASH_CHUNK_BYTES.min((end - start) as usize)];
-        let read = |at: u64| {
+        let hash = |at: u64| {
             let chunk = &mut buffer[..HASH_CHUNK_BYTES.min((end - at) as usize)];
-            file.read_exact_at(chunk, at).map_err(|error| source.unreadable(error))?;
-            Ok(hash(chunk))
+            file.read_exact_at(chunk, at).map_err(|error| self.unreadable(error))?;
+            Ok((ContentHash::of_chunk(chunk), chunk.len() as u64))
         };
-        (start..end).step_by(HASH_CHUNK_BYTES).map(read).collect()
+        (start..end).step_by(HASH_CHUNK_BYTES).map(hash).collect()
+    }
+
+    /// Hashes an ordinary file, on so many threads.
+    fn hash(&self, threads: usize) -> Result<ContentHash> {
+        let starts = (0..self.bytes).step_by(PIECE_BYTES as usize);
+        let mut hasher = ContentHasher::default();
+        for (hash, bytes) in side_by_side(threads, starts, |start| self.hash_piece(start))?.concat()
+        {
+            hasher.add_chunk(&hash, bytes);
+        }
+        Ok(hasher.finish())
+    }
+
+    /// Copies an object, as one of so many at once.
+    fn download(&self, local: &Path, at_once: usize) -> Result<ContentHash> {
+        let now = Some(Object::parse(&self.path)?.info()?).filter(|now| now.stamp() == self.stamp);
+        let copy = File::create(local).map_err(disk(local))?;
+        download(&now.ok_or_else(|| self.changed())?, (&copy, local), at_once)
     }
 }
 
@@ -117,37 +119,18 @@ impl Cohort {
         folder: &Path,
     ) -> Result<Vec<Arrival<'a>>> {
         let has_objects = sources.iter().any(|source| is_s3(&source.path));
-        let threads = if has_objects { REQUESTS_AT_ONCE / 2 } else { self.work.threads };
-        let begin = |(place, &source): (usize, &&'a Source)| {
-            if !is_s3(&source.path) {
-                return Ok(Reading { source, local: source.path.clone().into(), object: None });
-            }
-            let object = Object::parse(&source.path)?;
-            let now = Some(object.info()?).filter(|now| now.stamp() == source.stamp);
-            let local = folder.join(place.to_string());
-            File::create(&local).map_err(disk(&local))?;
-            Ok(Reading {
-                source,
-                local,
-                object: Some((object, now.ok_or_else(|| source.changed())?.etag)),
-            })
-        };
-        let readings = side_by_side(threads, sources.iter().enumerate(), begin)?;
-        let starts = |source: &Source| (0..source.bytes).step_by(PIECE_BYTES as usize);
-        let pieces = readings
-            .iter()
-            .flat_map(|reading| starts(reading.source).map(move |start| (reading, start)));
-        let mut hashed =
-            side_by_side(threads, pieces, |(reading, start)| reading.read_piece(start))?
-                .into_iter();
-        let with_hash = |reading: Reading<'a>| {
-            let mut hasher = ContentHasher::default();
-            let chunks = hashed.by_ref().take(starts(reading.source).count()).flatten();
-            chunks.for_each(|(hash, bytes)| hasher.add_chunk(&hash, bytes));
-            (reading, hasher.finish())
-        };
-        side_by_side(self.work.threads, readings.into_iter().map(with_hash), |(reading, hash)| {
-            let Reading { source, local, .. } = reading;
+        let at_once =
+            sources.len().min(if has_objects { REQUESTS_AT_ONCE / 2 } else { self.work.threads });
+        side_by_side(at_once, sources.iter().enumerate(), |(place, &source)| {
+            let local = if is_s3(&source.path) {
+                folder.join(place.to_string())
+            } else {
+                source.path.clone().into()
+            };
+            let hash = match is_s3(&source.path) {
+                true => source.download(&local, at_once)?,
+                false => source.hash(self.work.threads.div_ceil(at_once))?,
+            };
             let opened = File::open(&local).map_err(|error| source.unreadable(error))?;
             let shown = self.registry.search(
                 &source.name,

@@ -34,7 +34,6 @@ mod reader;
 mod register;
 mod settings;
 mod sweep;
-mod threads;
 mod update;
 mod upkeep;
 mod verify;
@@ -120,9 +119,8 @@ impl Cohort {
                 Err(failure) => return Err(failure),
             };
             let later = self.snapshot()?;
-            let is_named = |old| later.manifest.all_layers().any(|layers| layers == old);
             if let Some(failure) = failure
-                && snapshot.manifest.all_layers().all(is_named)
+                && snapshot.manifest.packs().is_subset(&later.manifest.packs())
             {
                 return Err(failure);
             }

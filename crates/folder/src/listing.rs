@@ -60,7 +60,7 @@ impl Cohort {
             let register = snapshot.register()?;
             let mut versions = Vec::new();
             for (id, version) in &manifest.versions {
-                if version.sums.is_some() && !manifest.is_barred(version) {
+                if version.has_sums() && !manifest.is_barred(version) {
                     let (unix_s, samples) = (version.unix_s, version.samples);
                     versions.push(ListedVersion {
                         version: *id,
@@ -92,7 +92,7 @@ impl Cohort {
                 withdrawn_samples: register.persons.withdrawn_names().len(),
                 awaits_update: manifest.is_erasing || !is_summed,
                 batches: manifest.batches.len(),
-                bytes: manifest.all_layers().map(|layers| layers.stored_bytes()).sum(),
+                bytes: manifest.packs().iter().map(|pack| pack.stored_bytes()).sum(),
             }))
         })
     }

@@ -91,7 +91,7 @@ pub fn commit(
 /// Tells of each name in [`DATA`] whether it is garbage, by this manifest and so by all later ones. What Sluice has not
 /// written never is.
 pub fn garbage_by(manifest: &Manifest) -> impl Fn(&str) -> bool + use<'_> {
-    let packs = manifest.all_layers().flat_map(|layers| &layers.0);
+    let packs = manifest.packs().into_iter();
     let named = HashSet::<_>::from_iter(packs.map(Pack::name));
     move |name| {
         let Some(number) = ticket_in(name).filter(|number| *number <= manifest.number) else {

@@ -3,13 +3,16 @@
 //! A manifest is a line of JSON, and a line with the hash of that. It has only numbers and hashes, so it can stay for
 //! ever. That is what makes a commit safe: a number that was once taken can never be taken again.
 
-use crate::pack::Layers;
+use crate::pack::{Layers, Pack};
 use serde::{Deserialize, Serialize};
-use sluice_protocol::{ContentHash, MemberId, Members};
+use sluice_protocol::{ContentHash, LEDGER, MemberId, Members, Partition};
 use std::collections::{BTreeMap, BTreeSet};
 
 /// Raise this if an earlier release would misread a manifest, or anything that one names.
 pub const FORMAT: u32 = 1;
+
+/// A longer manifest is compressed. Its versions mostly repeat each other's members.
+const MAX_PLAIN_BYTES: usize = 32 << 10;
 
 /// The number of the manifest that has opened it.
 pub type TicketId = u64;
@@ -60,10 +63,29 @@ pub struct Version {
     pub unix_s: u64,
     /// See [`sluice_protocol::CohortSpec::summary_key`].
     pub summary_key: u64,
-    /// It has none if it is kept only so that changes can count from it.
-    pub sums: Option<Layers>,
+    /// Its own, and then those of earlier versions that lie under them. It has none if it is kept only so that changes
+    /// can count from it.
+    pub sums: Vec<Sums>,
     /// What its review has settled.
     pub judged: sluice_protocol::Judged,
+}
+
+/// The summaries that one version has written.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Sums {
+    pub members: Members,
+    pub layers: Layers,
+}
+
+impl Version {
+    pub fn has_sums(&self) -> bool {
+        !self.sums.is_empty()
+    }
+
+    /// The summaries with which one of its parts begins. The ledger's are always whole.
+    pub fn stack(&self, range: Partition) -> impl Iterator<Item = &Layers> {
+        self.sums.iter().take(if range == LEDGER { 1 } else { usize::MAX }).map(|sums| &sums.layers)
+    }
 }
 
 /// Who has opened a ticket. This only tells a sweep which tickets are worth leaving open.
@@ -84,7 +106,11 @@ pub enum Unreadable {
 impl Manifest {
     pub fn encode(&self) -> Vec<u8> {
         let json = serde_json::to_string(self).expect("its keys are numbers");
-        format!("{json}\n{}\n", ContentHash::of(json.as_bytes())).into()
+        let text = format!("{json}\n{}\n", ContentHash::of(json.as_bytes()));
+        match text.len() <= MAX_PLAIN_BYTES {
+            true => text.into(),
+            false => zstd::encode_all(text.as_bytes(), 1).expect("a vector can grow"),
+        }
     }
 
     pub fn decode(bytes: &[u8]) -> Result<Manifest, Unreadable> {
@@ -92,6 +118,9 @@ impl Manifest {
         struct Start {
             format: u32,
         }
+        let unzipped =
+            (!bytes.starts_with(b"{")).then(|| zstd::decode_all(bytes).unwrap_or_default());
+        let bytes = unzipped.as_deref().unwrap_or(bytes);
         let lines = str::from_utf8(bytes).ok().and_then(|text| text.split_once('\n'));
         let (json, hash) = lines.ok_or(Unreadable::Damaged)?;
         if hash != format!("{}\n", ContentHash::of(json.as_bytes())) {
@@ -118,7 +147,7 @@ impl Manifest {
 
     /// Those that they must keep.
     pub fn needed(&self) -> Members {
-        let summed = self.versions.values().filter(|version| version.sums.is_some());
+        let summed = self.versions.values().filter(|version| version.has_sums());
         summed.fold(self.current.clone(), |all, version| all.union(&version.members))
     }
 
@@ -127,10 +156,15 @@ impl Manifest {
         batches.map(|batch| &batch.layers).collect()
     }
 
-    /// All that it names.
-    pub fn all_layers(&self) -> impl Iterator<Item = &Layers> {
+    /// Each pack that it names, once.
+    pub fn packs(&self) -> BTreeSet<&Pack> {
+        self.all_layers().flat_map(|layers| &layers.0).collect()
+    }
+
+    fn all_layers(&self) -> impl Iterator<Item = &Layers> {
         let batches = self.batches.iter().map(|batch| &batch.layers);
-        let sums = self.versions.values().filter_map(|version| version.sums.as_ref());
+        let sums =
+            self.versions.values().flat_map(|version| &version.sums).map(|sums| &sums.layers);
         [&self.settings, &self.register].into_iter().chain(batches).chain(sums)
     }
 
@@ -139,9 +173,9 @@ impl Manifest {
         let head = self.head().map(|(id, _)| id);
         self.versions.retain(|id, version| {
             if Some(*id) != head && !is_kept(*id, version) {
-                version.sums = None;
+                version.sums.clear();
             }
-            version.sums.is_some() || self.delivered == Some(*id) || self.offered.contains(id)
+            version.has_sums() || self.delivered == Some(*id) || self.offered.contains(id)
         });
     }
 
@@ -155,7 +189,7 @@ impl Manifest {
             (self.needed().difference(&stored).is_empty(), "every needed member is stored"),
             (self.is_erasing || !stored.intersects(&self.erased), "an erasure leaves no member"),
             (baselines.all(|id| self.versions.contains_key(id)), "delivered versions are known"),
-            (self.head().is_none_or(|(_, head)| head.sums.is_some()), "the head has its sums"),
+            (self.head().is_none_or(|(_, head)| head.has_sums()), "the head has its sums"),
         ];
         rules.into_iter().find(|(holds, _)| !holds).map_or(Ok(()), |(_, rule)| Err(rule))
     }
@@ -163,4 +197,20 @@ impl Manifest {
 
 pub fn unix_s() -> u64 {
     std::time::UNIX_EPOCH.elapsed().map_or(0, |since| since.as_secs())
+}
+
+#[cfg(test)]
+#[test]
+fn a_year_of_versions_makes_a_small_manifest_that_reads_back() {
+    let mut manifest = Manifest { format: FORMAT, ..Manifest::default() };
+    for night in 1..=365 {
+        let members = Members::from_iter((0..night * 100).filter(|member| member % 100 != 7));
+        let sums = vec![Sums { members: members.clone(), layers: Layers::default() }];
+        let version = Version { members, samples: 0, as_of: 0, unix_s: 0, summary_key: 0, sums, judged: Default::default() };
+        manifest.versions.insert(night.into(), version);
+    }
+    let bytes = manifest.encode();
+    assert!(bytes.len() < 100_000, "{}", bytes.len());
+    assert!(Manifest::decode(&bytes).is_ok_and(|read| read == manifest));
+    assert!(Manifest::decode(&bytes[..bytes.len() - 1]).is_err());
 }

@@ -12,10 +12,10 @@ use crate::Workplace;
 use crate::log::Ticket;
 use crate::manifest::TicketId;
 use crate::place::{DATA, Draft};
-use crate::threads::side_by_side;
 use serde::{Deserialize, Serialize};
 use sluice_mapreduce::{ContentHash, ContentHasher, Result, disk};
 use sluice_protocol::Partition;
+use sluice_storage::side_by_side;
 use std::collections::BTreeMap;
 use std::io::{self, BufWriter, Read, Seek, Write};
 use std::sync::{Condvar, Mutex};
@@ -34,7 +34,7 @@ const BUFFER_BYTES: usize = 1 << 20;
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Layers(pub Vec<Pack>);
 
-#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct Pack {
     pub ticket: TicketId,
     pub nonce: u64,

@@ -2,8 +2,8 @@
 //!
 //! An object is written once, and is durable when its call returns. Nothing is ever renamed, locked or changed.
 
-use crate::threads::side_by_side;
 use sluice_mapreduce::{Failure, Result, disk};
+use sluice_storage::side_by_side;
 use sluice_storage::{Object, is_s3};
 use std::collections::HashMap;
 use std::fs::{self, File};

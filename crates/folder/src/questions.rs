@@ -5,13 +5,13 @@
 use crate::manifest::{Version, VersionId};
 use crate::pack::Layers;
 use crate::settings::Settings;
-use crate::threads::side_by_side;
 use crate::{Cohort, Snapshot, Updated};
 use sluice_mapreduce::{
     Answer, Failure, Holders, Host, JobId, LookUp, OutputFormat, PartBytes, Reach, Result,
     Selection, SelectionPlan, StoredRecords, disk,
 };
 use sluice_protocol::{BatchesRead, Dataset, LEDGER, Members, Partition, Parts};
+use sluice_storage::side_by_side;
 use std::cell::RefCell;
 use std::collections::BTreeSet;
 use std::fs::File;
@@ -36,8 +36,7 @@ struct Shelf<'a> {
     snapshot: &'a Snapshot<'a>,
     settings: &'a Settings,
     format: &'a dyn OutputFormat,
-    members: &'a Members,
-    sums: &'a Layers,
+    version: &'a Version,
     /// The members that [`BatchesRead::Fresh`] stands for.
     fresh: &'a Members,
 }
@@ -47,21 +46,26 @@ impl Shelf<'_> {
         error.downcast().unwrap_or_else(disk(&self.cohort.work.scratch))
     }
 
-    /// A summary, the batches that are to be `read`, and perhaps an earlier version's summary.
-    fn layers<'l>(&'l self, read: &BatchesRead, earlier: Option<&'l Layers>) -> Vec<&'l Layers> {
+    fn batches(&self, read: &BatchesRead) -> Vec<&Layers> {
         let members = match read {
-            BatchesRead::All | BatchesRead::Indexed => self.members.clone(),
+            BatchesRead::All | BatchesRead::Indexed => self.version.members.clone(),
             BatchesRead::Fresh => self.fresh.clone(),
-            BatchesRead::Of(some) => some.intersection(self.members),
+            BatchesRead::Of(some) => some.intersection(&self.version.members),
             BatchesRead::None => Members::default(),
         };
-        let batches = self.snapshot.manifest.layers_of(&members);
-        [self.sums].into_iter().chain(batches).chain(earlier).collect()
+        self.snapshot.manifest.layers_of(&members)
     }
 
     fn plan(&self, selection: &Selection) -> Result<SelectionPlan> {
-        let first = self.snapshot.reader.join(LEDGER, self.layers(&BatchesRead::All, None))?;
-        self.format.plan_selection(first.part(), selection).map_err(|error| self.failure(error))
+        let plan_with = |read: &BatchesRead| {
+            let first = self
+                .snapshot
+                .reader
+                .join(LEDGER, self.version.stack(LEDGER).chain(self.batches(read)))?;
+            self.format.plan_selection(first.part(), selection).map_err(|error| self.failure(error))
+        };
+        // Only a question that names samples needs the batches. Without them it fails, and is never planned wrongly.
+        plan_with(&BatchesRead::None).or_else(|_| plan_with(&BatchesRead::All))
     }
 
     /// A file for each part that has anything to say, in order.
@@ -69,26 +73,27 @@ impl Shelf<'_> {
         &self,
         plan: &SelectionPlan,
         reach: Reach,
-        earlier: Option<&Layers>,
+        earlier: Option<&Version>,
     ) -> Result<Vec<PathBuf>> {
         let Snapshot { reader, .. } = self.snapshot;
-        let layers = self.layers(&plan.batches, earlier);
+        let batches = self.batches(&plan.batches);
+        let layers = |range: Partition| {
+            let earlier = earlier.into_iter().flat_map(move |version| version.stack(range));
+            self.version.stack(range).chain(batches.iter().copied()).chain(earlier)
+        };
         let ranges = self.settings.bounds.with_keys(plan.keys.as_deref());
         let packs = ranges
             .iter()
-            .flat_map(|range| layers.iter().filter_map(|layers| layers.pack_of(*range)));
-        let mut packs = Vec::from_iter(packs);
-        packs.sort_by_key(|pack| pack.nonce);
-        packs.dedup();
-        reader.read_indexes(packs)?;
+            .flat_map(|range| layers(*range).filter_map(|layers| layers.pack_of(*range)));
+        reader.read_indexes(BTreeSet::from_iter(packs))?;
         let folder = self.new_folder()?;
         let answer = |range: Partition| {
-            let part = reader.join(range, layers.iter().copied())?;
+            let part = reader.join(range, layers(range))?;
             self.write_answer(part.part(), plan, reach, folder.join(range.to_string()))
         };
         // Threads that read many layers each make their own requests side by side.
         let threads = self.cohort.work.threads;
-        let threads = threads.max(reader.threads_or(threads) / layers.len());
+        let threads = threads.max(reader.threads_or(threads) / (1 + batches.len()));
         Ok(side_by_side(threads, ranges, answer)?.into_iter().flatten().collect())
     }
 
@@ -146,7 +151,7 @@ impl Holders for Asked<'_> {
     fn ask(&mut self, reach: Reach, selection: Selection) -> Result<Vec<PathBuf>> {
         let Shelf { cohort, snapshot, .. } = self.shelf;
         let earlier = match reach {
-            Reach::Since(JobId(id)) => Some(cohort.readable(snapshot, id)?.1),
+            Reach::Since(JobId(id)) => Some(cohort.readable(snapshot, id)?),
             Reach::Rows | Reach::Records => None,
         };
         let plan = self.shelf.plan(&selection)?;
@@ -169,18 +174,14 @@ impl Holders for Asked<'_> {
     }
 
     fn ask_about(&mut self, JobId(other): JobId, selection: Selection) -> Result<Vec<PathBuf>> {
-        let (version, sums) = self.shelf.cohort.readable(self.shelf.snapshot, other)?;
-        let shelf = Shelf { members: &version.members, sums, ..self.shelf };
+        let version = self.shelf.cohort.readable(self.shelf.snapshot, other)?;
+        let shelf = Shelf { version, ..self.shelf };
         shelf.select(&shelf.plan(&selection)?, Reach::Rows, None)
     }
 }
 
 impl Cohort {
-    fn readable<'s>(
-        &self,
-        snapshot: &'s Snapshot<'_>,
-        id: VersionId,
-    ) -> Result<(&'s Version, &'s Layers)> {
+    fn readable<'s>(&self, snapshot: &'s Snapshot<'_>, id: VersionId) -> Result<&'s Version> {
         let version = snapshot.manifest.versions.get(&id).ok_or_else(|| self.no_version(id))?;
         if snapshot.manifest.is_barred(version) {
             return Err(Failure::Input(format!(
@@ -188,7 +189,7 @@ impl Cohort {
                 url = self.url
             )));
         }
-        Ok((version, version.sums.as_ref().ok_or_else(|| self.no_version(id))?))
+        version.has_sums().then_some(version).ok_or_else(|| self.no_version(id))
     }
 
     /// Answers a question about a version, or else the head. Without a question the answer is all of that version.
@@ -205,22 +206,20 @@ impl Cohort {
                     "{url} has no version yet; `sluice cohort update {url}` makes one"
                 ))
             })?;
-            let (version, sums) = self.readable(snapshot, id)?;
+            let version = self.readable(snapshot, id)?;
             let settings = &snapshot.settings()?;
             let whole = || {
                 let host = Host { folder: self.work.scratch.clone(), ..Host::of_user() };
                 self.registry.open(&settings.program(), &host).map(|job| job.output_format())
             };
             let format = look_up.map_or_else(whole, |look_up| Ok(look_up.answered_by()))?;
-            let members = &version.members;
             let shelf = Shelf {
                 cohort: self,
                 snapshot,
                 settings,
                 format: &*format,
-                members,
-                sums,
-                fresh: members,
+                version,
+                fresh: &version.members,
             };
             let dataset =
                 Dataset { name: String::new(), files: Vec::new(), copies: Default::default() };
@@ -265,18 +264,16 @@ impl Cohort {
             .and_then(|summary| summary.fresh())
             .expect("it was to tell its changes");
         self.retrying(|snapshot| {
-            let (version, sums) = self.readable(snapshot, updated.version)?;
+            let version = self.readable(snapshot, updated.version)?;
             let settings = &snapshot.settings()?;
             let mut answers = Vec::new();
             for format in self.registry.change_formats(&settings.kind)? {
-                let members = &version.members;
                 let shelf = Shelf {
                     cohort: self,
                     snapshot,
                     settings,
                     format: &*format,
-                    members,
-                    sums,
+                    version,
                     fresh: &fresh.members,
                 };
                 let keys = match format.has_only_first_part() {
@@ -291,8 +288,7 @@ impl Cohort {
                     batches: format.batches_read(),
                     ..SelectionPlan::default()
                 };
-                let batches =
-                    snapshot.reader.join(LEDGER, shelf.layers(&plan.batches, None).split_off(1))?;
+                let batches = snapshot.reader.join(LEDGER, shelf.batches(&plan.batches))?;
                 let first = Chained([ledger, batches.part()]);
                 let first = PartBytes { file: &first, bytes: ledger.bytes + batches.part().bytes };
                 let first = shelf.write_answer(

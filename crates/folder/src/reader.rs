@@ -4,9 +4,9 @@
 
 use crate::pack::{BLOCK_BYTES, CHECKSUM_BYTES, Layers, Listed, Pack};
 use crate::place::Place;
-use crate::threads::{REQUESTS_AT_ONCE, side_by_side};
 use sluice_mapreduce::{Failure, PartBytes, ReadAt, Result};
 use sluice_protocol::Partition;
+use sluice_storage::{REQUESTS_AT_ONCE, side_by_side};
 use std::collections::{HashMap, VecDeque};
 use std::ops::Range;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
@@ -214,9 +214,9 @@ impl Joined<'_> {
         PartBytes { file: self, bytes: self.layers.last().map_or(0, |(.., end)| *end) }
     }
 
-    /// What its index says of the first layer.
-    pub fn first(&self) -> Option<Listed> {
-        self.layers.first().map(|(_, extent, _)| extent.listed)
+    /// What the indexes say of its layers.
+    pub fn listed(&self) -> impl Iterator<Item = Listed> {
+        self.layers.iter().map(|(_, extent, _)| extent.listed)
     }
 }
 

@@ -48,7 +48,7 @@ impl Cohort {
             let readable = next
                 .versions
                 .iter()
-                .filter(|(_, version)| version.sums.is_some() && !next.is_barred(version));
+                .filter(|(_, version)| version.has_sums() && !next.is_barred(version));
             let first_kept = keep
                 .and_then(|count| readable.rev().nth(count.saturating_sub(1)))
                 .map(|(id, _)| *id);
@@ -76,7 +76,7 @@ impl Cohort {
                 let readable = manifest
                     .versions
                     .iter()
-                    .filter(|(_, version)| version.sums.is_some() && !manifest.is_barred(version));
+                    .filter(|(_, version)| version.has_sums() && !manifest.is_barred(version));
                 swept.versions = readable.map(|(id, _)| *id).collect();
                 swept.awaits_update = manifest.is_erasing;
                 return Ok(swept);
@@ -100,10 +100,8 @@ impl Cohort {
         // A copy that was taken while the cohort changed may have only the objects of another manifest.
         let present = std::collections::HashSet::<_>::from_iter(names);
         let latest = self.snapshot()?.manifest;
-        let packs = latest.all_layers().flat_map(|layers| &layers.0);
-        let still_named =
-            packs.filter(|pack| manifest.all_layers().any(|layers| layers.0.contains(pack)));
-        if let Some(pack) = { still_named }.find(|pack| !present.contains(&pack.name())) {
+        let still_named = &manifest.packs() & &latest.packs();
+        if let Some(pack) = still_named.iter().find(|pack| !present.contains(&pack.name())) {
             let shown = self.place.show(&pack.key());
             return Err(Failure::Fatal(format!(
                 "{shown} is missing, so nothing was deleted; put it back from a copy"

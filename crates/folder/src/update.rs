@@ -7,8 +7,8 @@
 //! Each step is chosen from the latest manifest, so it does not matter which command has done the ones before.
 
 use crate::changes::Since;
-use crate::manifest::{Batch, Version, VersionId, unix_s};
-use crate::pack::Layers;
+use crate::manifest::{Batch, Manifest, Sums, Version, VersionId, unix_s};
+use crate::pack::{Layers, Listed};
 use crate::register::Register;
 use crate::settings::{Settings, spec_of};
 use crate::{Cohort, Snapshot};
@@ -17,6 +17,7 @@ use sluice_catalog::cohort::MemberKey;
 use sluice_mapreduce::cohort::{self, Changes, carve, review, summarize};
 use sluice_mapreduce::{Failure, Job, PartBytes, PartitionContext, Result, unwritable};
 use sluice_plan::merging::MAX_BATCH_MEMBERS;
+use sluice_plan::stacking::worth_keeping;
 use sluice_protocol::{
     BasePart, Baseline, CopyOrder, Findings, LEDGER, MemberId, Members, Partition, Review,
     ReviewOrder, SummaryOrder,
@@ -48,6 +49,23 @@ pub struct Updated {
     /// The ledger's summary with the changes. These name the withdrawn, so it is not stored.
     #[serde(skip)]
     pub(crate) ledger: Vec<u8>,
+}
+
+impl Manifest {
+    /// How many of the lowest summaries of a stack stay under those of the current members.
+    fn sums_to_keep(&self, stack: &[Sums]) -> usize {
+        let Some(top) = stack.first() else { return 0 };
+        let changed =
+            self.current.difference(&top.members).union(&top.members.difference(&self.current));
+        let share = |batch: &Batch| {
+            batch.layers.stored_bytes() / batch.members.len() as u64
+                * batch.members.intersection(&changed).len() as u64
+        };
+        let sizes = Vec::from_iter(stack.iter().map(|sums| sums.layers.stored_bytes()));
+        let lowest =
+            stack.iter().rev().take(worth_keeping(&sizes, self.batches.iter().map(share).sum()));
+        lowest.take_while(|sums| sums.members.difference(&self.current).is_empty()).count()
+    }
 }
 
 /// One try, from one manifest.
@@ -209,7 +227,7 @@ impl<'a> Night<'a> {
             false => stored_ledger.clone_from(&ledger),
         }
         let head = manifest.head().map(|(id, _)| id);
-        let is_next = |next: &crate::Manifest| {
+        let is_next = |next: &Manifest| {
             next.head().map(|(id, _)| id) == head
                 && manifest.current.difference(&next.stored()).is_empty()
         };
@@ -220,37 +238,38 @@ impl<'a> Night<'a> {
             .fresh
             .iter()
             .fold(findings.touched.members.clone(), |all, fresh| all.union(&fresh.members));
-        let earlier_sums = earlier.and_then(|version| version.sums.as_ref());
-        let layers = Vec::from_iter(earlier_sums.into_iter().chain(manifest.layers_of(&read)));
+        let stack = earlier.map_or(&[][..], |version| &version.sums);
+        let kept = &stack[stack.len() - manifest.sums_to_keep(stack)..];
+        let layers =
+            Vec::from_iter(stack.iter().map(|sums| &sums.layers).chain(manifest.layers_of(&read)));
         reader.read_indexes(layers.iter().flat_map(|layers| &layers.0))?;
         let sum_range = |range: Partition, out: &mut dyn Write| {
             if range == LEDGER {
                 return out.write_all(&stored_ledger).map_err(unwritable);
             }
             let blobs = reader.join(range, layers.iter().copied())?;
-            let first = blobs.first().filter(|_| earlier_sums.is_some());
+            let described =
+                |Listed { bytes, hash }| BasePart { blob: Default::default(), bytes, hash };
             let order = SummaryOrder {
                 members: manifest.current.clone(),
                 except: BTreeSet::new(),
-                earlier: Vec::from_iter(first.map(|first| BasePart {
-                    blob: Default::default(),
-                    bytes: first.bytes,
-                    hash: first.hash,
-                })),
-                kept: 0,
-                threads: 1,
+                earlier: blobs.listed().take(stack.len()).map(described).collect(),
+                kept: kept.len() as u32,
+                threads: (self.cohort.work.threads as u32).div_ceil(self.settings.ranges()),
                 touched: findings.touched.clone(),
                 fresh: findings.fresh.clone(),
             };
             self.in_range(range, |range| summarize(&*self.job, range, blobs.part(), &order, out))
         };
+        let own =
+            Sums { members: manifest.current.clone(), layers: self.write(&ticket, sum_range)? };
         let record = Version {
             members: manifest.current.clone(),
             samples: findings.labels,
             as_of: self.register.revision,
             unix_s: unix_s(),
             summary_key,
-            sums: Some(self.write(&ticket, sum_range)?),
+            sums: [&[own], kept].concat(),
             judged: findings.judged.clone(),
         };
         let id = head.unwrap_or(0) + 1;
@@ -325,7 +344,7 @@ impl<'a> Night<'a> {
             }
             Ok(true)
         };
-        let add_batch = |next: &mut crate::Manifest| {
+        let add_batch = |next: &mut Manifest| {
             next.batches.push(batch.clone());
             true
         };

@@ -2,10 +2,10 @@
 
 use crate::pack::{BLOCK_BYTES, Pack};
 use crate::place::{DATA, LOG};
-use crate::threads::side_by_side;
 use crate::{Cohort, Snapshot, log};
 use serde::Serialize;
 use sluice_mapreduce::{Failure, Result};
+use sluice_storage::side_by_side;
 use std::collections::BTreeSet;
 
 const PIECE_BYTES: u64 = 1024 * BLOCK_BYTES;
@@ -45,7 +45,7 @@ impl Cohort {
         self.retrying(|snapshot| {
             let Snapshot { manifest, reader } = snapshot;
             let threads = reader.threads_or(self.work.threads);
-            let packs = Vec::from_iter(manifest.all_layers().flat_map(|layers| &layers.0));
+            let packs = Vec::from_iter(manifest.packs());
             let starts = |pack: &Pack| (0..pack.bytes).step_by(PIECE_BYTES as usize);
             let pieces =
                 packs.iter().flat_map(|pack| starts(pack).map(move |start| (*pack, start)));

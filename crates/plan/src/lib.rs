@@ -15,6 +15,7 @@ mod one_installment;
 mod partition_bounds;
 mod reducers;
 mod sample;
+pub mod stacking;
 mod stages;
 mod tiling;
 mod trials;

@@ -9,19 +9,23 @@ mod if_match;
 mod lease;
 mod listing_pages;
 mod outage;
+mod read_ahead;
 mod read_back;
 mod renderings;
 mod s3;
 mod sink;
 mod step;
+mod threads;
 
 pub use lease::Lease;
 pub use outage::{trust_the_endpoint, wait_out_outages};
+pub use read_ahead::{ReadAhead, download};
 pub use read_back::{Stretch, WrittenRange, crc_of, crc_of_joined};
 pub use renderings::{RenderingKey, Renderings};
 pub use s3::{ExpiringDeletion, Object, ObjectInfo, etag_of_chunks, is_s3};
 pub use sink::{UploadPlan, open_to_workers, upload, write_start};
 pub use step::{Exporter, check, failure_of, rendered_differently};
+pub use threads::{REQUESTS_AT_ONCE, side_by_side};
 
 use sluice_mapreduce::{Host, Result};
 use sluice_protocol::StorageAccess;

@@ -2,7 +2,7 @@
 
 use crate::error::{Error, Result, at};
 use crate::local_file::text;
-use crate::output::read_back::{holds, read_in_steps};
+use crate::output::read_back::holds;
 use crate::output::s3::success::check_listed_whole;
 use crate::output::s3::{
     changed_between, half_published, is_being_published, success_of, unless_refused,
@@ -11,10 +11,10 @@ use sluice_mapreduce::folder::{HEAD_BYTES, RECEIPT, is_hidden, is_input, is_left
 use sluice_protocol::{
     ContentHash, DataFile, FileKind, Location, PlainFile, Rendering, Subfolders,
 };
-use sluice_storage::{Object, ObjectInfo, is_s3};
+use sluice_storage::{Object, ObjectInfo, REQUESTS_AT_ONCE, download, is_s3, side_by_side};
 use std::collections::HashSet;
 use std::fs;
-use std::io::{self, Write};
+use std::io;
 use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 use tempfile::NamedTempFile;
@@ -161,7 +161,12 @@ pub fn copy_objects(
     let (urls, files): (Vec<_>, Vec<_>) =
         inputs.iter().map(PathBuf::as_path).partition(|it| is_s3(it));
     let objects = list(&urls, kind, subfolders)?;
-    let copies = objects.iter().map(|object| Ok((Some(object.url.clone()), copy(object, folder)?)));
+    let at_once = objects.len().min(REQUESTS_AT_ONCE / 2);
+    let copy = |object: &ObjectInfo| match copy(object, folder, at_once) {
+        Ok(path) => Ok((Some(object.url.clone()), path)),
+        Err(error) => Err(sluice_protocol::Failure::Fatal(error.to_string())),
+    };
+    let copies = side_by_side(at_once, &objects, copy)?.into_iter().map(Ok);
     files.into_iter().map(|file| Ok((None, file.to_owned()))).chain(copies).collect()
 }
 
@@ -171,12 +176,12 @@ pub fn cached_copy(url: &str) -> Result<PathBuf> {
     let cache = std::env::var_os("XDG_CACHE_HOME").map(PathBuf::from);
     let cache = cache.or_else(|| Some(std::env::home_dir()?.join(".cache")));
     let cache = cache.ok_or_else(|| Error::Local("set XDG_CACHE_HOME or HOME".into()))?;
-    copy(&Object::parse(url)?.info()?, &cache.join("sluice/s3"))
+    copy(&Object::parse(url)?.info()?, &cache.join("sluice/s3"), 1)
 }
 
 /// Each version of an object gets a folder of its own, so that the copy can keep its name. Beside that
 /// folder lies the hash of what was downloaded, without which no copy is used again.
-fn copy(object: &ObjectInfo, folder: &Path) -> Result<PathBuf> {
+fn copy(object: &ObjectInfo, folder: &Path, at_once: usize) -> Result<PathBuf> {
     let folder = folder.join(ContentHash::of(format!("{object:?}").as_bytes()).to_string());
     let path = folder.join(object.url.rsplit('/').next().unwrap_or_default());
     let hash_path = folder.with_extension("hash");
@@ -186,9 +191,8 @@ fn copy(object: &ObjectInfo, folder: &Path) -> Result<PathBuf> {
         return Ok(path);
     }
     let made = fs::create_dir_all(&folder).and_then(|()| NamedTempFile::new_in(&folder));
-    let mut file = made.map_err(at(&folder))?;
-    let hash =
-        read_in_steps(object, 0..object.bytes, |step| file.write_all(step).map_err(at(&path)))?;
+    let file = made.map_err(at(&folder))?;
+    let hash = download(object, (file.as_file(), &path), at_once)?;
     let content = Rendering { bytes: object.bytes, hash };
     fs::write(&hash_path, content.hash.0).map_err(at(&hash_path))?;
     put_in_place(file, &path, content).map_err(at(&path))?;

@@ -87,6 +87,29 @@ fn nights_read_only_new_files_and_give_what_one_run_gives_even_once_moved_and_wi
 }
 
 #[test]
+fn a_night_that_touches_few_windows_keeps_few_sums_and_an_erasure_takes_those_under_it_too() {
+    let sandbox = Sandbox::new();
+    sandbox.write("reference.fa", format!(">c\n{}\n", "A".repeat(10_000)));
+    sandbox.ok("cohort init study --reference reference.fa");
+    let everywhere = Vec::from_iter((1..=4000).map(|at| ("Wilhelmina", 2 * at)));
+    write_sam(&sandbox, "wide.sam", &everywhere);
+    write_sam(&sandbox, "ann.sam", &[("Ann", 9500)]);
+    let sums_after = |file: &str| {
+        sandbox.ok(&format!("cohort add study {file}"));
+        let before = sandbox.ok("cohort ls study")["bytes"].as_u64().unwrap();
+        sandbox.ok("cohort update study");
+        sandbox.ok("cohort ls study")["bytes"].as_u64().unwrap() - before
+    };
+    let (whole, delta) = (sums_after("wide.sam"), sums_after("ann.sam"));
+    assert!(2 * delta < whole, "{delta} of {whole}");
+    sandbox.ok("cohort sweep study --keep 1");
+    sandbox.shell("sluice run variants --reference reference.fa -o all *.sam; sluice fetch study | cmp - <(zcat all/*.gz)");
+    sandbox.shell("sluice cohort withdraw study Wilhelmina; sluice cohort update study; sluice cohort sweep study");
+    assert_eq!(files_with(&sandbox, "Wilhelmina"), [""; 0]);
+    assert_eq!(carriers(&sandbox, "study"), "Ann@9500");
+}
+
+#[test]
 fn a_reader_needs_no_right_to_write() {
     let sandbox = Sandbox::unprivileged();
     five_people(&sandbox, "study", "");

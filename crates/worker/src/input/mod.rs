@@ -112,6 +112,13 @@ impl Input {
         Ok(Input { bytes, backing })
     }
 
+    /// Says which records a map is about to read.
+    pub fn expect(&self, split: &std::ops::Range<u64>) {
+        if let Backing::Shared(shared) = &self.backing {
+            shared.expect(split);
+        }
+    }
+
     /// This worker's copy of an adopted file, for no job. No link may have taken its place.
     pub fn of_adopted_copy(
         worker: &Worker,

@@ -1,16 +1,28 @@
 //! An input file for which every read is costly: an object on S3, or a file on storage that lies
-//! behind the switch. It is read ahead, in steps that grow while the reads are in order.
+//! behind the switch. It is read ahead, in steps that grow while the reads are in order. A split of an object
+//! is fetched by several requests at once, unless each needs a slot. Neither goes far beyond the split's end.
 
 use crate::files::plain::Plain;
 use crate::files::storage_slots::StorageSlots;
 use crate::lock;
 use sluice_mapreduce::{Host, Result};
 use sluice_protocol::{Failure, PlainFile, StorageAccess};
-use sluice_storage::{Gate, Lease, Object, is_s3};
+use sluice_storage::{Gate, Lease, Object, ReadAhead, is_s3};
+use std::collections::BTreeMap;
+use std::ops::Range;
 use std::sync::{Arc, Mutex};
 
 const FIRST_STEP_BYTES: u64 = 256 << 10;
 const MAX_STEP_BYTES: u64 = 8 << 20;
+/// The last record of a split mostly ends within so much after it.
+const MARGIN_BYTES: u64 = 96 << 10;
+/// A job that skips most of its file reads no further than this from the start.
+const HEAD_BYTES: u64 = FIRST_STEP_BYTES;
+const MAX_KNOWN_ETAGS: usize = 4096;
+
+/// The ETags behind the stamps of some objects, by their URLs. Each spares a request for every split.
+static ETAGS: Mutex<BTreeMap<String, (sluice_protocol::Stamp, Option<String>)>> =
+    Mutex::new(BTreeMap::new());
 
 pub struct SharedInput {
     origin: Origin,
@@ -19,6 +31,8 @@ pub struct SharedInput {
     slots: Arc<StorageSlots>,
     /// What was read last, and where it begins.
     window: Mutex<(u64, Vec<u8>)>,
+    /// What a map is going to read, with the margin.
+    split: Mutex<(Range<u64>, Option<ReadAhead>)>,
 }
 
 enum Origin {
@@ -37,24 +51,52 @@ impl SharedInput {
     ) -> Result<SharedInput> {
         let origin = if is_s3(&listed.path) {
             let object = Object::admit(&listed.path, Some(host), StorageAccess::Read)?.for_input();
-            let found = object.info()?;
-            if (found.bytes, found.stamp()) != (bytes, listed.stamp) {
-                return Err(changed(&object));
-            }
-            Origin::Object(object, found.etag)
+            let known =
+                lock(&ETAGS).get(&listed.path).cloned().filter(|(stamp, _)| *stamp == listed.stamp);
+            let etag = match known {
+                Some((_, etag @ Some(_))) => etag,
+                _ => look_at(&object, listed, bytes)?,
+            };
+            Origin::Object(object, etag)
         } else {
             Origin::File(open_file()?.into())
         };
-        Ok(SharedInput { origin, listed: listed.clone(), bytes, slots, window: Mutex::default() })
+        let (window, split) = Default::default();
+        Ok(SharedInput { origin, listed: listed.clone(), bytes, slots, window, split })
+    }
+
+    /// Says which records are about to be read.
+    pub fn expect(&self, split: &Range<u64>) {
+        *lock(&self.split) =
+            (split.start..self.bytes.min(split.end.saturating_add(MARGIN_BYTES)), None);
+    }
+
+    /// Reads from the split's pieces, which it asks for once a read shows that the job goes through all of it.
+    fn read_ahead(&self, offset: u64, buffer: &mut [u8]) -> Option<usize> {
+        let Origin::Object(object, etag) = &self.origin else { return None };
+        let (split, ahead) = &mut *lock(&self.split);
+        let first = split.start.max(HEAD_BYTES);
+        if ahead.is_none()
+            && !self.slots.is_behind_switch()
+            && (first..split.end.min(first + MARGIN_BYTES)).contains(&offset)
+        {
+            *ahead = Some(ReadAhead::new(object.clone(), etag.clone(), offset..split.end));
+        }
+        std::io::Read::read(&mut ahead.as_mut()?.at(offset)?, buffer).ok()
     }
 
     /// Reads at an offset that lies before the file's end.
     pub fn read_at(&self, offset: u64, buffer: &mut [u8]) -> Result<usize> {
+        if let Some(bytes) = self.read_ahead(offset, buffer) {
+            return Ok(bytes);
+        }
+        let split_end = lock(&self.split).0.end;
         let (start, window) = &mut *lock(&self.window);
         let end = *start + window.len() as u64;
         if !(*start..end).contains(&offset) {
             let step = if offset == end { 2 * window.len() as u64 } else { 0 };
-            let step = step.clamp(FIRST_STEP_BYTES, MAX_STEP_BYTES).min(self.bytes - offset);
+            let limit = if offset < split_end { split_end } else { self.bytes };
+            let step = step.clamp(FIRST_STEP_BYTES, MAX_STEP_BYTES).min(limit - offset);
             (*start, *window) = (offset, Vec::new());
             let mut content = Vec::with_capacity(step as usize);
             let read = self.slots.pass(StorageAccess::Read, step, &mut |lease| {
@@ -104,6 +146,20 @@ impl Origin {
             }
         }
     }
+}
+
+/// Returns the ETag of an object that is as it was listed.
+fn look_at(object: &Object, listed: &PlainFile, bytes: u64) -> Result<Option<String>> {
+    let found = object.info()?;
+    if (found.bytes, found.stamp()) != (bytes, listed.stamp) {
+        return Err(changed(object));
+    }
+    let mut known = lock(&ETAGS);
+    if known.len() >= MAX_KNOWN_ETAGS {
+        known.clear();
+    }
+    known.insert(listed.path.clone(), (listed.stamp, found.etag.clone()));
+    Ok(found.etag)
 }
 
 fn changed(object: &Object) -> Failure {

@@ -116,6 +116,7 @@ impl Runner<'_> {
                     std::thread::sleep(TOUCHED_PAUSE);
                 }
             })?;
+        input.expect(&split.range);
         // This is asked before the reading, since a write during it must show too.
         let shows_changes = input.would_show_changes();
         let can_keep = !split.range.is_empty()
