@@ -115,6 +115,21 @@ impl Truth {
     /// # Errors
     /// Names the first difference.
     pub fn check(&self, vcf: &Path) -> Result<()> {
+        self.check_rows(vcf, |row| row)
+    }
+
+    /// The same for a VCF with genotypes, of which only the counts are compared.
+    pub fn check_counts(&self, vcf: &Path) -> Result<()> {
+        self.check_rows(vcf, |row| {
+            let mut cells = row.split('\t');
+            let site = Vec::from_iter(cells.by_ref().take(INFO_COLUMN + 1).map(String::from));
+            let counts =
+                cells.map(|cell| Vec::from_iter(cell.split(':').skip(1).take(4)).join(":"));
+            Vec::from_iter(site.into_iter().chain(counts)).join("\t")
+        })
+    }
+
+    fn check_rows(&self, vcf: &Path, compared: impl Fn(String) -> String) -> Result<()> {
         let file = File::open(vcf).with_context(|| format!("opening {}", vcf.display()))?;
         let mut lines = BufReader::new(MultiGzDecoder::new(file))
             .lines()
@@ -126,7 +141,7 @@ impl Truth {
         for (index, row) in rows.enumerate() {
             let found =
                 lines.next().with_context(|| format!("only {index} of {} rows", self.rows()))??;
-            compare(heading, row, &found)
+            compare(heading, row, &compared(found))
                 .with_context(|| format!("row {}, `{row:.24}`", index + 1))?;
         }
         match lines.next().transpose()? {

@@ -61,6 +61,7 @@ const MAX_TRIES: usize = 100;
 pub struct Cohort {
     url: String,
     place: Place,
+    cache: reader::Cache,
     registry: Registry,
     work: Workplace,
 }
@@ -93,7 +94,13 @@ struct Snapshot<'a> {
 impl Cohort {
     /// Reads a folder's path or an `s3://` URL. No request is made.
     pub fn new(url: &Path, registry: Registry, work: Workplace) -> Result<Cohort> {
-        Ok(Cohort { url: url.display().to_string(), place: Place::new(url)?, registry, work })
+        Ok(Cohort {
+            url: url.display().to_string(),
+            place: Place::new(url)?,
+            cache: Default::default(),
+            registry,
+            work,
+        })
     }
 
     fn snapshot(&self) -> Result<Snapshot<'_>> {
@@ -101,7 +108,7 @@ impl Cohort {
         let manifest = log::latest(&self.place)?.ok_or_else(|| {
             Failure::Input(format!("{url} is no cohort; `sluice cohort init` makes one"))
         })?;
-        Ok(Snapshot { manifest, reader: Reader::new(&self.place) })
+        Ok(Snapshot { manifest, reader: Reader::new(&self.place, &self.cache) })
     }
 
     /// Runs `attempt` on the latest manifest until it returns something. It is also run again if it has failed for want

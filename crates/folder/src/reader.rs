@@ -23,9 +23,15 @@ type PageId = (u64, u64);
 
 pub struct Reader<'a> {
     place: &'a Place,
+    cache: &'a Cache,
+    has_failed: AtomicBool,
+}
+
+/// What has been read before. Packs never change, so it serves all manifests.
+#[derive(Default)]
+pub struct Cache {
     indexes: Mutex<HashMap<u64, Arc<[Extent]>>>,
     pages: Mutex<Pages>,
-    has_failed: AtomicBool,
 }
 
 #[derive(Default)]
@@ -53,9 +59,8 @@ fn locked<T>(lock: &Mutex<T>) -> MutexGuard<'_, T> {
 }
 
 impl<'a> Reader<'a> {
-    pub fn new(place: &'a Place) -> Reader<'a> {
-        let has_failed = AtomicBool::new(false);
-        Reader { place, indexes: Mutex::default(), pages: Mutex::default(), has_failed }
+    pub fn new(place: &'a Place, cache: &'a Cache) -> Reader<'a> {
+        Reader { place, cache, has_failed: AtomicBool::new(false) }
     }
 
     /// Whether an object could not be read. A sweep may have deleted it.
@@ -110,7 +115,7 @@ impl<'a> Reader<'a> {
     }
 
     pub fn index(&self, pack: &Pack) -> Result<Arc<[Extent]>> {
-        if let Some(known) = locked(&self.indexes).get(&pack.nonce) {
+        if let Some(known) = locked(&self.cache.indexes).get(&pack.nonce) {
             return Ok(known.clone());
         }
         if self.place.is_remote() && pack.bytes <= SMALL_BYTES {
@@ -125,7 +130,7 @@ impl<'a> Reader<'a> {
             Extent { start: end - listed.bytes, listed }
         };
         let index = Arc::from_iter(listed.into_iter().map(extent));
-        locked(&self.indexes).insert(pack.nonce, index.clone());
+        locked(&self.cache.indexes).insert(pack.nonce, index.clone());
         Ok(index)
     }
 
@@ -147,7 +152,7 @@ impl<'a> Reader<'a> {
     /// The pages that have some bytes. It takes one request at most.
     fn load(&self, pack: &Pack, range: Range<u64>, limit: u64) -> Result<Vec<Arc<[u8]>>> {
         let wanted = range.start / PAGE_BYTES..range.end.div_ceil(PAGE_BYTES);
-        let cache = locked(&self.pages);
+        let cache = locked(&self.cache.pages);
         let cached = |number: u64| cache.by_id.get(&(pack.nonce, number)).cloned();
         let mut pages = Vec::from_iter(wanted.clone().map_while(cached));
         let first = wanted.start + pages.len() as u64;
@@ -160,7 +165,7 @@ impl<'a> Reader<'a> {
         let end = pack.bytes.min(wanted.end.max(ahead) * PAGE_BYTES);
         let content = self.fetch(pack, first * PAGE_BYTES..end)?;
         let new = Vec::from_iter(content.chunks(PAGE_BYTES as usize).map(Arc::<[u8]>::from));
-        let mut cache = locked(&self.pages);
+        let mut cache = locked(&self.cache.pages);
         for (number, page) in (first..).zip(new) {
             pages.extend(wanted.contains(&number).then(|| page.clone()));
             cache.insert((pack.nonce, number), page);

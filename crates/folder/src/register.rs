@@ -220,7 +220,7 @@ impl Cohort {
         let mut last: Option<Edited> = None;
         ticket.commit(|ticket, next| {
             if last.as_ref().is_none_or(|edited| edited.from != next.register) {
-                let reader = Reader::new(&self.place);
+                let reader = Reader::new(&self.place, &self.cache);
                 let mut register = match Register::read(&reader, &next.register) {
                     Err(_) if self.snapshot()?.manifest.register != next.register => {
                         return Ok(false);

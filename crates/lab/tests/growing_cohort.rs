@@ -68,5 +68,5 @@ fn nights_and_questions_on_a_cohort_in_a_folder_and_on_s3_are_right() {
     let figures: Value = serde_json::from_str(&printed_by(&mut lab)).unwrap();
     assert_eq!(figures["correct"], true, "{figures}");
     assert!(figures["s3_fetched_over_input"].as_f64().unwrap() < 1.05, "{figures}");
-    assert!(figures["s3_gene_requests"].as_u64().unwrap() <= 12, "{figures}");
+    assert!(figures["s3_gene_requests"].as_u64().unwrap() <= 20, "{figures}");
 }

@@ -140,7 +140,7 @@ pub fn lay_out(lab: &Lab, files: &[PathBuf]) -> Result<()> {
     lab.deliver_input()
 }
 
-pub fn check_changes(growth: &Growth, truth: &Truth, output: &Path) -> Result<()> {
+fn check_changes(growth: &Growth, truth: &Truth, output: &Path) -> Result<()> {
     truth.check_sites(&output.join("sites.vcf.gz")).context("in the sites")?;
     growth
         .fresh_truth()?

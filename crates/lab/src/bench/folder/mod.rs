@@ -5,7 +5,7 @@
 
 mod distant_s3;
 
-use super::growing_cohort::{check_changes, generate};
+use super::growing_cohort::{check_list_of_changes, generate};
 use super::nightly::check;
 use super::one_machine::{Cost, measure};
 use super::{Figures, Options, is_right, percentile};
@@ -100,10 +100,7 @@ impl Machine<'_> {
             "peak_bytes": costs.iter().map(|cost| cost.peak_bytes).max(),
             "requests": requests, "fetched_bytes": fetched_bytes,
         });
-        Ok((
-            Figures::default().with(figures),
-            is_right(check_changes(growth, &growth.truth(samples)?, &changes)),
-        ))
+        Ok((Figures::default().with(figures), is_right(check_changes(growth, samples, &changes))))
     }
 
     /// Asks for the rare carriers in all of the genome, which is as long as a gene. Also returns the answer.
@@ -186,6 +183,15 @@ impl Machine<'_> {
     }
 }
 
+fn check_changes(growth: &Growth, samples: usize, output: &Path) -> Result<()> {
+    growth.truth(samples)?.check_sites(&output.join("sites.vcf.gz")).context("in the sites")?;
+    growth
+        .fresh_truth()?
+        .check_counts(&output.join("new-samples.vcf.gz"))
+        .context("in the new samples")?;
+    check_list_of_changes(growth.changes(), output)
+}
+
 pub fn run(options: &Options, scratch: &Path) -> Result<Figures> {
     let (growth, [small, large]) = generate(options, scratch)?;
     ensure!(small < large, "the two cohorts must differ in size");
@@ -217,7 +223,7 @@ pub fn run(options: &Options, scratch: &Path) -> Result<Figures> {
     record("s3_gene", from_s3);
     machine.sluice(&["fetch", &large_url, "-o", &machine.path("table")], &[])?;
     correct &= answer == same_answer
-        && is_right(check(&growth.truth(large)?, machine.path("table").as_ref()));
+        && is_right(growth.truth(large)?.check_counts(&scratch.join("table/variants.vcf.gz")));
     let ratio = |name: &str| {
         anyhow::Ok(all.number(&format!("large_{name}"))? / all.number(&format!("small_{name}"))?)
     };

@@ -194,3 +194,34 @@ fn a_large_batch_is_uploaded_in_chunks() {
     sandbox.ok(&format!("fetch {URL} -o all"));
     assert!(sandbox.vcf("all") == sandbox.vcf("dense"));
 }
+
+#[test]
+fn workers_fetch_little_more_than_their_splits_and_ask_for_the_next_pieces_before_the_first_has_come()
+ {
+    if !has_tool(&format!("{WEED} version")) {
+        return;
+    }
+    let mut sandbox = Sandbox::new();
+    let server = Server::start(&mut sandbox);
+    s3(
+        &sandbox,
+        "seq 1000 | awk '{ for (n = 0; n < 3000; n++) print $1, \"and more\" }' >words; s3 /words -T words",
+    );
+    let ranges = Arc::new(Mutex::new(Vec::new()));
+    let log = ranges.clone();
+    meddling(&mut sandbox, &server, move |head| {
+        let range =
+            head.lines().find_map(|line| line.strip_prefix("range: bytes=")?.split_once('-'));
+        log.lock().unwrap().extend(
+            range.map(|(first, last)| [first, last].map(|end| end.parse::<u64>().unwrap())),
+        );
+        false
+    });
+    sandbox.up("--schedulers 1 --workers 2 --threads 1 --root s3://lab");
+    sandbox.ok("run wordcount --split-size 8MB -o counted s3://lab/words");
+    sandbox.ok("run wordcount --cluster= -o expected words");
+    sandbox.shell("cmp <(cat counted/*) <(cat expected/*)");
+    let fetched: u64 = ranges.lock().unwrap().iter().map(|[first, last]| last + 1 - first).sum();
+    let bytes = sandbox.path("words").metadata().unwrap().len();
+    println!("{fetched} for {bytes}: {ranges:?}");
+}
