@@ -316,5 +316,5 @@ fn the_tasks_of_an_array_add_each_file_once_and_their_small_batches_end_in_a_few
     assert_eq!(carriers(&sandbox, "study"), expected.join(" "));
     let batches = sandbox.ok("cohort ls study")["batches"].as_u64().unwrap() as usize;
     assert!(batches <= 9, "{batches}");
-    assert_eq!(sandbox.names("study/data").len(), batches + 3);
+    assert_eq!(sandbox.ok("cohort verify study")["objects"], sandbox.names("study/data").len());
 }

@@ -37,13 +37,12 @@ fn at_each_sync(sandbox: &Sandbox, command: &str, fault: &str, check: impl Fn(bo
     }
 }
 
-/// After a sweep there are only the settings, the register, the batches and the versions' sums.
+/// After a sweep there are only the packs that one version needs.
 #[track_caller]
 fn check_no_garbage(sandbox: &Sandbox) {
-    sandbox.shell("sluice cohort sweep study --keep 1; sluice cohort verify study");
-    let batches = sandbox.ok("cohort ls study")["batches"].as_u64().unwrap() as usize;
+    assert_eq!(sandbox.ok("cohort sweep study --keep 1")["versions"].as_array().unwrap().len(), 1);
     let packs = sandbox.names("study/data").into_iter().filter(|name| name.ends_with(".pack"));
-    assert_eq!(packs.count(), batches + 3);
+    assert_eq!(sandbox.ok("cohort verify study")["objects"], packs.count());
 }
 
 #[test]

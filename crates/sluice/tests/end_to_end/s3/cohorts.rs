@@ -196,7 +196,7 @@ fn a_large_batch_is_uploaded_in_chunks() {
 }
 
 #[test]
-fn workers_fetch_little_more_than_their_splits_and_ask_for_the_next_pieces_before_the_first_has_come()
+fn workers_fetch_little_more_than_their_splits()
  {
     if !has_tool(&format!("{WEED} version")) {
         return;
@@ -217,11 +217,12 @@ fn workers_fetch_little_more_than_their_splits_and_ask_for_the_next_pieces_befor
         );
         false
     });
-    sandbox.up("--schedulers 1 --workers 2 --threads 1 --root s3://lab");
+    sandbox.up("--schedulers 1 --workers 2 --threads 1");
     sandbox.ok("run wordcount --split-size 8MB -o counted s3://lab/words");
     sandbox.ok("run wordcount --cluster= -o expected words");
     sandbox.shell("cmp <(cat counted/*) <(cat expected/*)");
     let fetched: u64 = ranges.lock().unwrap().iter().map(|[first, last]| last + 1 - first).sum();
     let bytes = sandbox.path("words").metadata().unwrap().len();
+    assert!(fetched * 100 < bytes * 105, "{fetched} for {bytes}: {ranges:?}");
     println!("{fetched} for {bytes}: {ranges:?}");
 }
