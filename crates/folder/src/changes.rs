@@ -1,15 +1,15 @@
 //! What a version's changes are counted from.
 //!
 //! The commit of a version that tells changes notes it as *offered*, and a later commit notes it as *delivered*. If the
-//! command is killed between the two, its user may or may not have those changes. So the next ones count from the last
-//! delivered version, and also name every sample that any offered one has told of.
+//! command is killed between the two, its user may or may not have those changes. So the next ones are compared
+//! with the last delivered version, and with every offered one.
 
 use crate::manifest::{Manifest, Version, VersionId};
 use crate::register::Register;
 use crate::{Cohort, log};
 use sluice_mapreduce::{Failure, Result};
 use sluice_protocol::{Baseline, FormerMember, JobId, Members, name_hash};
-use std::collections::{BTreeSet, HashMap};
+use std::collections::{BTreeSet, HashMap, HashSet};
 
 /// The version since which an update is to tell what has changed.
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -23,47 +23,27 @@ pub enum Since {
 }
 
 impl Cohort {
-    /// The baseline for a version of the register's present files.
-    pub(crate) fn baseline(
+    /// Every cohort that the reader of the changes may have. They are said to count from the first.
+    pub(crate) fn baselines(
         &self,
         manifest: &Manifest,
         register: &Register,
         since: Since,
-    ) -> Result<Baseline> {
-        let (id, offered) = match (since, manifest.delivered) {
-            (Since::Version(id), _) => (id, &BTreeSet::new()),
-            (Since::LastDelivered, Some(id)) => (id, &manifest.offered),
-            // Such changes replace all that their reader has.
-            (Since::Start, _) | (Since::LastDelivered, None) => return Ok(Baseline::Empty),
+    ) -> Result<Vec<Baseline>> {
+        let recall = |id: &VersionId| {
+            let version = manifest.versions.get(id).ok_or_else(|| self.no_version(*id))?;
+            remembered(*id, version, manifest, register).ok_or_else(|| self.forgotten(manifest))
         };
-        let earlier = manifest.versions.get(&id).ok_or_else(|| self.no_version(id))?;
-        let offered = Vec::from_iter(offered.iter().map(|id| &manifest.versions[id]));
-        let told = offered
-            .iter()
-            .fold(earlier.members.clone(), |all, version| all.union(&version.members));
-        let present = register.files.values().filter_map(|entry| entry.member.as_ref());
-        let mut by_digest = HashMap::new();
-        let gone = told.difference(&manifest.current);
-        if !gone.is_empty() {
-            by_digest.extend(present.map(|(id, member)| (member.digest, *id)));
+        let offered = manifest.offered.iter().map(recall);
+        match (since, &manifest.delivered) {
+            (Since::Start, _) => Ok(vec![Baseline::Empty]),
+            (Since::Version(id), _) => Ok(vec![recall(&id)?]),
+            (Since::LastDelivered, Some(id)) => [recall(id)].into_iter().chain(offered).collect(),
+            // Such changes replace all that their reader has, so they can do without an erased name.
+            (Since::LastDelivered, None) => {
+                Ok([Baseline::Empty].into_iter().chain(offered.flatten()).collect())
+            }
         }
-        let is_in_all = |member| {
-            offered.iter().chain([&earlier]).all(|version| version.members.contains(member))
-        };
-        let mut former = Vec::new();
-        for id in gone.iter() {
-            let member = &register.former[&id];
-            let names = member.labels.iter().map(|label| register.former_names.get(label).cloned());
-            let names = Option::from_iter(names).ok_or_else(|| self.forgotten(manifest))?;
-            former.push((names, by_digest.get(&member.digest).copied().filter(|_| is_in_all(id))));
-        }
-        let oldest = offered.iter().map(|version| version.as_of).fold(earlier.as_of, u64::min);
-        former
-            .extend(corrected(register, &told, oldest).into_iter().map(|name| (vec![name], None)));
-        let members = earlier.members.intersection(&manifest.current);
-        let recall = |(labels, again)| FormerMember { labels, presumed: Vec::new(), again };
-        let former = former.into_iter().map(recall).collect();
-        Ok(Baseline::Remembered { job: JobId(id), members, former, remarks: None, is_vague: false })
     }
 
     fn forgotten(&self, manifest: &Manifest) -> Failure {
@@ -101,6 +81,36 @@ impl Cohort {
     }
 }
 
+/// A version by the register alone, since its batches may be gone. There is none if a sweep has erased a name of it.
+fn remembered(
+    id: VersionId,
+    version: &Version,
+    manifest: &Manifest,
+    register: &Register,
+) -> Option<Baseline> {
+    let gone = version.members.difference(&manifest.current);
+    let digests = HashSet::<_>::from_iter(gone.iter().map(|id| register.former[&id].digest));
+    let present = register.files.values().filter_map(|entry| entry.member.as_ref());
+    let again =
+        present.filter(|(_, member)| !digests.is_empty() && digests.contains(&member.digest));
+    let again = HashMap::<_, _>::from_iter(again.map(|(id, member)| (member.digest, *id)));
+    let mut former = Vec::new();
+    for member in gone.iter().map(|id| &register.former[&id]) {
+        let names = member.labels.iter().map(|label| register.former_names.get(label).cloned());
+        let again = again.get(&member.digest).copied();
+        former.push(FormerMember {
+            labels: Option::from_iter(names)?,
+            again,
+            presumed: Vec::new(),
+        });
+    }
+    // A sample with another sex differs as if it had had one more file.
+    let labels = Vec::from_iter(corrected(register, &version.members, version.as_of));
+    former.push(FormerMember { labels, ..FormerMember::default() });
+    let members = version.members.intersection(&manifest.current);
+    Some(Baseline::Remembered { job: JobId(id), members, former, remarks: None, is_vague: false })
+}
+
 /// The present labels of some members whose remarks have changed after a revision.
 fn corrected(register: &Register, members: &Members, revision: u64) -> BTreeSet<String> {
     let later = register.remarked.iter().filter(|(_, changed)| **changed > revision);
@@ -120,11 +130,11 @@ fn corrected(register: &Register, members: &Members, revision: u64) -> BTreeSet<
 /// Whether the next changes must name somebody who is withdrawn.
 pub fn has_untold_withdrawals(manifest: &Manifest, register: &Register) -> bool {
     let baselines = manifest.delivered.iter().flat_map(|id| manifest.offered.iter().chain([id]));
-    let mut told = baselines.flat_map(|id| {
-        manifest.versions[id].members.intersection(&manifest.erased).iter().collect::<Vec<_>>()
-    });
+    let told =
+        baselines.fold(Members::default(), |all, id| all.union(&manifest.versions[id].members));
+    let told = told.intersection(&manifest.erased);
     let is_withdrawn = |name| register.persons.withdrawn_names().contains(name);
-    told.any(|id| {
+    told.iter().any(|id| {
         register.former.get(&id).is_some_and(|member| member.labels.iter().any(is_withdrawn))
     })
 }

@@ -14,7 +14,7 @@
 //! | module | has |
 //! |---|---|
 //! | `questions`, `changes` | what is read out of a version |
-//! | `add`, `consent`, `update`, `upkeep`, `sweep`, `verify` | the commands |
+//! | `add`, `round`, `consent`, `update`, `upkeep`, `sweep`, `verify` | the commands |
 //! | `register`, `settings` | the files and whose they are; the job's options |
 //! | `pack`, `reader` | how layers are stored and checked |
 //! | `log`, `manifest` | commits and tickets |
@@ -32,6 +32,7 @@ mod place;
 mod questions;
 mod reader;
 mod register;
+mod round;
 mod settings;
 mod sweep;
 mod update;

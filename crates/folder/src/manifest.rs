@@ -206,7 +206,15 @@ fn a_year_of_versions_makes_a_small_manifest_that_reads_back() {
     for night in 1..=365 {
         let members = Members::from_iter((0..night * 100).filter(|member| member % 100 != 7));
         let sums = vec![Sums { members: members.clone(), layers: Layers::default() }];
-        let version = Version { members, samples: 0, as_of: 0, unix_s: 0, summary_key: 0, sums, judged: Default::default() };
+        let version = Version {
+            members,
+            samples: 0,
+            as_of: 0,
+            unix_s: 0,
+            summary_key: 0,
+            sums,
+            judged: Default::default(),
+        };
         manifest.versions.insert(night.into(), version);
     }
     let bytes = manifest.encode();

@@ -8,11 +8,14 @@ use crate::manifest::Manifest;
 use crate::pack::Layers;
 use crate::reader::Reader;
 use crate::{Cohort, Snapshot, Workplace};
+use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use sluice_catalog::persons::{NameHash, Numbering, Persons};
 use sluice_mapreduce::{ContentHash, Description, Failure, LabelRules, Result, Sheet, unwritable};
+use sluice_protocol::Partition;
 use sluice_protocol::{DataFile, FileLabels, Lanes, Location, MemberId, Members, name_hash};
 use std::collections::{BTreeMap, BTreeSet};
+use std::io::Write;
 
 /// What a sample sheet says of one file: samples by read group. The empty group stands for all others.
 pub type Lines = BTreeMap<Vec<u8>, String>;
@@ -24,8 +27,11 @@ pub struct Register {
     /// See [`Manifest::consents`] and [`Manifest::erased`].
     pub consents: u64,
     pub erased: Members,
+    /// This and the files are each a layer of their own, so that they are read side by side.
+    #[serde(skip)]
     pub persons: Persons,
     pub numbering: Numbering,
+    #[serde(skip)]
     pub files: BTreeMap<String, Entry>,
     /// The members that no file has any more. Old versions have them.
     pub former: BTreeMap<MemberId, Member>,
@@ -89,22 +95,62 @@ impl Snapshot<'_> {
     pub fn register(&self) -> Result<Register> {
         Register::read(&self.reader, &self.manifest.register)
     }
+
+    /// The register under its next revision.
+    pub fn register_to_edit(&self) -> Result<Register> {
+        self.register().map(Register::revised)
+    }
+}
+
+fn decode<'a, T: DeserializeOwned>(
+    reader: &'a Reader<'a>,
+    layers: &Layers,
+    layer: Partition,
+) -> Result<T> {
+    let coded = zstd::decode_all(&reader.read_layer(layers, layer)?[..]).unwrap_or_default();
+    postcard::from_bytes(&coded).map_err(|error| {
+        Failure::Fatal(format!("this release cannot read the cohort's list of files: {error}"))
+    })
+}
+
+fn encode(value: &impl Serialize, out: &mut dyn Write) -> Result<()> {
+    let coded = postcard::to_stdvec(value).expect("a vector can grow");
+    zstd::stream::copy_encode(&coded[..], out, 1).map_err(unwritable)
+}
+
+/// Freeing the register of a large cohort takes half as long as reading it, and nothing need wait for that.
+impl Drop for Register {
+    fn drop(&mut self) {
+        const MANY_FILES: usize = 10_000;
+        if self.files.len() >= MANY_FILES {
+            let large = (std::mem::take(&mut self.persons), std::mem::take(&mut self.files));
+            _ = std::thread::Builder::new().spawn(move || drop(large));
+        }
+    }
 }
 
 impl Register {
     fn read<'a>(reader: &'a Reader<'a>, layers: &Layers) -> Result<Register> {
-        let coded = zstd::decode_all(&reader.read_layer(layers, 0)?[..]).unwrap_or_default();
-        postcard::from_bytes(&coded).map_err(|error| {
-            Failure::Fatal(format!("this release cannot read the cohort's list of files: {error}"))
-        })
+        let mut register: Register = decode(reader, layers, 0)?;
+        let (persons, files) =
+            rayon::join(|| decode(reader, layers, 1), || decode(reader, layers, 2));
+        register.persons = persons?;
+        register.files = files?;
+        Ok(register)
     }
 
     pub fn write(&self, ticket: &Ticket<'_>, work: &Workplace) -> Result<Layers> {
         assert!(self.files.values().all(|entry| entry.member.is_some()), "each file has a member");
-        let coded = postcard::to_stdvec(self).expect("a vector can grow");
-        ticket.write(1, (1, work), |_, out| {
-            zstd::stream::copy_encode(&coded[..], out, 1).map_err(unwritable)
+        ticket.write(3, (work.threads.min(2), work), |layer, out| match layer {
+            0 => encode(self, out),
+            1 => encode(&self.persons, out),
+            _ => encode(&self.files, out),
         })
+    }
+
+    fn revised(mut self) -> Register {
+        self.revision += 1;
+        self
     }
 
     pub fn current(&self) -> Members {
@@ -209,33 +255,39 @@ struct Edited {
 
 impl Cohort {
     /// Commits an `edit` of the latest register, together with a `change` of the manifest. Says whether the ticket
-    /// was still open, and both still applied.
+    /// was still open, and both still applied. The caller may have `made` that edit already, on the register of these layers.
     pub(crate) fn commit_edit(
         &self,
         ticket: Ticket<'_>,
+        mut made: Option<(&Layers, Register)>,
         mut edit: impl FnMut(&mut Register) -> Result<bool>,
         mut change: impl FnMut(&mut Manifest) -> bool,
     ) -> Result<bool> {
+        let mut edit_anew = |layers: &Layers| match Register::read(
+            &Reader::new(&self.place, &self.cache),
+            layers,
+        ) {
+            // A sweep has deleted it.
+            Err(_) if self.snapshot()?.manifest.register != *layers => Ok(None),
+            register => {
+                let mut register = register?.revised();
+                Result::Ok(edit(&mut register)?.then_some(register))
+            }
+        };
         // Most commits that come between only open tickets, and leave this as good as it was.
         let mut last: Option<Edited> = None;
         ticket.commit(|ticket, next| {
             if last.as_ref().is_none_or(|edited| edited.from != next.register) {
-                let reader = Reader::new(&self.place, &self.cache);
-                let mut register = match Register::read(&reader, &next.register) {
-                    Err(_) if self.snapshot()?.manifest.register != next.register => {
-                        return Ok(false);
-                    }
-                    register => register?,
+                let register = match made.take().filter(|(from, _)| **from == next.register) {
+                    Some((_, register)) => Some(register),
+                    None => edit_anew(&next.register)?,
                 };
-                register.revision += 1;
-                if !edit(&mut register)? {
-                    return Ok(false);
-                }
+                let Some(register) = register else { return Ok(false) };
                 last = Some(Edited {
                     from: next.register.clone(),
                     to: register.write(ticket, &self.work)?,
                     current: register.current(),
-                    erased: register.erased,
+                    erased: register.erased.clone(),
                     consents: register.consents,
                     closes_tickets: register.closes_tickets,
                     begins_erasure: register.begins_erasure,
@@ -261,7 +313,8 @@ impl Cohort {
         edit: impl Fn(&mut Register, &Manifest) -> Result<Option<T>>,
     ) -> Result<Option<T>> {
         self.retrying(|snapshot| {
-            let mut done = edit(&mut snapshot.register()?, &snapshot.manifest)?;
+            let mut register = snapshot.register_to_edit()?;
+            let mut done = edit(&mut register, &snapshot.manifest)?;
             if done.is_none() {
                 return self.place.sync(crate::place::LOG).map(|()| Some(None));
             }
@@ -270,7 +323,8 @@ impl Cohort {
                 done = edit(register, &snapshot.manifest)?;
                 Ok(done.is_some())
             };
-            Ok(self.commit_edit(ticket, again, |_| true)?.then_some(done))
+            let made = Some((&snapshot.manifest.register, register));
+            Ok(self.commit_edit(ticket, made, again, |_| true)?.then_some(done))
         })
     }
 

@@ -135,9 +135,9 @@ impl<'a> Night<'a> {
         };
         let earlier =
             head.map(|(_, head)| head).filter(|head| distance(head) < manifest.current.len());
-        let baseline = since.map(|since| self.cohort.baseline(manifest, &self.register, since));
+        let baselines = since.map(|since| self.cohort.baselines(manifest, &self.register, since));
         let mut ledger = Vec::new();
-        match self.review(earlier, baseline.transpose()?, &mut ledger)? {
+        match self.review(earlier, baselines.transpose()?.unwrap_or_default(), &mut ledger)? {
             Review::Sound(findings) => self.sum(earlier, *findings, ledger, summary_key),
             Review::Relabelled { unfit, renamed } if unfit.is_empty() => {
                 self.copy(&renamed).map(|()| None)
@@ -177,7 +177,7 @@ impl<'a> Night<'a> {
     fn review(
         &self,
         earlier: Option<&Version>,
-        baseline: Option<Baseline>,
+        baselines: Vec<Baseline>,
         out: &mut Vec<u8>,
     ) -> Result<Review> {
         let Snapshot { manifest, reader } = self.snapshot;
@@ -185,7 +185,7 @@ impl<'a> Night<'a> {
         let order = ReviewOrder {
             members: manifest.current.clone(),
             earlier: earlier.map(|version| version.members.clone()).unwrap_or_default(),
-            baselines: Vec::from_iter(baseline),
+            baselines,
             dropped: Vec::new(),
             excused: wanted.map(|entry| entry.member_id()).collect(),
             judged: manifest.head().map(|(_, head)| head.judged.clone()).unwrap_or_default(),
@@ -223,7 +223,7 @@ impl<'a> Night<'a> {
         let changes = summary.map(|summary| summary.changes()).transpose()?.flatten();
         let mut stored_ledger = Vec::new();
         match changes.as_ref().is_some_and(|changes| !changes.withdrawn.is_empty()) {
-            true => _ = self.review(earlier, None, &mut stored_ledger)?,
+            true => _ = self.review(earlier, Vec::new(), &mut stored_ledger)?,
             false => stored_ledger.clone_from(&ledger),
         }
         let head = manifest.head().map(|(id, _)| id);
@@ -275,6 +275,8 @@ impl<'a> Night<'a> {
         let id = head.unwrap_or(0) + 1;
         let is_committed = ticket.commit(|_, next| {
             let applies = is_next(next);
+            // Only the head's is of use.
+            next.versions.values_mut().for_each(|earlier| earlier.judged = Default::default());
             next.versions.insert(id, record.clone());
             next.offered.extend(changes.is_some().then_some(id));
             Ok(applies)
@@ -348,7 +350,7 @@ impl<'a> Night<'a> {
             next.batches.push(batch.clone());
             true
         };
-        self.cohort.commit_edit(ticket, edit, add_batch).map(drop)
+        self.cohort.commit_edit(ticket, None, edit, add_batch).map(drop)
     }
 
     /// Has the next `add` count the files of these members again. Returns the first of their names.

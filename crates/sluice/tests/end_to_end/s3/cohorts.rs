@@ -196,8 +196,7 @@ fn a_large_batch_is_uploaded_in_chunks() {
 }
 
 #[test]
-fn workers_fetch_little_more_than_their_splits()
- {
+fn workers_fetch_little_more_than_their_splits() {
     if !has_tool(&format!("{WEED} version")) {
         return;
     }

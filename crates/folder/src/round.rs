@@ -1,0 +1,320 @@
+//! Counts some files into one batch.
+//!
+//! They are mapped on this machine, with no ticket. Only then does the round reserve its members' numbers, write its batch
+//! and commit. If another writer has changed the register meanwhile, the same function enters the files again, so that
+//! change is judged by the same rules.
+
+use crate::add::Addition;
+use crate::input::{Arrival, Source};
+use crate::manifest::Batch;
+use crate::register::{Entry, Lines, Register};
+use crate::settings::Settings;
+use crate::{Cohort, Snapshot};
+use sluice_catalog::cohort::MemberKey;
+use sluice_mapreduce::{
+    Description, Failure, Job, LocalOptions, MappedFiles, Naming, Result, Sheet, Workspace, tails,
+};
+use sluice_protocol::{DataFile, MemberId, Members, equal_inputs};
+use std::collections::{BTreeMap, BTreeSet, HashMap};
+
+/// What becomes of a file that is given.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub enum Fate {
+    New,
+    Known,
+    Withdrawn,
+}
+
+/// Some files that are counted together.
+pub struct Round<'a> {
+    pub cohort: &'a Cohort,
+    pub addition: &'a Addition,
+    pub remarks: &'a BTreeMap<String, String>,
+    pub arrivals: Vec<Arrival<'a>>,
+}
+
+impl Round<'_> {
+    /// Enters its files. The new ones are left without a member. Also returns the sheet by which they are to be mapped.
+    fn enter(&self, register: &mut Register) -> Result<(Vec<Fate>, Sheet)> {
+        let refused = |refusal| self.cohort.refused(refusal);
+        register.persons.check_room_for(self.arrivals.len()).map_err(refused)?;
+        let mut sheet = Sheet::default();
+        let mut files = Vec::new();
+        for arrival in &self.arrivals {
+            let Some(marks) = register.persons.admit(&arrival.file) else { continue };
+            let mut file = arrival.file.clone();
+            file.labels.withdrawn = marks;
+            let lines = self.enter_one(register, arrival.source, &file)?;
+            sheet.0.extend((!lines.is_empty()).then(|| (file.name.clone(), lines)));
+            files.push(file);
+        }
+        self.check_names_are_apart(register)?;
+        let entered = Vec::from_iter(&files);
+        register.persons.edit([], &entered, &mut register.numbering);
+        let naming = Naming { sheet: (!sheet.0.is_empty()).then(|| sheet.clone()), chosen: None };
+        if register.persons.reading(&files, Some(&naming)).map_err(refused)?.renames {
+            return Err(Failure::Input(format!(
+                "the sample sheet renames a sample that an earlier one has named; if it is right, first \
+                 run `sluice cohort relabel {} --sample-sheet FILE`",
+                self.cohort.url
+            )));
+        }
+        if naming.sheet.is_some() {
+            register.persons.record_sheet(&sheet, &entered, false, &mut register.numbering);
+        }
+        register.uphold_withdrawals(&files, &sheet);
+        register.record_remarks(self.remarks);
+        let fate = |Arrival { source, file, .. }: &Arrival<'_>| {
+            let entry =
+                register.files.get(&file.name).filter(|entry| Some(entry.hash) == file.hash);
+            match entry.map(|entry| &entry.member) {
+                Some(Some(_)) => Fate::Known,
+                Some(None) => Fate::New,
+                None => {
+                    register.barred.insert(source.key());
+                    Fate::Withdrawn
+                }
+            }
+        };
+        Ok((self.arrivals.iter().map(fate).collect(), sheet))
+    }
+
+    /// Returns the file's lines.
+    fn enter_one(
+        &self,
+        register: &mut Register,
+        source: &Source,
+        file: &DataFile,
+    ) -> Result<Lines> {
+        let Source { name, path, .. } = source;
+        let url = &self.cohort.url;
+        let hash = file.hash.expect("it has been hashed");
+        let given = self.addition.lines_for(source, &file.labels.header);
+        let lines = match (register.files.get(name), given) {
+            (Some(old), _) if old.hash != hash && !self.addition.replaces => {
+                return Err(Failure::Input(format!(
+                    "{url} has other content than {path} under the name {name}; give --replace if \
+                     this takes its place, and otherwise add it under another name"
+                )));
+            }
+            (Some(old), None) if old.hash != hash && !old.lines.is_empty() => {
+                return Err(Failure::Input(format!(
+                    "a sample sheet has named the {name} that {path} replaces; give --sample-sheet again"
+                )));
+            }
+            (_, Some(given)) => given,
+            (old, None) => old.map(|old| old.lines.clone()).unwrap_or_default(),
+        };
+        let is_counted = register.files.get(name).is_some_and(|old| {
+            let stored = old.as_file(name);
+            let has_same_columns =
+                register.columns_by(&stored, &old.lines) == register.columns_by(&stored, &lines);
+            old.hash == hash && !old.is_wanted && has_same_columns
+        });
+        if !is_counted {
+            register.retire_member(name);
+        }
+        let (member, columns) =
+            register.files.remove(name).map(|old| (old.member, old.columns)).unwrap_or_default();
+        let entry = Entry {
+            bytes: source.bytes,
+            hash,
+            stamp: source.key(),
+            labels: file.labels.clone(),
+            lines: lines.clone(),
+            member,
+            columns,
+            is_wanted: false,
+        };
+        register.files.insert(name.clone(), entry);
+        Ok(lines)
+    }
+
+    /// A line of a sheet also stands for the longer names that end with its own.
+    fn check_names_are_apart(&self, register: &Register) -> Result<()> {
+        for name in register.files.keys().filter(|name| name.contains('/')) {
+            if let Some(tail) = tails(name).skip(1).find(|tail| register.files.contains_key(*tail))
+            {
+                return Err(Failure::Input(format!(
+                    "{} would have files called both {name} and {tail}; name the same folder each \
+                     time, or add one of them under another name",
+                    self.cohort.url
+                )));
+            }
+        }
+        Ok(())
+    }
+
+    /// Refuses a new file that has another's content. Files without reads may well be equal.
+    fn refuse_copies(
+        &self,
+        register: &Register,
+        new: &[&Arrival<'_>],
+        mapped: &MappedFiles,
+    ) -> Result<()> {
+        let counted = new.iter().enumerate().filter(|(place, _)| mapped.has_records(*place));
+        let by_content =
+            HashMap::<_, _>::from_iter(counted.map(|(_, new)| (new.file.hash, new.source)));
+        for (name, entry) in &register.files {
+            if let Some(twin) = by_content.get(&Some(entry.hash)).filter(|twin| twin.name != *name)
+            {
+                return Err(Failure::Input(equal_inputs(name, &twin.path)));
+            }
+        }
+        Ok(())
+    }
+
+    /// Returns nothing if it must begin again.
+    pub fn run(
+        &self,
+        snapshot: &Snapshot<'_>,
+        mut register: Register,
+        settings: &Settings,
+        progress: &(dyn Fn(u64) + Sync),
+    ) -> Result<Option<Vec<Fate>>> {
+        let Cohort { work, .. } = self.cohort;
+        let (fates, sheet) = self.enter(&mut register)?;
+        let new = self.arrivals.iter().zip(&fates).filter(|(_, fate)| **fate == Fate::New);
+        let new = Vec::from_iter(new.map(|(arrival, _)| arrival));
+        let description = Description {
+            sheet: Some(sheet).filter(|sheet| !sheet.0.is_empty()),
+            ..Default::default()
+        };
+        let job = &*self.cohort.open_job(snapshot, settings, register.rules(), description)?;
+        let key = |new: &&Arrival<'_>| {
+            MemberKey::of(&register.files[&new.file.name].as_file(&new.file.name))
+        };
+        let keys = Vec::from_iter(new.iter().map(|new| key(new).expect("it has a hash").0));
+
+        let named =
+            Vec::from_iter(new.iter().map(|new| (new.file.name.clone(), new.local.clone())));
+        let workspace = Workspace::new(work.scratch.clone(), work.memory_bytes);
+        let options = LocalOptions { threads: work.threads, workspace, split_bytes: None };
+        let mapped = MappedFiles::map(job, &named, &settings.bounds, &options, progress);
+        new.iter().try_for_each(|new| new.source.check_unchanged())?;
+        let counted = Counted { job, new, keys, mapped: mapped? };
+        let mut entered = Some((register, fates));
+        // Whoever has closed its ticket may have left the rules as they were.
+        for _ in 0..crate::MAX_TRIES {
+            match self.store(snapshot, settings, &counted, entered.take())? {
+                Stored::Committed(fates) => return Ok(Some(fates)),
+                Stored::Closed => continue,
+                Stored::Outdated => break,
+            }
+        }
+        Ok(None)
+    }
+
+    /// A first try has the snapshot's register, in which the files are `entered`.
+    fn store(
+        &self,
+        snapshot: &Snapshot<'_>,
+        settings: &Settings,
+        counted: &Counted<'_>,
+        entered: Option<(Register, Vec<Fate>)>,
+    ) -> Result<Stored> {
+        let Counted { job, new, keys, mapped } = counted;
+        let work = &self.cohort.work;
+        let mut first = 0;
+        let ticket = self.cohort.ticket(snapshot, |next| {
+            first = next.next_member;
+            next.next_member += new.len() as MemberId;
+            true
+        })?;
+        let Some(ticket) = ticket else { return Ok(Stored::Outdated) };
+        let members = mapped.members(first, keys);
+        let mut batch = None;
+        if !new.is_empty() {
+            let layers = ticket.write(settings.ranges(), (work.threads, work), |range, out| {
+                mapped.write_range(*job, &members, range, &work.share(), out)
+            })?;
+            batch = Some(Batch {
+                members: Members::from_iter(members.iter().map(|member| member.id)),
+                layers,
+            });
+        }
+        let mut fates = Vec::new();
+        let mut made = None;
+        if let Some((mut register, first_fates)) = entered {
+            let is_whole = self.give_members(&mut register, counted, &members)?;
+            assert!(is_whole, "just the new files were mapped");
+            made = Some((&snapshot.manifest.register, register));
+            fates = first_fates;
+        }
+        let mut applies = true;
+        let edit = |register: &mut Register| {
+            (fates, _) = self.enter(register)?;
+            applies = self.give_members(register, counted, &members)?;
+            Ok(applies)
+        };
+        let is_committed = self.cohort.commit_edit(ticket, made, edit, |next| {
+            let is_of_use = |batch: &Batch| batch.members.intersects(&next.current);
+            let batch = batch.clone().filter(is_of_use);
+            next.batches.extend(batch);
+            true
+        })?;
+        Ok(match is_committed {
+            true => Stored::Committed(fates),
+            false if applies => Stored::Closed,
+            false => Stored::Outdated,
+        })
+    }
+
+    /// Says whether the files that were mapped are those that the register wants.
+    fn give_members(
+        &self,
+        register: &mut Register,
+        counted: &Counted<'_>,
+        members: &[sluice_protocol::Member],
+    ) -> Result<bool> {
+        if counted.job.refuses_equal_inputs() {
+            self.refuse_copies(register, &counted.new, &counted.mapped)?;
+        }
+        for (Arrival { file, .. }, member) in counted.new.iter().zip(members) {
+            let columns = Vec::from_iter(member.labels.iter().cloned());
+            match register.files.get(&file.name).map(|entry| entry.member.is_some()) {
+                Some(false) => register.give_member(&file.name, member.id, columns),
+                // Another writer was quicker.
+                Some(true) => register.note_twin(&file.name, member.id, columns),
+                None => return Ok(false),
+            }
+        }
+        Ok(register.files.values().all(|entry| entry.member.is_some()))
+    }
+}
+
+/// The files of a round that have been mapped.
+struct Counted<'a> {
+    job: &'a dyn Job,
+    new: Vec<&'a Arrival<'a>>,
+    keys: Vec<[u8; 16]>,
+    mapped: MappedFiles,
+}
+
+enum Stored {
+    Committed(Vec<Fate>),
+    /// Its ticket was closed.
+    Closed,
+    /// The files would not be mapped in the same way now.
+    Outdated,
+}
+
+impl Register {
+    /// The name that each of a file's read groups gets by some lines.
+    fn columns_by<'a>(&self, file: &'a DataFile, lines: &'a Lines) -> Vec<Option<&'a str>> {
+        let parts =
+            file.labels.header.parts(&file.name).into_iter().filter(|part| !part.is_presumed);
+        let line = |id: Option<&[u8]>| id.and_then(|id| lines.get(id)).or(lines.get(&b""[..]));
+        parts.map(|part| line(part.id).map(String::as_str).or(part.sample)).collect()
+    }
+
+    /// Records a second member of a file, which no version will have, so that a withdrawal finds it in its batch.
+    fn note_twin(&mut self, name: &str, id: MemberId, columns: Vec<String>) {
+        let (_, first) = self.files[name].member.as_ref().expect("it has one");
+        let mut twin = first.clone();
+        let labels =
+            BTreeSet::from_iter(columns.iter().map(|column| sluice_protocol::name_hash(column)));
+        twin.declared.extend(labels);
+        self.former.insert(id, twin);
+    }
+}
