@@ -29,6 +29,9 @@ Keeping the name under a key that lies in the same folder would pass a search, a
 
 A member is erased if it has a withdrawn lane, or a withdrawn name in its header. The second case gives up versions that have only another person's reads under that name.
 
+The first tests called their read groups `g0` and `g1`, and so missed a leak: a real group's id often begins with its sample's name, and the note of a shared file kept it.
+A folder's notes now leave the withheld groups out. A cluster's still have them, since its jobs may bring sheets that name them.
+
 ### Files that come after a withdrawal
 
 A cluster keeps such a file in its data set and withholds its reads. Here the file's name and header would be the leak. So `add` repeats the withdrawal for each withdrawn name that it meets,

@@ -158,7 +158,7 @@ impl<'a> Night<'a> {
         let mut warnings = findings.warnings;
         let wanted = self.register.files.iter().filter(|(_, entry)| entry.is_wanted);
         warnings.extend(wanted.map(|(name, _)| name).next().map(|name| {
-            format!("{name} has changed hands since it was counted, so some checks need the file; add it again")
+            format!("{name} has been relabelled or has a readmitted sample, so its stored counts may not be all; add it again")
         }));
         Updated {
             version: id,

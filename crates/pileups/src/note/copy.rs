@@ -149,7 +149,7 @@ impl MapOptions<'_> {
             let mut split = note.clone();
             split.head.has_rest = has_rest;
             copy.labelling.premises.extend(split.lanes.premises(has_rest, split.head.index_chunks));
-            copy.notes.insert(split.encode(Owners::of(&self.choice.rules, file)));
+            copy.notes.insert(split.encode(self, file));
         }
         Some(copy)
     }

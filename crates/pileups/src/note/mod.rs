@@ -58,11 +58,15 @@ impl Note {
             index_chunks: options.index_chunks.checksum(file),
         };
         let note = Note { head, lanes: header.samples.lanes.clone() };
-        note.encode(Owners::of(&options.choice.rules, file))
+        note.encode(options, file)
     }
 
     /// Its bytes, which do not have the name of anybody who is withdrawn.
-    fn encode(mut self, owners: Owners<'_>) -> Vec<u8> {
+    fn encode(mut self, options: &MapOptions<'_>, file: &str) -> Vec<u8> {
+        let owners = Owners::of(&options.choice.rules, file);
+        if options.choice.forgets_withheld_groups {
+            self.forget_withheld_groups(options, owners);
+        }
         for (group, lane) in self.head.read_groups.iter_mut().zip(self.lanes.groups()) {
             let own = String::from_utf8_lossy(&group.sample);
             let is_withheld = owners.withholds(Some(group), &lane.sample);
@@ -72,6 +76,18 @@ impl Note {
         }
         self.head.hash_of_names = ContentHash::default();
         postcard::to_stdvec(&(&self.head, &self.lanes)).expect("a vector can grow")
+    }
+
+    /// Makes it the note of a file that never had those groups, whose ids often begin with their sample's name.
+    fn forget_withheld_groups(&mut self, options: &MapOptions<'_>, owners: Owners<'_>) {
+        let groups = std::mem::take(&mut self.head.read_groups);
+        for (group, lane) in groups.into_iter().zip(self.lanes.lanes.split_off(1)) {
+            if lane.is_counted || !owners.withholds(Some(&group), &lane.sample) {
+                self.head.read_groups.push(group);
+                self.lanes.lanes.push(lane);
+            }
+        }
+        self.head.marks = hash(&marks(options, &self.head.read_groups));
     }
 
     /// Reads a note of a file. Those who know the `labels` that its maps gave can read more of the old ones.

@@ -30,6 +30,13 @@ pub struct SampleChoice {
     #[arg(skip)]
     #[serde(skip)]
     pub rules: Arc<LabelRules>,
+
+    /// Whether notes leave out the read groups that are withheld.
+    // Keeps a withdrawn sample's name out of a cohort in a folder. It is off on a cluster, whose jobs may bring sheets
+    // that still name those groups. See journal/cohort-in-a-folder.md.
+    #[arg(skip)]
+    #[serde(skip)]
+    pub forgets_withheld_groups: bool,
 }
 
 impl SampleChoice {

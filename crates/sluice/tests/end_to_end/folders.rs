@@ -15,13 +15,14 @@ pub fn five_people(sandbox: &Sandbox, url: &str, options: &str) {
     sandbox.ok(&format!("cohort init {url} --reference reference.fa {options}"));
 }
 
-/// Each read group has a sample, and reads at one position. The groups are called g0, g1 and so on.
+/// Each read group has a sample, and reads at one position. Ann's first group is called Ann.0.
 fn write_sam(sandbox: &Sandbox, name: &str, groups: &[(&str, usize)]) {
     let mut header = String::from("@SQ\tSN:c\tLN:10000\n");
     let mut reads = String::new();
     for (id, (sample, at)) in groups.iter().enumerate() {
-        header += &format!("@RG\tID:g{id}\tSM:{sample}\n");
-        reads += &format!("r{at}\t0\tc\t{at}\t60\t1M\t*\t0\t0\tC\tI\tRG:Z:g{id}\n").repeat(5);
+        header += &format!("@RG\tID:{sample}.{id}\tSM:{sample}\n");
+        reads +=
+            &format!("r{at}\t0\tc\t{at}\t60\t1M\t*\t0\t0\tC\tI\tRG:Z:{sample}.{id}\n").repeat(5);
     }
     sandbox.write(name, header + &reads);
 }
@@ -163,9 +164,11 @@ fn a_withdrawal_holds_at_once_and_leaves_no_name_in_any_file_sheet_list_or_versi
     write_sam(&sandbox, "wilhelmina.sam", &[(NAME, 600)]);
     write_sam(&sandbox, "shared.sam", &[("Bea", 700), (NAME, 800)]);
     write_sam(&sandbox, "swapped.sam", &[(NAME, 900)]);
+    sandbox.shell(&format!("sed -i s/{NAME}.0/lane/ swapped.sam"));
     write_sam(&sandbox, "barcode.sam", &[("unknown", 1000)]);
-    let lines =
-        format!("ann.sam,,Ann\nwilhelmina.sam,,{NAME}\nshared.sam,g0,Bea\nshared.sam,g1,{NAME}\n");
+    let lines = format!(
+        "ann.sam,,Ann\nwilhelmina.sam,,{NAME}\nshared.sam,Bea.0,Bea\nshared.sam,{NAME}.1,{NAME}\n"
+    );
     sandbox.write(
         "sheet.csv",
         format!("file,read_group,sample\n{lines}swapped.sam,,Cleo\nbarcode.sam,,{NAME}\n"),
