@@ -14,7 +14,7 @@
 //! | module | has |
 //! |---|---|
 //! | `questions`, `changes` | what is read out of a version |
-//! | `add`, `round`, `consent`, `update`, `upkeep`, `sweep`, `verify` | the commands |
+//! | `add`, `round`, `consent`, `update`, `upkeep`, `indexing`, `sweep`, `verify` | the commands |
 //! | `register`, `settings` | the files and whose they are; the job's options |
 //! | `pack`, `reader` | how layers are stored and checked |
 //! | `log`, `manifest` | commits and tickets |
@@ -23,6 +23,7 @@
 mod add;
 mod changes;
 mod consent;
+mod indexing;
 mod input;
 mod listing;
 mod log;

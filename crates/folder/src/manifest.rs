@@ -8,8 +8,12 @@ use serde::{Deserialize, Serialize};
 use sluice_protocol::{ContentHash, LEDGER, MemberId, Members, Partition};
 use std::collections::{BTreeMap, BTreeSet};
 
-/// Raise this if an earlier release would misread a manifest, or anything that one names.
-pub const FORMAT: u32 = 1;
+/// The register has the catalog's stored types, so a cohort's format is that of the protocol.
+pub const FORMAT: u32 = 8;
+const _: () = assert!(
+    sluice_protocol::encoding::Versions::SUPPORTED.newest as u64 == FORMAT as u64,
+    "see that this release reads the manifests and the registers of the last, and then raise FORMAT"
+);
 
 /// A longer manifest is compressed. Its versions mostly repeat each other's members.
 const MAX_PLAIN_BYTES: usize = 32 << 10;
@@ -39,6 +43,8 @@ pub struct Manifest {
     /// Whether a withdrawal has left something for the next update to take out.
     pub is_erasing: bool,
     pub batches: Vec<Batch>,
+    /// A cache for the head's questions. See [`sluice_protocol::IndexOrder`].
+    pub index: Vec<IndexLayers>,
     /// The last is the *head*.
     pub versions: BTreeMap<VersionId, Version>,
     /// The last version whose changes were surely delivered.
@@ -68,6 +74,16 @@ pub struct Version {
     pub sums: Vec<Sums>,
     /// What its review has settled.
     pub judged: sluice_protocol::Judged,
+}
+
+/// One layer of the index, in each range.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct IndexLayers {
+    /// The members whose records it was made from, and those for whose labels it was made.
+    pub members: Members,
+    pub covers: Members,
+    pub floor: u64,
+    pub layers: Layers,
 }
 
 /// The summaries that one version has written.
@@ -165,7 +181,11 @@ impl Manifest {
         let batches = self.batches.iter().map(|batch| &batch.layers);
         let sums =
             self.versions.values().flat_map(|version| &version.sums).map(|sums| &sums.layers);
-        [&self.settings, &self.register].into_iter().chain(batches).chain(sums)
+        [&self.settings, &self.register]
+            .into_iter()
+            .chain(batches)
+            .chain(sums)
+            .chain(self.index.iter().map(|index| &index.layers))
     }
 
     /// Gives up the versions that fail a test, except the head. Changes can still count from those that were delivered.
@@ -188,6 +208,11 @@ impl Manifest {
             (in_batches == stored.len(), "each member is in one batch"),
             (self.needed().difference(&stored).is_empty(), "every needed member is stored"),
             (self.is_erasing || !stored.intersects(&self.erased), "an erasure leaves no member"),
+            (
+                self.is_erasing
+                    || self.index.iter().all(|index| !index.members.intersects(&self.erased)),
+                "an erasure leaves no index",
+            ),
             (baselines.all(|id| self.versions.contains_key(id)), "delivered versions are known"),
             (self.head().is_none_or(|(_, head)| head.has_sums()), "the head has its sums"),
         ];

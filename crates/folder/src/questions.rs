@@ -53,7 +53,9 @@ impl Shelf<'_> {
             BatchesRead::Of(some) => some.intersection(&self.version.members),
             BatchesRead::None => Members::default(),
         };
-        self.snapshot.manifest.layers_of(&members)
+        let manifest = &self.snapshot.manifest;
+        let index = manifest.index.iter().filter(|_| *read == BatchesRead::Indexed);
+        manifest.layers_of(&members).into_iter().chain(index.map(|index| &index.layers)).collect()
     }
 
     fn plan(&self, selection: &Selection) -> Result<SelectionPlan> {

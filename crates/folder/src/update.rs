@@ -78,7 +78,7 @@ struct Night<'a> {
 }
 
 impl Cohort {
-    /// Makes a version of the present files, erases what is withdrawn, and merges small batches. With `since`, its
+    /// Makes a version of the present files, erases what is withdrawn, merges small batches and indexes the calls. With `since`, its
     /// changes can then be [had](Cohort::changes_of).
     pub fn update(&self, since: Option<Since>) -> Result<Updated> {
         let mut has_erased = false;
@@ -87,16 +87,17 @@ impl Cohort {
             Night::new(self, snapshot)?.next_step(since)
         })?;
         while self.retrying(|snapshot| self.tidy(snapshot, true))? {}
-        loop {
-            match self.retrying(|snapshot| self.tidy(snapshot, false)) {
-                Ok(true) => continue,
-                Ok(false) => {}
-                Err(failure) => {
-                    updated.warnings.push(format!("small batches were not merged: {failure}"))
-                }
-            }
-            return Ok(Updated { has_erased, ..updated });
-        }
+        // These only save time later, so the changes do not fail for them.
+        let chores = || {
+            while self.retrying(|snapshot| self.tidy(snapshot, false))? {}
+            while self.retrying(|snapshot| self.tend_index(snapshot))? {}
+            Result::Ok(())
+        };
+        let unfinished = chores()
+            .err()
+            .map(|failure| format!("questions may be slow until the next update: {failure}"));
+        updated.warnings.extend(unfinished);
+        Ok(Updated { has_erased, ..updated })
     }
 }
 

@@ -8,10 +8,11 @@ use sluice_plan::merging::next_merge;
 use sluice_protocol::{BatchLabel, Members};
 
 impl Manifest {
-    /// Gives up the versions that are barred, and the batches of which nothing is needed.
+    /// Gives up the versions that are barred, the index of their erased members, and the batches of which nothing is needed.
     pub(crate) fn prune(&mut self) {
         let erased = self.erased.clone();
         self.keep_versions(|_, version| !version.members.intersects(&erased));
+        self.index.retain(|index| !index.members.intersects(&erased));
         let needed = self.needed();
         self.batches.retain(|batch| batch.members.intersects(&needed));
     }

@@ -14,6 +14,7 @@ mod erasure;
 mod files;
 mod fills;
 mod found;
+mod index_chores;
 mod layers;
 mod lifetime;
 mod remade;
@@ -25,6 +26,7 @@ pub use changes::{NewVersion, StoreChange};
 pub use erasure::{Erasures, Source};
 pub use files::{Coverage, MemberKey};
 pub(crate) use fills::Fills;
+pub use index_chores::{IndexChore, chore_among};
 pub use layers::{Index, Layer, Sums};
 pub use units::{Summed, Units};
 
