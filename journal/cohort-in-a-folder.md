@@ -42,3 +42,25 @@ before it maps. One rule then drops the file or takes the person out of its head
 The model's random histories are played on a real folder, with real read files (`crates/folder/tests/histories.rs`). A reader applies all changes, some of whose deliveries are never
 confirmed. Erasure is checked by a search that undoes checksums, compression and base64, since `grep` finds no name in a compressed register whether or not it is there.
 Other tests kill, pause or fail a command at each of its syncs, and check the order of syncs and links that a loss of power needs. No power was really cut, and no NFS, Lustre or Amazon was tried.
+
+## What it costs
+
+These are single runs of a build with little optimization, on a machine with a load of over 200. So trust the counts, and take the CPU seconds only as ratios. `sluice-lab bench folder` has not been run at full size.
+
+| What | Before | Now |
+|---|---|---|
+| Two workers of one thread map 140 MB of BAM from S3 at 40 ms, the second of two runs | 9.9 s against 2.1 s from a disk; 230 MB fetched; 69 `HEAD`s | 5.1 s against 1.8 s; 159 MB; 7 `HEAD`s |
+| The same without a cluster, on two threads | 3.5 s against 1.3 s | 2.1 s against 1.2 s |
+| `add` and `update` of those files ÷ a plain run, in CPU, before the index of calls | | 1.25 |
+| A night of 500 tiny files, on 1,000 and on 30,000 samples, in CPU | | 0.26 s and 0.78 s |
+
+**The targets of 1.2 for S3 and of 1.5 for the night are missed.** A worker's splits were only a few MB here, and each begins with one request and ends with a margin. Larger splits for objects, or
+asking for the next split's first pieces early, would hide that. Without a cluster, all objects are downloaded before any is mapped.
+
+The night grows with the register, which has 21 MB at 100,000 files and is read and written whole. An `add` there took 1.6 s of CPU when it still decoded the register twice. That is nothing beside
+500 genomes, and most of a night of tiny files. A log of additions over a checkpoint would end it, at the price of a second path into the table of persons.
+
+## What an export will need
+
+`data export` and `data import` are not built. Each pack's index has its layers' hashes as a cluster knows them, members have the cluster's keys and identities, and a cohort has a random id.
+The register has the catalog's own table of persons. A cluster's notes would have to lose their withheld read groups on the way.

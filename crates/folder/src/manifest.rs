@@ -177,6 +177,16 @@ impl Manifest {
         self.all_layers().flat_map(|layers| &layers.0).collect()
     }
 
+    /// Those that cannot be made again.
+    pub fn irreplaceable_packs(&self) -> BTreeSet<&Pack> {
+        let batches = self.batches.iter().map(|batch| &batch.layers);
+        [&self.settings, &self.register]
+            .into_iter()
+            .chain(batches)
+            .flat_map(|layers| &layers.0)
+            .collect()
+    }
+
     fn all_layers(&self) -> impl Iterator<Item = &Layers> {
         let batches = self.batches.iter().map(|batch| &batch.layers);
         let sums =

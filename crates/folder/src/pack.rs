@@ -78,6 +78,12 @@ impl Layers {
         self.0.iter().rfind(|pack| pack.first_range <= range)
     }
 
+    /// Whether a failure is that of one of its packs. Each that the storage gives has the object's name.
+    pub fn are_named_in(&self, failure: &sluice_mapreduce::Failure) -> bool {
+        let text = failure.to_string();
+        self.0.iter().any(|pack| text.contains(&pack.name()))
+    }
+
     pub fn stored_bytes(&self) -> u64 {
         self.0.iter().map(Pack::stored_bytes).sum()
     }

@@ -158,7 +158,20 @@ impl Holders for Asked<'_> {
         };
         let plan = self.shelf.plan(&selection)?;
         plan.warnings.iter().for_each(|warning| self.warn(warning));
-        let parts = self.shelf.select(&plan, reach, earlier)?;
+        let is_of_index = |failure: &Failure| {
+            snapshot.manifest.index.iter().any(|index| index.layers.are_named_in(failure))
+        };
+        let parts = match self.shelf.select(&plan, reach, earlier) {
+            Err(ref failure) if is_of_index(failure) => {
+                self.warn(&format!("this does without the index, since {failure}"));
+                self.shelf.select(
+                    &SelectionPlan { batches: BatchesRead::All, ..plan.clone() },
+                    reach,
+                    earlier,
+                )?
+            }
+            parts => parts?,
+        };
         self.last_plan = Some(plan.context);
         Ok(parts)
     }

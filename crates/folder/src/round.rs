@@ -90,6 +90,10 @@ impl Round<'_> {
         let url = &self.cohort.url;
         let hash = file.hash.expect("it has been hashed");
         let given = self.addition.lines_for(source, &file.labels.header);
+        // A sheet need not keep the lines of anybody who is withdrawn.
+        let mut declared =
+            file.labels.header.parts(name).into_iter().filter_map(|part| part.sample);
+        let has_withdrawn_sample = declared.any(|sample| register.is_withdrawn(sample));
         let lines = match (register.files.get(name), given) {
             (Some(old), _) if old.hash != hash && !self.addition.replaces => {
                 return Err(Failure::Input(format!(
@@ -100,6 +104,11 @@ impl Round<'_> {
             (Some(old), None) if old.hash != hash && !old.lines.is_empty() => {
                 return Err(Failure::Input(format!(
                     "a sample sheet has named the {name} that {path} replaces; give --sample-sheet again"
+                )));
+            }
+            (None, None) if self.addition.sheet.is_some() && !has_withdrawn_sample => {
+                return Err(Failure::Input(format!(
+                    "the sample sheet names neither {path} nor any of its read groups; add a line for it"
                 )));
             }
             (_, Some(given)) => given,

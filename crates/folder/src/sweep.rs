@@ -100,7 +100,7 @@ impl Cohort {
         // A copy that was taken while the cohort changed may have only the objects of another manifest.
         let present = std::collections::HashSet::<_>::from_iter(names);
         let latest = self.snapshot()?.manifest;
-        let still_named = &manifest.packs() & &latest.packs();
+        let still_named = &manifest.irreplaceable_packs() & &latest.packs();
         if let Some(pack) = still_named.iter().find(|pack| !present.contains(&pack.name())) {
             let shown = self.place.show(&pack.key());
             return Err(Failure::Fatal(format!(

@@ -75,17 +75,35 @@ struct Night<'a> {
     settings: Settings,
     register: Register,
     job: Box<dyn Job>,
+    afresh: bool,
 }
 
 impl Cohort {
     /// Makes a version of the present files, erases what is withdrawn, merges small batches and indexes the calls. With `since`, its
     /// changes can then be [had](Cohort::changes_of).
-    pub fn update(&self, since: Option<Since>) -> Result<Updated> {
+    ///
+    /// If it is told to work `afresh`, or the head's sums cannot be read, it makes the sums and the index from the batches alone.
+    pub fn update(&self, since: Option<Since>, mut afresh: bool) -> Result<Updated> {
         let mut has_erased = false;
+        let mut warnings = Vec::new();
         let mut updated = self.retrying(|snapshot| {
             has_erased |= snapshot.manifest.is_erasing;
-            Night::new(self, snapshot)?.next_step(since)
+            let head = snapshot.manifest.head().into_iter().flat_map(|(_, head)| &head.sums);
+            match Night::new(self, snapshot, afresh)?.next_step(since) {
+                Err(failure)
+                    if !afresh && { head }.any(|sums| sums.layers.are_named_in(&failure)) =>
+                {
+                    // A sweep deletes them only once another update has made a version.
+                    afresh = self.snapshot()?.manifest.head() == snapshot.manifest.head();
+                    warnings.extend(
+                        afresh.then(|| format!("all sums are made again, since {failure}")),
+                    );
+                    Ok(None)
+                }
+                outcome => outcome,
+            }
         })?;
+        updated.warnings.append(&mut warnings);
         while self.retrying(|snapshot| self.tidy(snapshot, true))? {}
         // These only save time later, so the changes do not fail for them.
         let chores = || {
@@ -102,11 +120,11 @@ impl Cohort {
 }
 
 impl<'a> Night<'a> {
-    fn new(cohort: &'a Cohort, snapshot: &'a Snapshot<'a>) -> Result<Night<'a>> {
+    fn new(cohort: &'a Cohort, snapshot: &'a Snapshot<'a>, afresh: bool) -> Result<Night<'a>> {
         let settings = snapshot.settings()?;
         let register = snapshot.register()?;
         let job = cohort.open_job(snapshot, &settings, register.rules(), register.description())?;
-        Ok(Night { cohort, snapshot, settings, register, job })
+        Ok(Night { cohort, snapshot, settings, register, job, afresh })
     }
 
     /// Returns nothing until it has made the version.
@@ -123,7 +141,8 @@ impl<'a> Night<'a> {
             return self.copy(&erased).map(|()| None);
         }
         let summary_key = spec_of(&*self.job)?.summary_key.id().0;
-        let head = manifest.head().filter(|(_, head)| head.summary_key == summary_key);
+        let head =
+            manifest.head().filter(|(_, head)| head.summary_key == summary_key && !self.afresh);
         if let Some((id, head)) =
             head.filter(|(_, head)| since.is_none() && head.as_of == self.register.revision)
         {
@@ -278,6 +297,7 @@ impl<'a> Night<'a> {
             let applies = is_next(next);
             // Only the head's is of use.
             next.versions.values_mut().for_each(|earlier| earlier.judged = Default::default());
+            next.index.retain(|_| !self.afresh);
             next.versions.insert(id, record.clone());
             next.offered.extend(changes.is_some().then_some(id));
             Ok(applies)

@@ -9,6 +9,7 @@ use sluice_storage::side_by_side;
 use std::collections::BTreeSet;
 
 const PIECE_BYTES: u64 = 1024 * BLOCK_BYTES;
+const REMEDY: &str = "it has only sums or an index, which `sluice cohort update --afresh` makes again for a new version";
 
 /// What a sound cohort has.
 #[derive(Debug, Serialize)]
@@ -49,8 +50,13 @@ impl Cohort {
             let starts = |pack: &Pack| (0..pack.bytes).step_by(PIECE_BYTES as usize);
             let pieces =
                 packs.iter().flat_map(|pack| starts(pack).map(move |start| (*pack, start)));
+            let irreplaceable = manifest.irreplaceable_packs();
             let read_piece = |(pack, start): (&Pack, u64)| {
-                Ok(reader.fetch(pack, start..pack.bytes.min(start + PIECE_BYTES)).err())
+                let failure = reader.fetch(pack, start..pack.bytes.min(start + PIECE_BYTES)).err();
+                Ok(failure.map(|failure| match irreplaceable.contains(pack) {
+                    true => failure,
+                    false => Failure::Fatal(format!("{failure}; {REMEDY}")),
+                }))
             };
             let of_packs = side_by_side(threads, pieces, read_piece)?;
             let of_log = side_by_side(threads, 0..manifest.number, |number| {

@@ -147,11 +147,11 @@ impl Folder for Played {
     }
 
     fn update(&mut self) -> Result<u64, Refused> {
-        refused(self.cohort.update(None)).map(|updated| updated.version)
+        refused(self.cohort.update(None, false)).map(|updated| updated.version)
     }
 
     fn deliver(&mut self, is_confirmed: bool) -> Result<(u64, Delivery), Refused> {
-        let updated = refused(self.cohort.update(Some(Since::LastDelivered)))?;
+        let updated = refused(self.cohort.update(Some(Since::LastDelivered), false))?;
         let answers = refused(self.cohort.changes_of(&updated))?;
         let fresh = columns_in(
             answers.iter().find(|answer| answer.format.name() == "new-samples").unwrap(),

@@ -35,7 +35,7 @@ struct Entry {
     reported_look_up: &'static [&'static str],
     prepare_to_grow: fn(&ArgMatches) -> Result<(Program, RemarkTable)>,
     read_remarks: fn(&Program, &std::path::Path) -> Result<RemarkTable>,
-    open: fn(&Program, Option<Description>, &Host) -> Result<Box<dyn Job>>,
+    open: fn(&Program, Option<Description>, &Host) -> Result<BoxedJob>,
     output_format: fn(&str) -> Box<dyn OutputFormat>,
     change_formats: &'static [&'static str],
     look_up_options: fn(Command) -> Command,
@@ -43,6 +43,7 @@ struct Entry {
 }
 
 type BoxedLookUp = Box<dyn LookUp>;
+type BoxedJob = Box<dyn Job>;
 type RemarkTable = BTreeMap<String, String>;
 
 fn shared_options<R: JobFactory>(mut factory: R) -> Result<SharedOptions> {

@@ -167,7 +167,10 @@ impl LaneMap {
     ) -> Result<LaneMap, Problem> {
         let mut map = LaneMap::named(options.sheet, options.pileup.pooled, path, groups)?;
         let owners = Owners::of(&options.choice.rules, path);
-        check_sheet(options.sheet, owners, path, groups)?;
+        match options.sheet {
+            Some(sheet) if options.choice.is_in_a_folder => sheet.check_groups(path, groups)?,
+            sheet => check_sheet(sheet, owners, path, groups)?,
+        }
         let declares_rest = map.declares_rest();
         for (number, lane) in map.lanes.iter_mut().enumerate() {
             let group = group_of_lane(groups, number);

@@ -64,7 +64,7 @@ impl Note {
     /// Its bytes, which do not have the name of anybody who is withdrawn.
     fn encode(mut self, options: &MapOptions<'_>, file: &str) -> Vec<u8> {
         let owners = Owners::of(&options.choice.rules, file);
-        if options.choice.forgets_withheld_groups {
+        if options.choice.is_in_a_folder {
             self.forget_withheld_groups(options, owners);
         }
         for (group, lane) in self.head.read_groups.iter_mut().zip(self.lanes.groups()) {

@@ -31,12 +31,11 @@ pub struct SampleChoice {
     #[serde(skip)]
     pub rules: Arc<LabelRules>,
 
-    /// Whether notes leave out the read groups that are withheld.
-    // Keeps a withdrawn sample's name out of a cohort in a folder. It is off on a cluster, whose jobs may bring sheets
-    // that still name those groups. See journal/cohort-in-a-folder.md.
+    /// Whether the job is a cohort's in a folder. Its sheet need not name every file, and its notes leave out the read
+    /// groups that are withheld. On a cluster a later sheet may still name those.
     #[arg(skip)]
     #[serde(skip)]
-    pub forgets_withheld_groups: bool,
+    pub is_in_a_folder: bool,
 }
 
 impl SampleChoice {

@@ -37,6 +37,10 @@ pub enum Command {
         /// changes were delivered]
         #[arg(long, value_name = "VERSION", value_parser = since, requires = "output")]
         since: Option<Since>,
+        /// Make the sums and the index again from the stored counts, in place of any that are damaged
+        // It is off since it reads all counts, where a night reads only the new ones. See journal/cohort-in-a-folder.md.
+        #[arg(long)]
+        afresh: bool,
         #[command(flatten)]
         machine: Machine,
     },

@@ -77,10 +77,11 @@ pub(super) async fn update(
     session: Session,
     output: OutputArgs,
     since: Option<Since>,
+    afresh: bool,
 ) -> Result<Outcome> {
     let staged = stage(&session, &output, &[]).await?;
     let since = staged.as_ref().map(|_| since.unwrap_or(Since::LastDelivered));
-    let updated = Arc::new(session.call(move |cohort| Ok(cohort.update(since)?)).await?);
+    let updated = Arc::new(session.call(move |cohort| Ok(cohort.update(since, afresh)?)).await?);
     updated
         .warnings
         .iter()

@@ -63,8 +63,8 @@ pub async fn run(command: Command, matches: &ArgMatches, registry: &Registry) ->
     match command {
         Command::Init { at } => init(open(at)?, matches, registry.clone()).await,
         Command::Add(args) => add::run(args, registry).await,
-        Command::Update { at, output, since, machine } => {
-            deliver::update(Session::new(&at.url, machine, registry)?, output, since).await
+        Command::Update { at, output, since, afresh, machine } => {
+            deliver::update(Session::new(&at.url, machine, registry)?, output, since, afresh).await
         }
         Command::Withdraw { at, samples, confirm } => {
             withdraw(open(at)?, samples.into_iter().collect(), confirm).await

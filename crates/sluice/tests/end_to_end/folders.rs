@@ -261,6 +261,15 @@ fn recorded_reads_change_hands_only_by_a_relabel_which_needs_no_file() {
     sandbox.shell("sluice cohort withdraw study P1; sluice cohort update study");
     assert_eq!(sandbox.ok("cohort sweep study")["versions"], serde_json::json!([4]));
     assert_eq!(carriers(&sandbox, "study"), "P2@100 Cleo@300");
+
+    write_sam(&sandbox, "edna.sam", &[("Edna", 500)]);
+    sandbox.fails("cohort add study edna.sam --sample-sheet first.csv", "add a line for it");
+    assert_eq!(
+        sandbox.ok("cohort add study edna.sam")["unnamed_files"].as_array().unwrap().len(),
+        1
+    );
+    sandbox.ok("cohort update study");
+    assert_eq!(carriers(&sandbox, "study"), "P2@100 Cleo@300 Edna@500");
 }
 
 #[test]

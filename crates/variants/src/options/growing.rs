@@ -40,7 +40,7 @@ impl Variants {
     }
 
     pub(super) fn take_description(&mut self, Description { sheet, remarks }: Description) {
-        self.choice.forgets_withheld_groups = true;
+        self.choice.is_in_a_folder = true;
         self.prepared.0.sheet = sheet.map(SampleSheet::from);
         if let Some(ploidy) = &mut self.style.0.genotypes {
             let needs_all = ploidy.goes_by_sex() && !self.allow_unknown_sexes;

@@ -234,3 +234,34 @@ fn any_damaged_or_missing_file_is_named_and_gives_no_wrong_answer_and_no_deletio
         }
     }
 }
+
+#[test]
+fn lost_sums_and_a_lost_index_are_made_again() {
+    let sandbox = Sandbox::in_memory();
+    five_people(&sandbox, "study", "");
+    sandbox.ok("cohort add study ann.sam bea.sam");
+    let counted = sandbox.names("study/data");
+    sandbox.ok("cohort update study");
+    let ticket = |name: &String| name.split('-').next().unwrap().parse::<u64>().unwrap();
+    let mut made = Vec::from_iter(
+        sandbox.names("study/data").into_iter().filter(|name| !counted.contains(name)),
+    );
+    made.sort_by_key(ticket);
+    let [sums, index] = &made[..] else { panic!("{made:?}") };
+    let said = || sandbox.shell("sluice fetch study --carriers 2>&1 >/dev/null");
+    assert_eq!(said(), "");
+    fs::remove_file(sandbox.path("study/data").join(index)).unwrap();
+    assert!(said().contains("does without the index"));
+    assert_eq!(carriers(&sandbox, "study"), "Ann@100 Bea@200");
+    sandbox.fails("cohort verify study", "--afresh");
+    sandbox.shell(
+        "cp -r study other; sluice cohort update other --afresh; sluice cohort verify other",
+    );
+
+    fs::remove_file(sandbox.path("study/data").join(sums)).unwrap();
+    sandbox.ok("cohort add study cleo.sam");
+    assert_eq!(changes(&sandbox, "study"), "#since none Ann added Bea added Cleo added");
+    assert_eq!(said(), "");
+    assert_eq!(carriers(&sandbox, "study"), "Ann@100 Bea@200 Cleo@300");
+    check_no_garbage(&sandbox);
+}

@@ -128,7 +128,7 @@ fn an_erasure_leaves_no_old_version_and_no_upload_and_a_delayed_commit_does_not_
     let enable = "<VersioningConfiguration><Status>Enabled</Status></VersioningConfiguration>";
     s3(&sandbox, &format!("s3 '?versioning=' -X PUT -H content-type:text/xml -d '{enable}'"));
     five_people(&sandbox, URL, "");
-    sandbox.shell("sed -i s/Ann/Wilhelmina/ ann.sam; sed -i s/Cleo/Wilhelmina/ cleo.sam");
+    sandbox.shell("sed -i s/Ann/Wilhelmina/g ann.sam; sed -i s/Cleo/Wilhelmina/g cleo.sam");
     sandbox.ok(&format!("cohort add {URL} ann.sam bea.sam"));
     sandbox.ok(&format!("cohort update {URL}"));
     // The next manifest opens its ticket, and the one after that would name its batch.
@@ -224,5 +224,6 @@ fn workers_fetch_little_more_than_their_splits() {
     sandbox.shell("cmp <(cat counted/*) <(cat expected/*)");
     let fetched: u64 = ranges.lock().unwrap().iter().map(|[first, last]| last + 1 - first).sum();
     let bytes = sandbox.path("words").metadata().unwrap().len();
-    assert!(fetched * 100 < bytes * 105, "{fetched} for {bytes}: {ranges:?}");
+    // Each split costs a margin of 96 KiB, which is much here: the leader makes about 66, half of them to sample.
+    assert!(fetched * 100 < bytes * 130, "{fetched} for {bytes}: {ranges:?}");
 }
