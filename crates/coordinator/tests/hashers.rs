@@ -111,3 +111,55 @@ fn found(hash: ContentHash) -> FoundFile {
         id: None,
     }
 }
+
+#[test]
+fn a_pause_of_shared_storage_leaves_each_file_with_its_hasher() {
+    const COUNT: u64 = 12;
+    let mut leader = rig::leader(Default::default());
+    let sessions = || (1..=COUNT).map(SessionId);
+    let mut events = VecDeque::from_iter(sessions().map(|session| {
+        let name = format!("w{}", session.0);
+        Event::Opened(session, hello(&name, &name, Some(Inventory::default())), Role::Worker)
+    }));
+    events.push_back(Event::Opened(OPERATOR, hello("root", "desk", None), Role::Operator));
+    let file = |name: String| {
+        let file = PlainFile { path: format!("/shared/{name}"), ..PlainFile::default() };
+        FoundFile { file, name: name.clone(), ..found(ContentHash::of(name.as_bytes())) }
+    };
+    let (mut orders, mut held, mut is_done) = (0, Vec::new(), false);
+    for second in 0..100 {
+        let now = Time(0) + Duration::from_secs(second);
+        let heartbeat = || ToLeader::Heartbeat { clock: now, free_bytes: 0 };
+        events.extend(sessions().chain([OPERATOR]).map(|from| Event::Received(from, heartbeat())));
+        events.push_back(Event::Tick);
+        if second == 5 {
+            let options = AdoptOptions { roll_call: RollCall::AnyOne, ..AdoptOptions::default() };
+            let (name, token, folder) = ("text".into(), "once".into(), "/shared".into());
+            let request = Request::Adopt { name, token, folder, options, edit: None };
+            events.push_back(Event::Received(OPERATOR, ToLeader::Request(1, request)));
+        } else if second == 90 {
+            events.extend(held.drain(..));
+        }
+        while let Some(event) = events.pop_front() {
+            for command in happen(&mut leader, now, event) {
+                match command {
+                    Command::Send(worker, FromLeader::List(number, _, options, ..)) => {
+                        let all = (0..COUNT).map(|number| number.to_string());
+                        let named =
+                            all.filter(|name| options.is_lazy || options.only.contains(name));
+                        let listing = ToLeader::Listed(number, Ok(named.map(file).collect()));
+                        orders += u64::from(!options.is_lazy);
+                        // The first hasher is done before the pause.
+                        match options.is_lazy || orders == 1 {
+                            true => events.push_back(Event::Received(worker, listing)),
+                            false => held.push(Event::Received(worker, listing)),
+                        }
+                    }
+                    Command::Send(OPERATOR, FromLeader::Reply(_, reply)) => is_done = reply.is_ok(),
+                    _ => {}
+                }
+            }
+        }
+    }
+    assert_eq!((orders, is_done), (COUNT, true));
+}

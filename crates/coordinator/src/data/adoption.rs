@@ -68,6 +68,8 @@ pub(crate) struct Adoption {
     reported: Time,
     /// When each worker that has yet to answer was asked, or last got on.
     moved: BTreeMap<NodeId, Time>,
+    /// When most were first found to have stalled.
+    paused_at: Option<Time>,
 }
 
 impl Adoption {
@@ -93,6 +95,7 @@ impl Adoption {
             progress: BTreeMap::new(),
             reported: Time(0),
             moved: BTreeMap::new(),
+            paused_at: None,
         }
     }
 
@@ -164,9 +167,25 @@ impl Adoption {
         is_awaited
     }
 
+    /// Whether most workers have just stalled together. To strike those off would leave all files to the few that were done,
+    /// so they are waited for as any input is.
+    fn has_storage_paused(&mut self, cluster: &Cluster) -> bool {
+        let now = cluster.now();
+        let silent_for = |span| self.moved.values().filter(|since| now - **since >= span).count();
+        let most = FEW_WORKERS.max(self.answered.len() / 2);
+        silent_for(HASHING_IS_STUCK_AFTER) > 0
+            && silent_for(HASHING_IS_STUCK_AFTER / 2) > most
+            && now - *self.paused_at.get_or_insert(now) < cluster.settings().input_timeout
+    }
+
     /// Goes on without a worker whose disk hangs, once others have all the named files. Otherwise the client is told of it.
     fn notice_stuck_workers(&mut self, cluster: &mut Cluster, client: NodeId) {
         self.moved.retain(|worker, _| self.awaited.contains_key(worker));
+        if self.has_storage_paused(cluster) {
+            let why = format!("most workers get no answer from {}", self.folder);
+            cluster.send(client, FromLeader::Waiting(why));
+            return self.moved.clear();
+        }
         for worker in Vec::from_iter(self.awaited.keys().copied()) {
             let (now, only) = (cluster.now(), &self.options.only);
             if now - *self.moved.entry(worker).or_insert(now) < HASHING_IS_STUCK_AFTER {

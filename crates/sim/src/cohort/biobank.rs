@@ -37,7 +37,9 @@ const BAM_BYTES: f64 = 48e9;
 const PILEUP_BYTES: f64 = 2e9;
 /// The cohort's sums, and a member's entry in the ledger.
 const SUMMARY_BYTES: f64 = 76e9;
-const LEDGER_BYTES: f64 = 5700.0;
+const LEDGER_BYTES: f64 = 12_000.0;
+/// What a review reads of that entry. It is taken to be as fast as an append, which was not measured.
+const KEY_BYTES: f64 = 1500.0;
 /// So many old samples get a further lane, and so many others are withdrawn.
 const TOUCHED_SAMPLES: usize = 5;
 
@@ -53,8 +55,6 @@ const COLUMNS_SPEED: f64 = 85e6;
 /// Sums that are brought up to date, or rendered as sites.
 const UPDATE_SPEED: f64 = 10e6;
 const SITES_SPEED: f64 = 21e6;
-/// The ledger, as the review goes over it.
-const REVIEW_SPEED: f64 = 46e6;
 
 /// What a biobank does.
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -223,7 +223,7 @@ impl World {
     pub(crate) fn store_task_s(task: &CohortTask, bytes: u64) -> f64 {
         let order = match &task.step {
             CohortStep::Summarize(order) => order,
-            CohortStep::Review(_) => return bytes as f64 / REVIEW_SPEED,
+            CohortStep::Review(_) => return bytes as f64 * KEY_BYTES / LEDGER_BYTES / APPEND_SPEED,
             _ => return bytes as f64 / APPEND_SPEED,
         };
         let sums = order.earlier.iter().map(|earlier| earlier.bytes).sum::<u64>();
