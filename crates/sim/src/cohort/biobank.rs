@@ -40,6 +40,8 @@ const SUMMARY_BYTES: f64 = 76e9;
 const LEDGER_BYTES: f64 = 12_000.0;
 /// What a review reads of that entry. It is taken to be as fast as an append, which was not measured.
 const KEY_BYTES: f64 = 1500.0;
+/// What it writes for each member.
+pub(crate) const LABEL_BYTES: f64 = 30.0;
 /// So many old samples get a further lane, and so many others are withdrawn.
 const TOUCHED_SAMPLES: usize = 5;
 

@@ -10,6 +10,7 @@ mod shared_folder;
 mod tasks;
 
 pub use biobank::Biobank;
+pub(crate) use biobank::LABEL_BYTES;
 pub(crate) use check::Stores;
 pub(crate) use shared_folder::FOLDER;
 
