@@ -36,6 +36,7 @@ small, and members are rewritten five times at most on average. An erasure rewri
 Six nights of 100 tiny SAM files each, on four workers of two threads, were committed after 0.10 to 0.17 s.
 The machine had a load of about 100 on 32 cores.
 
+The figures below are from before [the files were mapped as they are hashed](old-and-new-files.md#one-pass).
 `sluice-lab simulate biobank-night` adds 500 genomes to 100,000, with five top-up lanes and five withdrawals. Its clock begins with their adoption.
 The roofline is 75 s, in which the storage delivers their 7.5 TB at 100 GB/s. The 852 GB of pileups and their 914 GB of copies could cross the switch meanwhile.
 

@@ -27,7 +27,8 @@ A night should read each new byte once, and do next to nothing for an old file. 
 The older check, which asks about each file by name, remains for the few files that the lists do not settle, and for jobs that may read all files anyway.
 
 With 20,000 files in three copies, the `statx` calls were 19% of a night's CPU time, and no function of the leader that goes over files showed in the profile. That is one run of a lightly optimized build on a busy machine.
-`growing-cohort --large 100000` has not been timed. One test counts the calls on old files at two sizes, and another the bytes of the leader's questions.
+On such a build and machine, one run of `growing-cohort --genome-size 4000` took 1.41 times as long on 30,000 as on 1,000, and 1.43 times the CPU (3.0 s against 2.1). That includes the new review and the stacked sums.
+The target is 1.3 at `--large 100000`, which has not been run. One test counts the calls on old files at two sizes, and another the bytes of the leader's questions.
 
 **What failed.** The first version dropped what the lists had found whenever a night had to ask by name too. If the worker that was then asked lacked the mount, the rewritten file went unnoticed.
 One of the first 1,000 seeds of the new variation `shared-cohort` found that.
@@ -56,7 +57,16 @@ the copy is proved. The adoption now runs such a map before its hashing, which t
 
 We did not run the append itself during the adoption. That would hide the shuffle too, but a batch's blobs are labelled with lanes that exist only once the edit is committed, and erasure rests on those labels.
 
-TABLE
+| `simulate`, one seed, in seconds from the `data add` on | committed | delivered |
+|---|---|---|
+| `biobank-night-uncached`, which reads the files twice | 193 | 200 |
+| `biobank-night` | 109 | 117 |
+| the same with `--charged`, lightly optimized, on a busy machine | 110 | 118 |
+| the same with `--samples 500000`, not charged | 113 | 121 |
+
+So one pass gains 84 s by itself, and **the target of 95 s is missed.** The adoption takes 78 s, the job 31 and the delivery 8. To reach it, the shuffle and the append have to run behind the adoption's maps.
+The simulator charges 2 GB of pileups a genome and 76 GB of sums. It assumes local disks of 2 GB/s, 0.5 ms for a `statx` on shared storage, sums that scale with their threads, and a review that scans keys as fast as an append writes.
+It leaves out the erasure, which follows the delivery, and rows that come from errors. A first model gave the review an output as large as the ledger, and so a night on 500,000 took 255 s.
 
 ## A pause of the storage
 

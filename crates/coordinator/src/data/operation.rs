@@ -15,7 +15,7 @@ pub(crate) enum Operation {
     Repeat(Repeat),
     Download(Download),
     Export(RunningExport),
-    Adoption(Adoption),
+    Adoption(Box<Adoption>),
     Probe(Probe),
     Sightings(Sightings),
     Undeclared(UndeclaredSearch),

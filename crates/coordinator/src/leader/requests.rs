@@ -208,7 +208,11 @@ impl Leader {
                 dataset.check_token(&self.cluster, request_id)?;
                 self.cluster.check_footprint(request_id.0, size_of(&options), false)?;
                 let adoption = Adoption::new(dataset, folder, options);
-                return self.start_operation(request_id, &user, Operation::Adoption(adoption));
+                return self.start_operation(
+                    request_id,
+                    &user,
+                    Operation::Adoption(adoption.into()),
+                );
             }
             Request::RemoveFiles { name, token, files } => {
                 let dataset =

@@ -17,8 +17,10 @@ use std::time::{Duration, Instant};
 /// A list that no night has asked for in so long is dropped.
 const KEEP_UNUSED_FOR: Duration = Duration::from_secs(8 * 24 * 3600);
 
+type SharedList = Arc<Mutex<KeptList>>;
+
 /// By their numbers, each with when it was last asked for.
-static LISTS: Mutex<BTreeMap<u64, (Arc<Mutex<KeptList>>, Instant)>> = Mutex::new(BTreeMap::new());
+static LISTS: Mutex<BTreeMap<u64, (SharedList, Instant)>> = Mutex::new(BTreeMap::new());
 
 enum Sight {
     Unchanged,
@@ -58,7 +60,7 @@ pub fn check(
     StampsChecked::Looked { suspects, has_blind_spots }
 }
 
-fn find(number: u64) -> Arc<Mutex<KeptList>> {
+fn find(number: u64) -> SharedList {
     let mut lists = lock(&LISTS);
     lists.retain(|_, (_, asked)| asked.elapsed() < KEEP_UNUSED_FOR);
     let (list, asked) = lists.entry(number).or_insert_with(|| (Arc::default(), Instant::now()));
