@@ -92,7 +92,7 @@ impl<'a> CallIndex<'a> {
             return Ok(None);
         }
         let numbers = FxHashMap::from_iter(rows.iter().map(|row| &row.allele).zip(0..));
-        let open = |(layer, entry): &(&'i Layer<'a>, _)| LayerWindow::open(layer, *entry, &numbers);
+        let open = |&(layer, entry): &(&'i Layer<'a>, _)| LayerWindow::open(layer, entry, &numbers);
         let layers = entries.par_iter().map(open).collect::<Result<_>>()?;
         let of_row = |row: &&SummedRow| {
             let at = |sex: &&str| self.ploidy.map(|ploidy| ploidy.at(contig, row.position(), sex));
