@@ -199,7 +199,10 @@ impl Cohort {
     pub fn drop_files(&self, names: &BTreeSet<String>) -> Result<()> {
         let dropped = self.edit(|register, _| {
             match names.iter().find(|name| !register.files.contains_key(*name)) {
-                None => Ok(Some(register.take_out(names))),
+                None => {
+register.take_out(names);
+Ok(Some(()))
+}
                 Some(name) => Err(Failure::Input(format!(
                     "{url} has no file {name}, and none was dropped; `sluice cohort ls {url} --files` \
                      lists them",

@@ -15,6 +15,9 @@ const DOWNLOAD_PIECE_BYTES: u64 = 4 << 20;
 const PIECE_BYTES: [u64; 2] = [512 << 10, 2 << 20];
 const PIECES_AHEAD: usize = 12;
 
+/// The thread that fetches one piece.
+type Request = JoinHandle<Result<Vec<u8>>>;
+
 /// Copies an object into an empty file, and returns its hash. So many objects are being copied at once.
 pub fn download(
     object: &ObjectInfo,
@@ -49,7 +52,7 @@ pub struct ReadAhead {
     /// What has yet to be asked for.
     rest: Range<u64>,
     asked_bytes: u64,
-    coming: VecDeque<(Range<u64>, JoinHandle<Result<Vec<u8>>>)>,
+    coming: VecDeque<(Range<u64>, Request)>,
     /// The last two pieces that have come, each after its start. A reader may look back a little.
     held: VecDeque<(u64, Vec<u8>)>,
 }
