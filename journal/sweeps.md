@@ -64,3 +64,6 @@ A sort on 400 real workers with 1,600 partitions, whose leader was killed, ran o
 
 The randomized variation `sweeps` pauses, cuts off or kills a sender, a receiver or both just as a turn is cleared, sometimes with the leader, on mixed ports and uplinks and with drifting clocks. Its first 5,000 seeds passed.
 The meter knows the sweep's signals by their sizes and places, and counts each turn as a transfer.
+With the mutation `two-senders-in-a-sweep`, in which a sender does not wait to be cleared, it saw 11 transfers in 2 slots.
+
+**Not built.** The leader still keeps a list of each partition's segments and a queue for each pair of ports. `wide-failover` has not been run at its full size.
