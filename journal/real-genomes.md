@@ -6,19 +6,35 @@ genomes are small. `sluice-lab bench genomes` now has that shape.
 
 The targets were for the CPU of a whole job on one core with AVX2, over that of 9f91f8c7.
 
-| | Target | Busy guest, three pairs |
-|---|---|---|
-| CRAM 3.0, four levels | 0.55 | 0.63 to 0.68 |
-| CRAM 3.1, four levels | 0.55 | 0.64 to 0.66 |
-| CRAM 3.0, eight levels | 0.42 | 0.53 to 0.58 |
-| BAM | 0.7 | 1.01 to 1.11 |
-| An exome, in two pairs | 0.6 | 0.75 to 0.76 |
+**None of them is met, and a large file gains least.** These are medians of three alternating runs on a quiet AMD EPYC of family 25, with both
+programs built as they ship, four jobs at once, and files that nothing was tuned on. Every VCF was the old one's. The new program, fabd7ddd, also searches
+each read for [anchors](same-reads-twice.md), which the old one did not.
 
-The new program was not built as it ships: only the job's crates were optimized, and the map in eight units. Every VCF was the old one's.
+| CPU seconds | 9f91f8c7 | fabd7ddd | Ratio | Target |
+|---|---|---|---|---|
+| Chromosome 19 at 30×, CRAM 3.0, four levels | 6.13 (5.72 to 6.46) | 3.60 (3.55 to 4.14) | 0.59 | 0.55 |
+| The same in 3.1 | 6.71 (6.37 to 10.09) | 4.39 (4.30 to 4.47) | 0.65 | 0.55 |
+| Chromosomes 18 to 22 in one file, 3.0, four levels | 21.2 (21.0 to 23.6) | 17.0 (16.9 to 18.1) | **0.80** | 0.55 |
+| Chromosome 19, 3.0, eight levels | 8.91 (8.69 to 9.67) | 4.24 (4.13 to 4.65) | 0.48 | 0.42 |
+| Chromosome 19 in BAM | 4.67 (4.59 to 6.15) | 4.82 (4.82 to 4.95) | **1.03** | 0.7 |
+| An exome | 18.0 (17.8 to 19.6) | 14.0 (13.8 to 14.6) | 0.78 | 0.6 |
 
-All figures are from an Emerald Rapids guest whose load was 75 to 300 on 32 threads, so every core was shared and single runs move
+| Four small files; the target was 0.9 | CRAM 3.0 | CRAM 3.1 | BAM |
+|---|---|---|---|
+| binned | 0.47 | 0.75 | 1.06 |
+| unbinned | 0.62 | 0.74 | 0.96 |
+| NovaSeq | 0.55 | 0.84 | 1.01 |
+| HiFi | 0.42 | 0.54 | 0.78 |
+| nanopore | 0.91 | 0.84 | 0.97 |
+| unsorted | 0.77 | 0.90 | 1.09 |
+
+On the five chromosomes, sixteen threads were 11.8 times as fast as one, in 257 MB together.
+
+Much of the gain on one chromosome is the second decoding, which a whole genome hardly pays. So 0.80 is the figure to expect for a genome with four
+levels. The work was tuned on one chromosome and on an Intel processor, which hid that. It has not been profiled on AMD.
+
+All figures below are from an Emerald Rapids guest whose load was 75 to 300 on 32 threads, so every core was shared and single runs move
 by a tenth. The reads are simulated: chromosome 20 at 30× (12.8 million reads) and an exome, on a reference of 3.2 Gb.
-No AMD processor was timed, nor a quiet machine.
 
 ## Two things that had to stay
 
@@ -80,5 +96,6 @@ nominal 2.1 GHz. The floor that the review gave for a core that is not shared is
   names. A sample has 128 reads by rank, so at least a tenth of such a file's 1,280 slices must give their names, and neither gzip nor the codec of 3.1
   can begin in the middle. Rendering only the one name would about halve 3.1's share.
 - **CRAM 3.1** packs four qualities into a symbol, so its alphabet needs gathers, and its rANS gained nothing. It is 29% of that map.
-- **BAM** spends 46% in inflating, which was not touched.
+- **BAM** spends 46% in inflating, which was not touched, and is no faster than before. It took about 0.8 by its samples until the search for anchors came, which was not timed by itself.
 - Fewer streams at once, to spare registers, and two vectors of MD5 were not tried to the end.
+- Every counted read is searched for anchors. One that is a piece of the reference could take the answer from one search of its slice.
