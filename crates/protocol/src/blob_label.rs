@@ -11,6 +11,20 @@ use std::sync::Arc;
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct OwnerId(pub u128);
 
+impl OwnerId {
+    const CACHE: u128 = 0xcac4_ecac_4eca_c4e5 << 64;
+
+    /// The same for blobs that can always be made again, so that no history needs them kept.
+    pub fn of_cache(self) -> OwnerId {
+        OwnerId(OwnerId::CACHE | self.0 & u128::from(u64::MAX))
+    }
+
+    /// Whether it [is such](OwnerId::of_cache).
+    pub fn is_of_cache(self) -> bool {
+        self.0 >> 64 == OwnerId::CACHE >> 64
+    }
+}
+
 /// Who has made a blob, and of whose reads.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct BlobLabel {

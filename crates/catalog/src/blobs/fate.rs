@@ -53,6 +53,10 @@ pub enum Fate {
 impl MetaState {
     /// Decides what becomes of a copy.
     pub fn fate(&self, copy: &Sighting<'_>) -> Fate {
+        // One that a lost history has made would otherwise be set aside, and outlast an erasure.
+        if copy.label.is_some_and(|label| label.owner.is_of_cache()) {
+            return Fate::Unlink;
+        }
         let span = self.span_of(copy);
         let is_given_up = match span.map(|span| (span.standing, span.kind)) {
             Some((Standing::RemovedBeforeColdStart, _)) if copy.has_strayed => true,

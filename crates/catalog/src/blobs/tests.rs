@@ -136,3 +136,12 @@ fn a_batch_of_unknown_lanes_that_a_lost_history_may_have_committed_outlasts_an_e
     assert_eq!(restored.fate(&batch), Fate::SetAside);
     assert_eq!(restored.fate(&Sighting { is_in_trash: true, ..batch }), Fate::Unlink);
 }
+
+#[test]
+fn a_cache_that_a_lost_history_has_made_is_not_set_aside() {
+    let fate = |owner| {
+        let label = BlobLabel { owner, lanes: Some(Default::default()) };
+        MetaState::default().fate(&Sighting { label: Some(&label), ..Sighting::default() })
+    };
+    assert_eq!([OwnerId(1), OwnerId(1).of_cache()].map(fate), [Fate::SetAside, Fate::Unlink]);
+}

@@ -76,9 +76,20 @@ impl Cluster {
         lanes: Option<Lanes>,
         maker: Maker,
     ) -> Range<u64> {
+        self.begin_blobs_of(false, count, lanes, maker)
+    }
+
+    fn begin_blobs_of(
+        &mut self,
+        is_cache: bool,
+        count: u64,
+        lanes: Option<Lanes>,
+        maker: Maker,
+    ) -> Range<u64> {
         let first = self.term.fresh_ids(count);
         let owner = OwnerId((self.policies.entropy)() ^ u128::from(first));
         let ids = first..first + count;
+        let owner = if is_cache { owner.of_cache() } else { owner };
         let label = Arc::new(BlobLabel { owner, lanes });
         self.labels.given.set(ids.clone(), label.clone());
         self.propose(Change::Blobs(BlobChange::Begin { ids: ids.clone(), label, maker }), None);
@@ -93,7 +104,8 @@ impl Cluster {
         lanes: Option<Lanes>,
         maker: Maker,
     ) {
-        let unused_ids = self.begin_blobs(count, lanes.clone(), maker.clone());
+        let unused_ids =
+            self.begin_blobs_of(self.makes_a_cache(flow), count, lanes.clone(), maker.clone());
         self.labels.makers.insert(flow, Making { maker, lanes, count, unused_ids });
     }
 

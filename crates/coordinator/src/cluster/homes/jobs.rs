@@ -18,9 +18,32 @@ pub(super) struct StoreJob {
     ranges: FxHashMap<BlobId, Partition>,
     /// The batches whose place its blobs are to take.
     replaced: Vec<Arc<Batch>>,
+    is_cache: bool,
+}
+
+impl StoreJob {
+    fn on(store: StoreId) -> StoreJob {
+        StoreJob { store, ranges: FxHashMap::default(), replaced: Vec::new(), is_cache: false }
+    }
 }
 
 impl Cluster {
+    /// Notes that a flow makes a layer of the index out of these members.
+    pub fn begin_index(&mut self, flow: Flow, store: StoreId, members: &Members) {
+        self.homes.jobs.insert(flow, StoreJob { is_cache: true, ..StoreJob::on(store) });
+        self.begin_store_job(
+            flow,
+            store,
+            members,
+            self.meta.stores[&store].lanes_of(members),
+            None,
+        );
+    }
+
+    pub(in crate::cluster) fn makes_a_cache(&self, flow: Flow) -> bool {
+        self.homes.jobs.get(&flow).is_some_and(|job| job.is_cache)
+    }
+
     /// Notes that a flow makes a batch of these files, and returns their members.
     pub fn begin_append(
         &mut self,
@@ -104,8 +127,7 @@ impl Cluster {
         lanes: Option<Lanes>,
         night: Option<JobId>,
     ) {
-        let job = StoreJob { store, ranges: FxHashMap::default(), replaced: Vec::new() };
-        self.homes.jobs.insert(flow, job);
+        self.homes.jobs.entry(flow).or_insert_with(|| StoreJob::on(store));
         let ranges = self.meta.stores.get(&store).map_or(1, |store| store.range_count());
         let maker = Maker::Step { store, members: members.clone(), night };
         self.begin_parts(flow, IDS_PER_RANGE * u64::from(ranges), lanes, maker);

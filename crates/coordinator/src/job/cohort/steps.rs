@@ -152,7 +152,7 @@ impl Order<'_> {
     /// Makes a layer of the index.
     pub fn index(self, cluster: &mut Cluster, index: NewIndex) -> RunningJob {
         self.build(cluster, Vec::new(), |cluster, flow, store| {
-            cluster.begin_merge(flow, store, &index.reach, &[]);
+            cluster.begin_index(flow, store, &index.reach);
             Work::Index(Box::new(index))
         })
     }
