@@ -232,8 +232,11 @@ A test of 320 random nights, with copies in several disguises, old batches and u
 | A checkpoint has only the sums, unless the map output's worker is already lost. | If a worker is lost together with the leader, its map outputs are recomputed even for finished waves. The simulator's variation `equal-reads` plants a copy under those faults. |
 | A sampled read's core is found only if the read is kept. | The hashes are the same. |
 
+**Cost.** The first count has more bytes than before the anchors and the index. With 6,000 samples of 4,000 bases, `growing-cohort` moved 270 MB where 02c1ce05 moved 210 MB, in 36 CPU seconds with either. The next night took 3.4 CPU seconds where it took 3.7.
+That is one run each on a busy machine, and with the halved sizes below, so today's bytes may be more. Larger cohorts and `congested-400` were not timed.
+
 **What failed.** A record crosses the switch three times in a first count, so the commit "Halve a file's sketch and anchors, and find cores only for kept reads" took 4 kB out of it. All tests of rates still passed. But a trimmed copy of a file's last ten reads was missed,
-and so were two copies that only their few errors show. The sizes were put back. Shorter marks would save a quarter of the sketch, but a deep amplicon needs all of their bits.
+and so were two copies that only their few errors show. One sound pair was refused. The sizes were put back. Shorter marks would save a quarter of the sketch, but a deep amplicon needs all of their bits.
 
 **Not built.** An ordinary job's leader still gets the samples, and compares them. To shuffle them to one worker would move the same bytes through the switch, and give every map output a segment in the last wave, so that a lost worker's share would always be mapped again.
 To ask for them only when the mapping ends would send each file's once, but has the same price after a loss.

@@ -63,7 +63,8 @@ impl Run {
         let of_base = |index: u64, purpose| random(random(own, 1) ^ index, purpose);
         let code = |index: u64| {
             let site = random(start + index, 2);
-            let is_variant = site % 600 == 0 || site % 600 == 1 && random(own, 3) % 2 == 0;
+            let is_variant =
+                site.is_multiple_of(600) || site % 600 == 1 && random(own, 3).is_multiple_of(2);
             let error = of_base(index, 4) % self.error_every == 0;
             let shift = u64::from(is_variant) + u64::from(error) * (1 + of_base(index, 5) % 3);
             1 << ((random(start + index, 6) % 4 + shift) % 4)
@@ -77,7 +78,7 @@ impl Run {
         } as u8;
         Sequenced {
             position: start as u32,
-            is_reverse: random(own, 10) % 2 == 0,
+            is_reverse: random(own, 10).is_multiple_of(2),
             codes: (0..100).map(code).collect(),
             qualities: (0..100).map(quality).collect(),
             name: ReadName { hash: random(own, 11), is_unique: true },
