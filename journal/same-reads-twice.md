@@ -233,7 +233,7 @@ A test of 320 random nights, with copies in several disguises, old batches and u
 | A sampled read's core is found only if the read is kept. | The hashes are the same. |
 
 **Cost.** The first count has more bytes than before the anchors and the index. With 6,000 samples of 4,000 bases, `growing-cohort` moved 270 MB where 02c1ce05 moved 210 MB, in 36 CPU seconds with either. The next night took 3.4 CPU seconds where it took 3.7.
-That is one run each on a busy machine, and with the halved sizes below, so today's bytes may be more. Larger cohorts and `congested-400` were not timed.
+That is one run each on a busy machine, and with the halved sizes below, so today's bytes may be more. With 24,000 samples it had taken in 15,000 after 69 s and was stopped, where 02c1ce05 had ended after 57 s, under another load. The whole ledger passes one port, which is the likely cause. `congested-400` was not run.
 
 **What failed.** A record crosses the switch three times in a first count, so the commit "Halve a file's sketch and anchors, and find cores only for kept reads" took 4 kB out of it. All tests of rates still passed. But a trimmed copy of a file's last ten reads was missed,
 and so were two copies that only their few errors show. One sound pair was refused. The sizes were put back. Shorter marks would save a quarter of the sketch, but a deep amplicon needs all of their bits.
