@@ -88,7 +88,7 @@ impl Leader {
                 self.jobs.task_ended(cluster, job, node, TaskEvent::Mapped(mapped))
             }
             ToLeader::Flushed(job, flushed) if is_worker => {
-                self.jobs.task_ended(cluster, job, node, TaskEvent::Flushed(flushed))
+                self.jobs.task_ended(cluster, job, node, TaskEvent::Flushed(flushed.into()))
             }
             ToLeader::StageDone(job, output) if is_worker => {
                 self.jobs.task_ended(cluster, job, node, TaskEvent::StageDone(output))
