@@ -55,7 +55,8 @@ def main():
             recorder.record(options)
     record = Record.load(options.folder)
     violations = judge.violations(record)
-    print(json.dumps(judge.summary(record) | judge.recount(record) | {"violations": violations}, indent=2))
+    counts = judge.summary(record) | judge.mechanisms(record) | judge.recount(record)
+    print(json.dumps(counts | {"violations": violations}, indent=2))
     return 1 if violations else 0
 
 

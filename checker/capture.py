@@ -3,6 +3,7 @@
 import struct
 from bisect import bisect_left, bisect_right
 from collections import defaultdict
+from collections.abc import Iterator
 from itertools import accumulate
 from pathlib import Path
 from socket import inet_ntoa
@@ -12,6 +13,8 @@ DATA_PORT = 7401
 FULL_PACKET_BYTES = 1514
 # The longest signals that can share a packet. Any larger packet belongs to a transfer.
 SIGNAL_BYTES = 67
+# In a sweep the receiver calls. Its first ask and its later ones have so many bytes, and 16 more for each of up to 64 segments.
+FIRST_ASK_BYTES, LATER_ASK_BYTES = 85, 83
 NANOSECOND_PCAP = b"\x4d\x3c\xb2\xa1"
 
 
@@ -58,11 +61,11 @@ def read(path: Path) -> list[Packet]:
 
 def transfers(packets, port_bytes_per_s, other_rates=None) -> list[Transfer]:
     found = []
-    for flow in flows(packets):
+    for flow in in_turns([list(with_new_payload(flow)) for flow in flows(packets)]):
         ends = flow[0].sender, flow[0].receiver
         rate = min((other_rates or {}).get(end, port_bytes_per_s) for end in ends)
         longest_gap_ns = 10 * FULL_PACKET_BYTES * 10**9 // rate
-        for burst in bursts(with_new_payload(flow), longest_gap_ns):
+        for burst in bursts(flow, longest_gap_ns):
             # Tiny packets at the start of a burst are a request or a handshake, up to 4 KiB.
             sent = 0
             for packet in burst:
@@ -71,6 +74,35 @@ def transfers(packets, port_bytes_per_s, other_rates=None) -> list[Transfer]:
                     found.append(Transfer(packet.time_ns, burst[-1].time_ns, *ends, rate))
                     break
     return found
+
+
+def asks(flow: list[Packet]) -> list[Packet]:
+    """The packets in which a sweep's receiver asks for segments. There are none unless the connection begins with one."""
+
+    def is_ask(packet: Packet, head_bytes: int) -> bool:
+        return packet.ports[1] == DATA_PORT and packet.payload_bytes - head_bytes in range(16, 64 * 16 + 1, 16)
+
+    if flow[0].sequence > 1 or not is_ask(flow[0], FIRST_ASK_BYTES):
+        return []
+    return [flow[0], *(packet for packet in flow[1:] if is_ask(packet, LATER_ASK_BYTES))]
+
+
+def in_turns(all_flows: list[list[Packet]]) -> Iterator[list[Packet]]:
+    """Leaves the asks out, and cuts what a sweep's sender sends at each, since others have their turns in between."""
+    asked_ns = defaultdict(list)
+    for ask in sorted(ask for flow in all_flows for ask in asks(flow)):
+        asked_ns[ask.receiver, ask.sender, ask.ports[::-1]].append(ask.time_ns)
+    for flow in all_flows:
+        own, times = set(asks(flow)), asked_ns.get((flow[0].sender, flow[0].receiver, flow[0].ports), [])
+        turns = defaultdict(list)
+        for packet in flow:
+            if packet not in own:
+                turns[bisect_right(times, packet.time_ns)].append(packet)
+        yield from turns.values()
+
+
+def count_asks(packets: list[Packet]) -> int:
+    return sum(len(asks(list(with_new_payload(flow)))) for flow in flows(packets))
 
 
 def flows(packets):

@@ -25,6 +25,13 @@ def kill(lab: Lab, random: Random, node: str):
     hold(lab, random, ["kill", node], ["restart", node])
 
 
+def terminate(lab: Lab, random: Random, leader: str) -> None:
+    """It hands over to a follower, unless the restart comes first."""
+    lab.terminate(leader)
+    time.sleep(random.uniform(0.1, 4))
+    lab.fault("restart", leader)
+
+
 def pause(lab, random, node):
     hold(lab, random, ["pause", node], ["resume", node])
 

@@ -4,7 +4,7 @@ import math
 from collections import Counter, defaultdict
 
 from . import capture
-from .record import AUDIT, Answer, Call, Disks, Doubt, Edit, Fault, Intrusion, Lasting, Memory, Meter
+from .record import AUDIT, Answer, Call, Disks, Doubt, Edit, Fault, Intrusion, Lasting, Logged, Memory, Meter
 from .record import Absence, Expiry, Outage, Panic, Record, Refusal, Replacement, Restoration, Spared, Version
 
 PROMISES = []
@@ -474,6 +474,10 @@ def tried(record, extra):
         yield "calls in a lost history", len(record.detour())
     elif extra == "double-losses":
         yield "leaders lost after a worker", sum(it.words[0] == "lose-both" for it in record.all(Fault))
+    elif extra == "handovers":
+        yield "handovers", logged(record).get("handovers", 0)
+    elif extra == "sweeps":
+        yield "turns of sweeps", capture.count_asks(record.packets)
     elif extra == "wrong-clock":
         clocks = [it.words for it in record.all(Fault) if it.words[0] == "clock"]
         yield "wrong clocks", sum(words[2] not in ("0", "1h", "-1h") for words in clocks)
@@ -481,6 +485,23 @@ def tried(record, extra):
         yield "faults that outlast a stall", sum(
             it.end - it.start > STALL_S for it in record.all(Lasting)
         )
+
+
+def logged(record: Record) -> dict[str, int]:
+    return {deed: count for event in record.all(Logged) for deed, count in event.counts.items()}
+
+
+def mechanisms(record: Record) -> dict[str, int]:
+    """What any run may happen to meet."""
+    ahead = [call for call in record.all(Call) if "parts are written ahead" in call.stderr]
+    return logged(record) | {
+        "turns of sweeps": capture.count_asks(record.packets),
+        "deliveries that wrote ahead": len(ahead),
+        "of those, killed": sum(call.status is None for call in ahead),
+        "of those, failed or cancelled": sum(bool(call.status) for call in ahead),
+        "of those, written afresh": sum("will be written afresh" in call.stderr for call in ahead),
+        "most bytes of answers without a slot in a term": max((call.get("answer_bytes", 0) for call in record.calls("nodes")), default=0),
+    }
 
 
 def is_written_by_workers(call):

@@ -16,6 +16,8 @@ from .record import Answer, Call, Detour, Fault, Recovery, encode
 # No call may take longer than this, whatever faults it meets, and nor may a step of the recovery.
 TIMEOUT_S = 180
 KILLED = (137, -9)
+# Has the client say what it has written before the commit.
+CLIENT_LOG = "SLUICE_LOG=error,sluice_client::output::ahead=info"
 
 
 class Lab:
@@ -85,6 +87,13 @@ class Lab:
         done = self.command("fault", *words, check=False)
         self.note(Fault(list(words), self.now(), hit=done.returncode == 0))
 
+    def terminate(self, scheduler: str) -> None:
+        """Sends it SIGTERM, unless another fault has ended it. The lab's processes see only each other."""
+        listing = self.command("exec", "--", "ps", "-e", "-ww", "-o", "pid=,args=").stdout.splitlines()
+        ids = [line.split()[0] for line in listing if f"{self.node_folder(scheduler)}/disk" in line]
+        done = self.command("exec", "--", "sh", "-c", 'kill -TERM "$@"', "sh", *ids, check=False)
+        self.note(Fault(["terminate", scheduler], self.now(), hit=done.returncode == 0))
+
     @contextmanager
     def acting_as(self, user):
         """This thread's calls have an analyst's credential, or with None the operator's."""
@@ -121,7 +130,7 @@ class Lab:
             kill_after_s or TIMEOUT_S,
         ]
         start = self.now()
-        done = self.command("exec", "--", *limit, "sluice", *words, check=False)
+        done = self.command("exec", "--", "env", CLIENT_LOG, *limit, "sluice", *words, check=False)
         end = self.now()
         status = None if done.returncode in KILLED else done.returncode
         overdue = status is None and not kill_after_s

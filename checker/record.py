@@ -379,6 +379,13 @@ class Survey:
 
 
 @dataclass
+class Logged:
+    """How often the schedulers have logged each of some deeds that no client sees. No promise is judged by it."""
+
+    counts: dict[str, int]
+
+
+@dataclass
 class Panic:
     node: str
     line: str

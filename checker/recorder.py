@@ -9,10 +9,19 @@ from random import Random
 
 from . import clients, faults, hardware, history, owners, stories, workloads
 from .lab import Lab
-from .record import AUDIT, Disks, Meter, Panic, Setup, Spared
+from .record import AUDIT, Disks, Logged, Meter, Panic, Setup, Spared
 
 STORIES = owners.STORIES | stories.STORIES
 EXTRAS = [*STORIES, *history.WAYS, *faults.LASTING, "wrong-clock", "admission", "trash", "double-losses"]
+EXTRAS += ["handovers", "sweeps"]
+# What a scheduler logs of each deed.
+DEEDS = {
+    "handovers": "handing over to scheduler",
+    "sums dropped": "an old version does without its sums",
+    "sums made again": "has made the sums of an old version again",
+    "layers of the index": "has added to its index",
+    "broken sweeps": "a sweep broke",
+}
 RACKS = 3
 USERS = ["ada", "bob"]
 
@@ -53,6 +62,8 @@ def collect(lab: Lab) -> None:
     lab.command("meter", "--pcap", lab.folder / "capture.pcap")
     meter = json.loads(lab.command("meter", "--json").stdout)
     lab.note(Meter(meter["peak_transfers"], meter["peak_uplink_transfers"], time.time() - lab.now()))
+    logs = "".join((lab.node_folder(node) / "log").read_text(errors="replace") for node in lab.schedulers)
+    lab.note(Logged({deed: logs.count(phrase) for deed, phrase in DEEDS.items()}))
     for node in lab.schedulers + lab.workers:
         log = (lab.node_folder(node) / "log").read_text(errors="replace")
         for line in log.splitlines():
@@ -87,6 +98,7 @@ def start(lab, options, flags):
         *[f"--racks={RACKS}"] * bool(lab.racks),
         # Only the lab's scheduler has the rival strategies. The other runs test the shipped one.
         *["--policy=planned"] * (not (options.aim_at or options.nightly or options.also)),
+        *["--policy=sweeps"] * ("sweeps" in options.also),
         *(f"--scheduler-flag={flag}" for flag in own),
         "--worker-flag=--allow-stream",
         *hardware.prepare(lab, options),
@@ -171,6 +183,8 @@ def load(lab, jobs, options):
         kinds = outages + others
         if "double-losses" in options.also:
             kinds = [fault for other in kinds for fault in (faults.lose_a_worker_and_then_the_leader, other)]
+        if "handovers" in options.also:
+            kinds = [fault for other in kinds for fault in (faults.terminate, other)]
         for fault in itertools.cycle(kinds):
             time.sleep(random.uniform(5, 10))
             if unremembered and lab.now() >= deadline - options.seconds * 0.6:

@@ -6,7 +6,7 @@ import sys
 from pathlib import Path
 
 from .. import hardware
-from ..judge import recount
+from ..judge import mechanisms, recount
 from ..record import Record
 from . import judge, ledger_judge, recorder, truth, years
 
@@ -26,9 +26,11 @@ def main() -> int:
     add("--read-rates", help="of the workers' disks in turn, such as 200kB/s,1GB/s")
     add("--mornings", action="store_true", help="also look-ups, withdrawals, and files on the workers' own disks")
     add("--years", nargs="*", choices=list(years.CHAPTERS), help="the mornings, and then these chapters, or all")
+    add("--also", nargs="+", default=[], choices=recorder.EXTRAS, help="further requests and faults, with the mornings")
     hardware.add_arguments(parser)
     options = parser.parse_args()
     options.years = list(years.CHAPTERS) if options.years == [] else options.years or []
+    options.mornings |= bool(options.also)
     if options.years:
         options.mornings, options.disks = True, max(options.disks, 2)
     options.folder, options.programs = options.folder.resolve(), options.programs.resolve()
@@ -36,7 +38,8 @@ def main() -> int:
         recorder.record(options)
     case = judge.Case(Record.load(options.folder), truth.Truth(truth.count_lanes(options.folder / "input")))
     violations = judge.violations(case)
-    counts = judge.summary(case) | judge.chances(case) | ledger_judge.chances(case.record) | recount(case.record)
+    counts = judge.summary(case) | judge.chances(case) | ledger_judge.chances(case.record)
+    counts |= mechanisms(case.record) | recount(case.record)
     print(json.dumps(counts | {"violations": violations}, indent=2))
     return 1 if violations else 0
 

@@ -13,7 +13,7 @@ from random import Random
 from .. import cohort, pileup
 from ..lab import Lab
 from ..record import Call, Delivery, Edit, Holding, Intrusion, Night
-from .truth import LENGTHS, OPTIONS, samples_of
+from .truth import LENGTHS, OPTIONS, WIDE, draw_wide_reads, samples_of
 
 GUEST = "guest"
 # Every sample's name matches this, so that she can be looked for on a disk.
@@ -42,6 +42,7 @@ class Cohort:
         self.removed: set[int] = set()
         # The pruner spares these.
         self.pinned: set[int] = set()
+        self.most_outputs = 14 if WIDE in genome else 6
         self.shared: set[int] = set()
         self.open_to_the_guest: set[int] = set()
 
@@ -108,6 +109,10 @@ class Cohort:
 
     def write(self, file: Path, lanes: dict[str, str], tags: Callable[[], str] = str) -> None:
         reads = [(sample, read) for sample, lane in lanes.items() for read in self.lanes[lane]]
+        random = Random(f"{file.parent.name} {file.name}")
+        # A file without these changes few windows, so its night stacks its sums on earlier ones.
+        if WIDE in self.genome and random.random() < 0.6:
+            reads += [(next(iter(lanes)), read) for read in draw_wide_reads(self.genome[WIDE], random)]
         cohort.write_bam(file, self.genome, cohort.in_order(reads, self.genome), tags=tags)
 
     def source(self, random: Random, folder: Path, added: dict[str, dict[str, str]]) -> list:
@@ -224,7 +229,7 @@ class Cohort:
         self.lab.insist("data", "rm", f"job-{job}")
 
     def prune(self, random: Random) -> None:
-        while len(kept := [night for night in self.kept() if night.job not in self.pinned]) > 6:
+        while len(kept := [night for night in self.kept() if night.job not in self.pinned]) > self.most_outputs:
             self.remove(random.choice(kept[:4] + kept).job)
 
     def browse(self, random: Random) -> None:

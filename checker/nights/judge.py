@@ -7,7 +7,7 @@ from collections.abc import Callable, Iterator
 
 from .. import capture, judge
 from ..record import Act, Call, Delivery, Erasure, Expiry, Fault, Holding, LookUp, Night, Record, Recovery, Withdrawal
-from . import ledger_judge, questions
+from . import extras, ledger_judge, questions
 from .questions import Question
 from .truth import OPTIONS, Allele, Samples, Truth, digest_of, files_of, samples_of
 
@@ -523,7 +523,7 @@ def summary(case: Case) -> dict[str, int]:
         "look-ups answered": sum(bool(asked.found) for asked in case.look_ups),
         "withdrawals": len(record.all(Withdrawal)),
     }
-    return (mornings if "mornings" in record.setup.also else {}) | {
+    return (mornings if "mornings" in record.setup.also else {}) | dict(extras.tried(record)) | {
         "faults": len(faults),
         "faults in a night": sum(any(one.start < time < one.end for one in case.nights.values()) for time in faults),
         "calls": len(record.all(Call)),
@@ -547,6 +547,11 @@ def chances(case: Case) -> dict[str, int]:
     of_guests = [asked for asked in case.look_ups if asked.user == "guest" and asked.job]
     moved = [call.get("bytes", {}) for call in case.record.calls("nodes")]
     datasets = [dataset for call in case.record.calls("ls") for dataset in call.get("datasets", [])]
+
+    def follows_a_kill(job: int) -> bool:
+        tries = [one for one in tries_before(case, case.nights[job]) if one.of_changes]
+        return bool(tries) and all(one.status is None for one in tries if one.job == tries[-1].job)
+
     return dict(Counter(f"look-ups of {asked.question['kind']}" for asked in answered)) | {
         "look-ups of alleles without a row": sum(all(case.needs_pileups(asked)) for asked in of_alleles),
         "look-ups of what is new": sum(bool(asked.question["new_since"]) for asked in answered),
@@ -568,4 +573,6 @@ def chances(case: Case) -> dict[str, int]:
         "nights with a sheet": sum(bool(night.sheet) and not night.error for night in case.nights.values()),
         "subsets": sum(bool(night.subset) and not night.error for night in case.nights.values()),
         "deliveries killed half-way": len(torn),
+        "changes that follow a killed client's unconfirmed ones": sum(map(follows_a_kill, {one.job for one in folders if one.of_changes})),
+        "nights that asked for --since": sum("give --since" in (night.error or "") for night in case.record.all(Night)),
     }

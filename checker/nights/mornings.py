@@ -26,12 +26,16 @@ class MorningCohort(Cohort):
         self.holders: dict[tuple[str, str], list[str]] = {}
         self.avoided: set[str] = set()
         self.readmits = True
+        # The names of `--also`.
+        self.also: list[str] = []
 
     def may_rename(self, sample: str) -> bool:
         """Only the others are withdrawn, so that a name means the same reads in every output."""
         return int(sample.split("-")[1]) % 3 == 0
 
     def source(self, random: Random, folder: Path, added: dict[str, dict[str, str]]) -> list:
+        if "shared-storage" in self.also and random.random() < 0.8:
+            return ["--adopt", folder, "--shared"]
         if random.random() < 0.4:
             return super().source(random, folder, added)
         return self.scatter(random, folder, added)
@@ -124,8 +128,13 @@ class MorningCohort(Cohort):
         if not (kept := self.kept()):
             return
         lab, night, output = self.lab, random.choice(kept), new_output(self.lab)
+        has_filters = "filters" in self.also and random.random() < 0.6
+        if has_filters:
+            night = random.choice([one for one in kept if OPTIONS[one.options].genotypes] or kept)
         askers = [(night.user, str(night.job))] * 3 + [(self.owner, f"data:{self.name}"), (None, f"data:{self.name}")]
         user, topic = random.choice([*askers, (GUEST, str(night.job)), (GUEST, f"data:{self.name}")])
+        if has_filters and user != GUEST:
+            user, topic = askers[0]
         if user == GUEST:
             if not (shared := [one for one in kept if one.job in self.open_to_the_guest]):
                 return
@@ -136,6 +145,8 @@ class MorningCohort(Cohort):
         # A subset's version must not answer for the others, though its batches have them.
         names = [*night.subset, *sorted({random.choice(names)} - set(night.subset))] if night.subset else names
         question = questions.draw(random, self.genome, self.seen, names, jobs, OPTIONS[night.options])
+        if has_filters and topic.isdigit() and OPTIONS[night.options].genotypes:
+            question = questions.with_filters(random, question)
         with lab.acting_as(user):
             call = lab.insist("fetch", topic, *question.words(), "-o", output)
         try:

@@ -8,8 +8,9 @@ from random import Random
 from typing import Any, NamedTuple
 
 from .. import cohort, pileup
+from . import filters
 from .repeats import Caller
-from .truth import LENGTHS, Allele, Options, Samples, Truth, is_within, text_of
+from .truth import LENGTHS, WIDE, Allele, Call, Options, Samples, Truth, is_within, text_of
 
 THRESHOLDS = (1, 4, 30)
 CARRIERS = "CHROM POS REF ALT SAMPLE DEPTH REF_FORWARD REF_REVERSE ALT_FORWARD ALT_REVERSE".split()
@@ -37,10 +38,11 @@ class Question(NamedTuple):
     frequencies: bool = False
     # The other ways to write those alleles, by the reference.
     spellings: list[str] | None = None
+    bounds: filters.Bounds | None = None
 
     def words(self) -> list[str]:
         lists = {"samples": self.samples, "exclude-samples": self.excluded, "alleles": self.alleles}
-        values = {"format": self.format, "regions": self.region, "new-since": self.new_since}
+        values = {"format": self.format, "regions": self.region, "new-since": self.new_since} | (self.bounds or {})
         values |= {flag: ",".join(names or []) for flag, names in lists.items()}
         kind = {"variants": [], "sites": ["--no-samples"]}.get(self.kind, [f"--{self.kind}"])
         kind += ["--frequencies"] * self.frequencies
@@ -93,6 +95,9 @@ def draw(
     contig = random.choice(list(LENGTHS))
     first, last = sorted(random.randint(1, LENGTHS[contig]) for _ in range(2))
     choices = [question, question._replace(region=f"{contig}:{first}-{last}")]
+    if kind == "coverage" and WIDE in genome:
+        # The truth does not have that contig's depths.
+        return choices[1]
     if kind != "coverage":
         base = genome[contig][first - 1]
         other = random.choice([letter for letter in cohort.BASES if letter != base])
@@ -104,6 +109,16 @@ def draw(
         asked = asked._replace(spellings=[":".join(map(str, other)) for other in sorted(others)])
         choices += [asked, asked, question._replace(new_since=random.choice(jobs))]
     return random.choice(choices)
+
+
+def with_filters(random: Random, question: Question) -> Question:
+    """Its job has called genotypes. Named alleles get no filter, since the truth lacks the GQ of an indel in a repeat."""
+    if question.kind == "coverage":
+        question = question._replace(kind="carriers")
+    question = question._replace(alleles=None, unfit=None, spellings=None)
+    if question.kind == "carriers":
+        question = question._replace(frequencies=random.random() < 0.3)
+    return question._replace(bounds=filters.draw(random, question.kind != "sites" or question.frequencies))
 
 
 def is_fit(allele: Allele, genome: dict[str, str]) -> bool:
@@ -162,18 +177,18 @@ def read_parquet(question: Question, files: list[Path]) -> bytes:
     return text_of([record[title] for title in judged if title in record] for record in records)
 
 
-def parquet_of(question: Question, caller: Caller, rows: set[Allele]) -> bytes:
+def parquet_of(question: Question, caller: Caller, call: Call, rows: set[Allele]) -> bytes:
     truth, samples, options = caller.truth, caller.samples, caller.options
     lines, columns = [], question.columns(samples)
     for allele in truth.in_order(rows):
         cells = {name: truth.cell(lanes, allele) for name, lanes in samples.items()}
         if question.kind == "sites":
-            frequencies = truth.frequencies(caller.call, allele, columns * question.frequencies).values()
+            frequencies = truth.frequencies(call, allele, columns * question.frequencies).values()
             sums = map(sum, zip(*cells.values(), strict=True))
             lines.append([*allele, sum(cell[0] > 0 for cell in cells.values()), *sums, *frequencies])
         else:
             for name in columns:
-                lines.append([*allele, name, *cells[name], *[caller.call(allele, name)] * options.genotypes])
+                lines.append([*allele, name, *cells[name], *[call(allele, name)] * options.genotypes])
     return text_of(lines)
 
 
@@ -202,19 +217,32 @@ def answer(
         return None
     caller = Caller(truth, samples, options, parse(question.alleles), parse(question.spellings), rows, has_pileups)
     rows = {allele for allele in parse(question.alleles) or rows - old if is_within(allele, question.region)}
+    bounds = question.bounds or {}
+    if bounds:
+        rows = {row for row in rows if filters.takes_allele(bounds, "".join(caller.call(row, name) for name in samples))}
+
+    def passes(allele: Allele, name: str, has_allele: bool) -> bool:
+        return not bounds or filters.takes_call(bounds, allele, truth.cell(samples[name], allele), has_allele)
+
+    def passing_call(allele: Allele, name: str) -> str:
+        genotype = caller.call(allele, name)
+        return genotype if passes(allele, name, "1" in genotype) else "./."
+
     if question.kind != "carriers" and question.format == "parquet":
-        return parquet_of(question, caller, rows)
+        return parquet_of(question, caller, passing_call, rows)
     if question.kind != "carriers":
         shown = [] if question.kind == "sites" else columns
-        return truth.table(samples, rows, shown, caller.call if options.genotypes else None, columns * question.frequencies)
-    has_frequencies = options.genotypes and not question.samples and not question.excluded
+        return truth.table(samples, rows, shown, passing_call if options.genotypes else None, columns * question.frequencies)
+    is_of_all = not question.samples and not question.excluded
+    has_frequencies = options.genotypes and (is_of_all or question.frequencies or bool(bounds.keys() & filters.OF_ALLELES))
+    counted_call, among = (passing_call, columns) if question.frequencies else (caller.call, sorted(samples))
     lines = [CARRIERS + ["GENOTYPE"] * options.genotypes + ["AC", "AN", "AF"] * has_frequencies]
     for allele in truth.in_order(rows):
-        frequencies = truth.frequencies(caller.call, allele, columns * has_frequencies).values()
+        frequencies = truth.frequencies(counted_call, allele, among * has_frequencies).values()
         for name in columns:
             if caller.may_be_carrier(allele, name):
                 return None
-            if caller.is_carrier(allele, name):
+            if caller.is_carrier(allele, name) and passes(allele, name, has_allele=True):
                 depth, ref_forward, alt_forward, ref_reverse, alt_reverse = truth.cell(samples[name], allele)
                 call = [caller.call(allele, name)] * options.genotypes + [*frequencies]
                 lines.append([*allele, name, depth, ref_forward, ref_reverse, alt_forward, alt_reverse, *call])

@@ -9,6 +9,7 @@ from concurrent.futures import ThreadPoolExecutor
 from functools import partial
 from pathlib import Path
 from random import Random
+from threading import Timer
 
 from .. import faults, hardware
 from ..judge import ENDS
@@ -26,21 +27,25 @@ from .years import Years
 
 # Stores are filled, merged and erased only in idle time. So the clients rest for a part of each period, and the faults do not.
 PERIOD_S, REST_S = 22, 7
+EXTRAS = ["old-sums", "filters", "shared-storage", "late-holders", "handovers", "sweeps"]
 
 
 def record(options: Namespace) -> None:
     options.folder.mkdir(parents=True)
     random = Random(options.seed)
     genome, lanes = truth.make_lanes(options.folder / "input", random)
+    if "old-sums" in options.also:
+        genome = truth.widen(options.folder / "input", genome, random)
     lab = Lab(options.programs, options.folder, options.workers, 3)
     lab.racks = {worker: f"rack-{number * RACKS // options.workers}" for number, worker in enumerate(lab.workers)}
-    also = ["mornings"] * options.mornings + options.years
+    also = ["mornings"] * options.mornings + options.years + options.also
     lab.note(Setup(options.seed, options.slots, options.port_kbit * 125, 0, 0, also, lab.racks))
     shape = [f"--workers={options.workers}", f"--threads={options.threads}", f"--racks={RACKS}"]
     switch = [f"--slots={options.slots}", f"--port-rate={options.port_kbit}kbit"]
     others = [f"--clients={(5 + 2 * options.mornings) * options.cohorts + 7}"]
     others += ["--keep-files", "--worker-flag=--allow-stream"]
     others += [f"--speeds={options.read_rates}", "--cache-blobs"] * bool(options.read_rates)
+    others += ["--policy=sweeps"] * ("sweeps" in options.also)
     others += hardware.prepare(lab, options)
     lab.scheduler_flags = [*switch, f"--expect-workers={options.workers}"]
     lab.scheduler_flags += [flag for flag in others if flag.startswith("--uplink-slots")]
@@ -52,6 +57,8 @@ def record(options: Namespace) -> None:
             seen = sorted(allele for reads in alt_reads.values() for allele in reads.elements())
             kind = OldCohort if options.years else MorningCohort
             cohorts = [kind(lab, number, genome, lanes, seen) for number in range(options.cohorts)]
+        for cohort in with_mornings(cohorts):
+            cohort.also = options.also
         for worker in lab.workers:
             lab.insist("share", lab.node_folder(worker) / "input", "group:everyone")
         for user in [GUEST, REGISTRAR, *(user for cohort in cohorts for user in (cohort.owner, cohort.reader))]:
@@ -107,6 +114,15 @@ def load(lab: Lab, cohorts: list[Cohort], options: Namespace) -> None:
             fetch(lab, night.job, [])
         lab.fault("restart", rack)
 
+    def owners_night(cohort: Cohort, random: Random) -> None:
+        if "shared-storage" not in options.also or random.random() > 0.15:
+            return cohort.random_night(random, cohort.owner)
+        # Every shared file is read again, while the rack that has hashed a third of them dies.
+        loss = Timer(random.uniform(0, 0.2), faults.kill, [lab, Random(random.random()), f"rack-{random.randrange(RACKS)}"])
+        loss.start()
+        cohort.recount()
+        loss.join()
+
     def keep_a_registry(random: Random) -> None:
         registry = Registry(lab, cohorts[0].genome, cohorts[0].lanes, random, has_lone_copies=True)
         repeat(lambda _: registry.play(1), 0.1, True, random)
@@ -116,17 +132,21 @@ def load(lab: Lab, cohorts: list[Cohort], options: Namespace) -> None:
     on_the_leader = [faults.pause, restart_schedulers, faults.kill, faults.cut_off, faults.wipe, faults.kill_everything]
     on_workers = [faults.kill, faults.pause, faults.cut_off, faults.drain, faults.cut_pair, faults.fill_disk]
     on_the_leader = [faults.lose_a_worker_and_then_the_leader] * 2 * options.mornings + on_the_leader
+    if "handovers" in options.also:
+        on_the_leader = [fault for other in on_the_leader for fault in (faults.terminate, faults.terminate, other)]
     on_the_doomed = [hardware.lose_a_disk] * 2 * (options.disks > 1) + [faults.wipe, faults.roll_back]
     actors = [
-        (deal(on_the_leader, whole_leader), 20, False),
+        (deal(on_the_leader, whole_leader), 10 if "handovers" in options.also else 20, False),
         (deal(on_workers, lambda random: random.choice(lab.workers)), 4, False),
         (deal(on_the_doomed, lambda random: random.choice(doomed)), 25, False),
         (deal(faults.ON_RACKS, lambda random: f"rack-{random.randrange(RACKS)}"), 30, False),
         (deal([wipe_after_a_commit], lambda _: DOOMED_RACK), 40, False),
     ]
+    if "late-holders" in options.also:
+        actors += [(deal([faults.pause, faults.lose_packets], lambda random: random.choice(lab.workers)), 1, False)]
     for cohort in cohorts:
         actors += [(cohort.edit, 3, True), (cohort.prune, 3, True), (cohort.browse, 1.5, True)]
-        actors += [(partial(cohort.random_night, user=cohort.owner), 0.5, True)]
+        actors += [(partial(owners_night, cohort), 0.5, True)]
         actors += [(partial(cohort.random_night, user=cohort.reader), 2, True)]
     actors += [(cohort.ask, 0.5, True) for cohort in with_mornings(cohorts)] * 2
     with ThreadPoolExecutor(len(actors) + 1) as pool:

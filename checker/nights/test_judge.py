@@ -323,6 +323,29 @@ class Judge(unittest.TestCase):
         for change in {"kind": "sites"}, {"kind": "variants"}, {"excluded": ["thin"]}, {"spellings": INDEL.spellings}:
             self.assertFalse(is_excused(carriers._replace(**change)), change)
 
+    def test_an_answer_must_heed_each_filter(self):
+        def carriers(*rows):
+            return digest_of(text_of([[*CARRIERS, "GENOTYPE", "AC", "AN", "AF"], *rows]))
+
+        def is_right(question, found):
+            case = judge.Case(Record([*HONEST, look_up(5, question, found)]), TRUTH)
+            return not any(judge.a_look_up_gives_what_samtools_counts(case))
+
+        # 4 of 9 reads give a GQ of 31. The other sample has no depth there.
+        question, row = Question("carriers", region="chr2:2-2"), "chr2 2 A C bo 9 0 0 4 0 0/1 1 2 1".split()
+        edges = {"min-gq": ("31", "32"), "min-depth": ("9", "10"), "min-fraction": ("0.25", "0.5")}
+        edges |= {"min-af": ("0.5", "0.75"), "max-af": ("0.5", "0.25"), "min-ac": ("1", "2"), "max-ac": ("1", "0")}
+        for name, (met, missed) in edges.items():
+            with self.subTest(name):
+                for bound, right, forged in (met, carriers(row), carriers()), (missed, carriers(), carriers(row)):
+                    self.assertTrue(is_right(question._replace(bounds={name: bound}), right))
+                    self.assertFalse(is_right(question._replace(bounds={name: bound}), forged))
+        # A call that fails is missing from the frequencies, but a bound on them still goes by all calls.
+        strict = FREQUENCIES._replace(bounds={"min-depth": "10", "min-ac": "1"})
+        self.assertTrue(is_right(strict, digest_of(text_of(["chr2 2 A C 1 9 0 4 0 0 0 0 .".split()]))))
+        self.assertFalse(is_right(strict, FREQUENCIES_5))
+        self.assertFalse(is_right(strict, digest_of(b"")))
+
     def test_a_withdrawal_may_remove_an_output_whose_sheet_names_her(self):
         removal = Withdrawal("cohort", ["al"], 80, 81, [{"job": 8, "removed": True}], True, ["2", "3"])
         for name, subset, is_broken in ("al", None, False), ("al", ["bo"], True), ("di", None, True):

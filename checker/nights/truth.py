@@ -18,6 +18,8 @@ from .. import cohort, pileup
 
 LENGTHS = {"chr2": 6000, "chr10": 3000, "chrM": 600}
 PEOPLE = 12
+# A further contig that makes a version's sums large. Its reads show no allele, so it has no rows.
+WIDE, WIDE_LENGTH, WIDE_READS = "wide", 4_000_000, 4000
 
 Allele = tuple[str, int, str, str]
 # The lanes of each sample.
@@ -60,6 +62,21 @@ def make_lanes(folder: Path, random: Random) -> tuple[dict[str, str], dict[str, 
         ordered = cohort.in_order([(None, read) for read in reads], genome)
         cohort.write_bam(folder / "lanes" / f"{name}.bam", genome, ordered)
     return genome, lanes
+
+
+def widen(folder: Path, genome: dict[str, str], random: Random) -> dict[str, str]:
+    bases = "".join(random.choices(cohort.BASES, k=WIDE_LENGTH))
+    with open(folder / "reference.fa", "a") as reference:
+        reference.write(f">{WIDE}\n{bases}\n")
+    subprocess.run(["samtools", "faidx", folder / "reference.fa"], check=True)
+    return genome | {WIDE: bases}
+
+
+def draw_wide_reads(bases: str, random: Random) -> list[cohort.Read]:
+    """They reach nearly every window, and few positions."""
+    starts = random.sample(range(len(bases) - cohort.READ_LENGTH), WIDE_READS)
+    cigar, qualities = f"{cohort.READ_LENGTH}M", "I" * cohort.READ_LENGTH
+    return [cohort.Read(WIDE, at + 1, 0, cigar, bases[at : at + cohort.READ_LENGTH], qualities) for at in starts]
 
 
 def count_lanes(folder: Path) -> dict:
@@ -181,7 +198,19 @@ class Truth:
 
 @cache
 def genotype(allele: Allele, cell: tuple[int, ...]) -> str:
-    """By the model in docs/guide/counting.md."""
+    found = likelihoods(allele, cell)
+    return max(found, key=found.__getitem__) if cell[0] else "./."
+
+
+@cache
+def quality(allele: Allele, cell: tuple[int, ...]) -> int:
+    """GQ."""
+    _, second, best = sorted(likelihoods(allele, cell).values())
+    return min(99, round(10 * (best - second) / math.log(10)))
+
+
+def likelihoods(allele: Allele, cell: tuple[int, ...]) -> dict[str, float]:
+    """Their natural logarithms, by the model in docs/guide/counting.md."""
     depth, reads, growth = cell[0], cell[2] + cell[4], len(allele[3]) - len(allele[2])
     loss = min(0.8, 0.04 + max(0.04 * growth, -0.015 * growth)) if growth else 0.01
     errors = 0.1 if growth else 0.3
@@ -194,7 +223,7 @@ def genotype(allele: Allele, cell: tuple[int, ...]) -> str:
         alpha, beta = models[call]
         return log_beta(alpha + reads, beta + depth - reads) - log_beta(alpha, beta)
 
-    return max(models, key=likelihood) if depth else "./."
+    return {call: likelihood(call) for call in models}
 
 
 def fields(depth: int, ref_forward: int, alt_forward: int, ref_reverse: int, alt_reverse: int) -> dict[str, str]:
