@@ -19,6 +19,8 @@ pub enum Bytes {
     Upload(Reads),
     /// A part of an ordinary output, or a summary of a version.
     Sums(Reads),
+    /// One range of a layer of the index.
+    Index(Reads),
     /// One range of a batch.
     Pileups(Pileups),
 }
@@ -74,13 +76,14 @@ impl Bytes {
         match self {
             Bytes::Upload(_) => "the upload",
             Bytes::Sums(_) => "the part",
+            Bytes::Index(_) => "the index",
             Bytes::Pileups(_) => "the batch",
         }
     }
 
     pub fn reads(&self) -> Reads {
         match self {
-            Bytes::Upload(reads) | Bytes::Sums(reads) => reads.clone(),
+            Bytes::Upload(reads) | Bytes::Sums(reads) | Bytes::Index(reads) => reads.clone(),
             Bytes::Pileups(pileups) => {
                 pileups.by_member.values().flat_map(|member| member.chosen(None)).collect()
             }
@@ -105,7 +108,9 @@ impl Cluster {
         bytes: Bytes,
     ) -> Vec<BasePart> {
         self.owners += 1;
-        let label = Arc::new(BlobLabel { owner: OwnerId(self.owners.into()), lanes });
+        let owner = OwnerId(self.owners.into());
+        let owner = if matches!(bytes, Bytes::Index(_)) { owner.of_cache() } else { owner };
+        let label = Arc::new(BlobLabel { owner, lanes });
         let ids = self.last_id + 1..self.last_id + 1 + u64::from(count);
         self.last_id = ids.end - 1;
         let begin = BlobChange::Begin { ids: ids.clone(), label: label.clone(), maker };
@@ -178,6 +183,8 @@ impl Cluster {
                     Fate::SetAside | Fate::Trash => Place::Trash,
                 },
             };
+            let is_index = matches!(stored.bytes, Bytes::Index(_));
+            assert!(!is_index || stored.place == Place::InUse, "an unused index is kept");
             self.marks.extend(
                 (was_in_trash && stored.place == Place::InUse).then_some("a blob leaves the trash"),
             );

@@ -4,12 +4,14 @@ use crate::cluster::{Cluster, OWNER, label_of, name_of};
 use crate::disks::{Bytes, Member, Pileups};
 use crate::files::{content_of, file_name, stored_in};
 use sluice_catalog::blobs::Maker;
-use sluice_catalog::cohort::{MemberKey, NewVersion, Source, StoreChange, StoreId, Units, Version};
+use sluice_catalog::cohort::{
+    Layer, MemberKey, NewVersion, Source, StoreChange, StoreId, Units, Version,
+};
 use sluice_catalog::{Change, Ending, blocks, hash_of};
 use sluice_model::{Job, Kind, Lane, Person, Reads, Refused, Request, Sheet};
 use sluice_protocol::{
-    BasePart, CohortSpec, CohortUse, ContentHash, DataFile, Input, JobId, JobSpec, JobState,
-    LabelRules, Lanes, MemberId, Members, NamedBy, Naming, Program, name_hash,
+    BasePart, BlobId, CohortSpec, CohortUse, ContentHash, DataFile, Input, JobId, JobSpec,
+    JobState, LabelRules, Lanes, MemberId, Members, NamedBy, Naming, Program, name_hash,
 };
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -48,7 +50,12 @@ pub fn end(job: JobId, ending: Ending) -> Change {
     Change::End { job, ending, report: Box::default(), unix_ms: 0, provenance: None, profile: None }
 }
 
-pub fn version(job: Option<JobId>, members: Members, summaries: &[BasePart]) -> Arc<Version> {
+pub fn version(
+    job: Option<JobId>,
+    members: Members,
+    summaries: &[BasePart],
+    under: Vec<BlobId>,
+) -> Arc<Version> {
     Arc::new(Version {
         job,
         twin: None,
@@ -56,7 +63,7 @@ pub fn version(job: Option<JobId>, members: Members, summaries: &[BasePart]) -> 
         summary_key: ContentHash::default(),
         remarks: ContentHash::default(),
         summaries: summaries.to_vec(),
-        under: Vec::new(),
+        under,
         names_withdrawn: false,
         judged: Default::default(),
         fresh: Members::default(),
@@ -316,12 +323,27 @@ impl Cluster {
             self.meta.lanes_of(id).cloned(),
             sums,
         );
+        let under = if only.is_none() { self.sums_to_keep(store, &chosen) } else { Vec::new() };
         let new = NewVersion {
             store,
-            version: version(Some(id), chosen, &parts),
+            version: version(Some(id), chosen, &parts, under),
             moves_head: only.is_none(),
         };
         Ok(Work { parts, commit: end(id, Ending::Version(new.into())) })
+    }
+
+    /// The layers of the head's sums that stay under those of these members. Their sizes would decide how many.
+    pub fn sums_to_keep(&mut self, store: StoreId, members: &Members) -> Vec<BlobId> {
+        let store = &self.meta.stores[&store];
+        let stack = store.head().map(|head| store.stack(head)).unwrap_or_default();
+        let stays = |layer: &&Layer| {
+            layer.members().difference(members).is_empty() && self.has_all(layer.blobs())
+        };
+        let lowest = stack.iter().rev().take(self.owners as usize % 4).take_while(stays);
+        let mut under = Vec::from_iter(lowest.map(Layer::id));
+        under.reverse();
+        self.marks.extend((under.len() > 1).then_some("a version lies over two others"));
+        under
     }
 
     /// Stores a step's blobs, one for each range.
@@ -381,6 +403,9 @@ impl Cluster {
         }
         let submission = &self.submissions[&job];
         let Some((store, version)) = self.meta.version_of(submission.id) else { return Ok(reads) };
+        for part in store.stack(version).iter().flat_map(Layer::blobs) {
+            reads.extend(self.open(part.hash).map_err(|_| "the sums under it are gone")?.reads());
+        }
         let members = self.pileups(store.id, &version.members)?;
         let stored =
             Reads::from_iter(members.values().flat_map(|member| member.chosen(submission.only())));

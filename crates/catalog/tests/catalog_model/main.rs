@@ -28,6 +28,7 @@ const MARKS: &[&str] = &[
     "a sheet is refused",
     "a sheet overrules a header",
     "a step is overtaken",
+    "a version lies over two others",
     "a withdrawal is confirmed",
     "a withdrawal is recalled",
     "a withdrawal is refused for a file in doubt",
@@ -40,6 +41,7 @@ const MARKS: &[&str] = &[
     "an expired output must come back",
     "batches are merged",
     "members are struck from a lost batch",
+    "some members are indexed",
     "the rest of a batch is rewritten",
 ];
 

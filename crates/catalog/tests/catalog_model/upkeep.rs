@@ -5,9 +5,11 @@ use crate::disks::{Bytes, Member, Pileups};
 use crate::jobs::{Work, Worker, version};
 use sluice_catalog::Change;
 use sluice_catalog::blobs::{BlobChange, Fate, Maker};
-use sluice_catalog::cohort::{Batch, BatchId, MemberKey, Source, Store, StoreChange, StoreId};
+use sluice_catalog::cohort::{
+    Batch, BatchId, Index, IndexChore, MemberKey, Source, Store, StoreChange, StoreId, chore_among,
+};
 use sluice_model::{Place, Refused};
-use sluice_protocol::{BasePart, MemberId, Members};
+use sluice_protocol::{BasePart, IndexOrder, MemberId, Members};
 use std::sync::Arc;
 
 enum Chore {
@@ -18,6 +20,7 @@ enum Chore {
     RewriteRest(Arc<Batch>, Members),
     Strike(Members),
     Abandon(Members),
+    Index(IndexChore),
 }
 
 impl Cluster {
@@ -72,7 +75,17 @@ impl Cluster {
         if readable.len() > 2 {
             return Some(merge_of(&readable[readable.len() - 2..]));
         }
-        store.batches_of(&lost).find_map(|batch| self.chore_of_lost(store, batch))
+        let of_lost = store.batches_of(&lost).find_map(|batch| self.chore_of_lost(store, batch));
+        of_lost.or_else(|| self.chore_of_index(store).map(Chore::Index))
+    }
+
+    fn chore_of_index(&self, store: &Store) -> Option<IndexChore> {
+        if let Some(lost) = store.index().iter().find(|layer| !self.has_all(&layer.blobs)) {
+            return Some(IndexChore::Drop(vec![lost.id()]));
+        }
+        let members = &store.head()?.members;
+        let is_readable = !self.lost_members(store).intersects(members) && !store.has_to_erase();
+        chore_among(store.index(), members, store.index_floor()?).filter(|_| is_readable)
     }
 
     fn chore_of_lost(&self, store: &Store, batch: &Arc<Batch>) -> Option<Chore> {
@@ -124,6 +137,17 @@ impl Cluster {
                 return self.commit(StoreChange::Strike(members).of(id));
             }
             Chore::Abandon(members) => return self.commit(StoreChange::Abandon(members).of(id)),
+            Chore::Index(IndexChore::Drop(dropped)) => {
+                return self.commit(StoreChange::Index { dropped, added: None }.of(id));
+            }
+            Chore::Index(IndexChore::Make(IndexOrder { covers, floor, .. }, dropped)) => {
+                self.marks.push("some members are indexed");
+                let members = self.pileups(id, &covers)?.into_values();
+                let reads = Bytes::Index(members.flat_map(Member::into_lanes).collect());
+                let blobs = self.store_step(id, covers.clone(), store.lanes_of(&covers), reads);
+                let added = Index { members: covers.clone(), covers, floor, blobs: blobs.clone() };
+                (blobs, StoreChange::Index { dropped, added: Some(added.into()) })
+            }
             Chore::RewriteRest(batch, members) => {
                 self.marks.push("the rest of a batch is rewritten");
                 let (parts, blobs) = self.rewrite_rest(id, &batch, &members);
@@ -148,7 +172,8 @@ impl Cluster {
                     store.lanes_of(&members),
                     Bytes::Sums(reads),
                 );
-                (parts.clone(), StoreChange::Head(version(None, members, &parts)))
+                let under = self.sums_to_keep(id, &members);
+                (parts.clone(), StoreChange::Head(version(None, members, &parts, under)))
             }
             Chore::Merge(replaced, members) if members.is_empty() => {
                 return self
