@@ -6,7 +6,7 @@
 //! ```
 //!
 //! Each of the first three is a table, whose index has the window of each [chunk](super::chunk). In the
-//! *sums*, a window has a chunk of positions, with the reference's letters around them, and then chunks of alleles, and nothing if no sample has
+//! *sums*, a window has a chunk of positions, with the reference's letters, and then chunks of alleles, and nothing if no sample has
 //! depth there. The *rows* are all that an export reads. The *fresh rows* are those that the new and
 //! changed samples would give alone. An *annex* has the letters by which deletions reach past their
 //! window, which may be gigabytes. With the [`Manifest`], no reader needs the reference or the options.

@@ -12,7 +12,7 @@ pub struct SumsReader<'a>(Table<'a>);
 
 pub struct WindowSums {
     window: Window,
-    /// The reference, as far as it is stored, and else 0.
+    /// The reference, unless no sample has any depth in the window.
     letters: Vec<u8>,
     positions: Vec<SiteSums>,
     /// By their offsets.
@@ -31,8 +31,8 @@ impl SumsReader<'_> {
         let mut sums = WindowSums { window, letters: Vec::new(), positions, alleles: Vec::new() };
         self.0.skip_to(window);
         if let Some(mut chunk) = self.0.next_of(window)? {
-            let covered = chunk.positions(&mut sums.positions).ok_or_else(unreadable)?;
-            sums.letters = chunk.reference(covered).ok_or_else(unreadable)?;
+            chunk.positions(&mut sums.positions).ok_or_else(unreadable)?;
+            sums.letters = chunk.reference().ok_or_else(unreadable)?;
         }
         while let Some(mut chunk) = self.0.next_of(window)? {
             while chunk.items_left() > 0 {
@@ -44,10 +44,10 @@ impl SumsReader<'_> {
 }
 
 impl WindowSums {
-    /// At most so many letters of the reference from an offset to the window's end, unless some lie far from any read.
+    /// At most so many letters of the reference from an offset to the window's end, if the window has any read.
     pub fn letters(&self, offset: usize, most: usize) -> Option<&[u8]> {
         let letters = self.letters.get(offset..self.letters.len().min(offset + most))?;
-        (!letters.is_empty() && !letters.contains(&0)).then_some(letters)
+        (!letters.is_empty()).then_some(letters)
     }
 
     /// The row of an allele, whose `REF` these letters begin with.

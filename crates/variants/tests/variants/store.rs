@@ -305,25 +305,6 @@ fn a_night_writes_only_the_windows_that_it_changes() {
     assert!(text("vcf", &cohort.store.parts(&second)) == text("vcf", &cohort.store.parts(&first)));
 }
 
-#[test]
-fn the_sums_of_a_few_reads_are_small() {
-    let bench = bench!();
-    let mut awkward = Awkward::new(&bench, 1);
-    let job = &*bench.job("").unwrap();
-    let bytes_of = |sam: String| {
-        let mut cohort = Cohort::new(&bench, job);
-        cohort.put(job, "few.sam", sam);
-        cohort.night(job, [None; 2]).summaries[1..].iter().map(Vec::len).sum::<usize>()
-    };
-    let header = awkward.sam(0);
-    let read =
-        |window| format!("r{window}\t0\tlong\t{}\t60\t4M\t*\t0\t0\tACGT\t*\n", 3072 * window + 500);
-    let [none, five] =
-        [0, 5].map(|windows| bytes_of(header.clone() + &String::from_iter((0..windows).map(read))));
-    // A window's letters alone would take 1,024 bytes.
-    assert!((1..5 * 150).contains(&(five - none)), "{five} bytes, and {none} without reads");
-}
-
 /// The reads of the first range have enough long insertions for several pieces.
 #[test]
 fn threads_that_share_a_range_write_the_same_summary() {
