@@ -131,14 +131,14 @@ If both sides have added members since the last exchange, their numbers may clas
 
 ## What exists
 
-Layers, sums that share unchanged windows, old versions without sums, the index of calls and the keys of equal reads are built. [Layers](store-layers.md) has the reasons for these differences:
+Layers, sums that share unchanged windows, the index of calls and the keys of equal reads are built. [Layers](store-layers.md) has the reasons for these differences:
 
 | Designed | Built |
 |---|---|
 | Eight kinds of layer | Three: a batch, a summary and an index. The facts and the keys are sections of a batch's blob in the ledger's range. |
 | `contents` in JSON, with the range, the members and the lanes | The encoding, the kind and the sections, in postcard. Members are a section, and lanes are in the blob's label. |
 | A delta that is added to a base | A summary that replaces some windows of those under it |
-| `letters` as a layer | Letters stay in the sums, but only around reads. Making old sums again needs the reference. |
+| `letters` as a layer | Letters stay in the sums. So old versions keep theirs, since making them again would need the reference. |
 | Generations, and `AC` and `AN` in the sums | A digest of each sample's members. `AC` is in each layer of the index, and `AN` follows from the sums or from its stretches. |
 | `calls` written by the night | Written in idle time |
 | Batches of 256 | Merged batches of 512. A round of files still makes one of up to 1,024. |

@@ -11,16 +11,25 @@ Every figure here is one run on a machine with ten times more work than cores, a
 Replacing windows needs only a merged index when a summary is opened. A summary stays under a new one only if it has no other members, so an erasure needs no rule for it, and while it is twice as large as all above it.
 Sharing blobs range by range lost, since a summary says whose version it is. The price is that an exome on top of whole genomes rewrites every window in which it has one read.
 
-**The sums pass over blocks of 96 positions that have no read.** A window with depth in less than half of its blocks stores only their letters. The client checks `REF` elsewhere, as it did in windows without reads.
-
-**An old version keeps only its ledger's summary.** The output still lists the parts that it was committed with, and the leader finds each part's blob when it hands a step out. So no client had to change, and an export simply waits.
-Dropped sums skip the trash. A first version therefore lost the head of an older backup, whose sums later nights had dropped. Now any lost sums are made again, if the batches are there.
-Making them again needs the reference. A layer of letters would spare that, but not for long deletions, given sites or spellings.
+**The sums pass over blocks of 96 positions that have no read.** That saves time, but no letters.
 
 **The index of calls is a cache that is made in idle time.** In the summary's blob it would have kept dead sums alive, or been rewritten by each night. In the batch's blob it could not have a sample's total over several files.
 As a layer of its own, with a digest of each sample's members, it needs no generations, no migration and no edit. Layers are joined by reading the pileups again, which spared a merge, and costs up to five readings with very small nights.
 
 `AC` is the sum of a number in each layer's head, unless some of its samples are out of date or the sexes differ in ploidy there. `AN` is the ploidy times the row's samples, or else comes from each sample's covered stretches. So the sums did not have to depend on sexes.
+
+A restore set aside the layers that the lost history had made, and they outlasted an erasure. No backup needs a cache, so its blobs' owner says what they are, and an unused one is unlinked.
+
+## What was taken out
+
+Both of these are in "Keep an index of calls, and let old versions do without their sums". A review took them out, since each made an answer depend on a file of the user's.
+
+**Old versions dropped their sums,** and an export waited while they were made again from the batches. That bounded a year's sums to three times the latest.
+But the workers needed the job's reference at its old path, and a later release had to read the old options and give the same sums. A version also lost its sites with any batch.
+The head's letters are not enough: they lack the windows of samples that have left, and what long deletions, given sites and spellings read. The design can return once the cluster keeps the packed reference as a layer of the store.
+
+**A thinly covered window stored only the letters around its reads.** That shrank an exome's sums from 977 MB to 345 MB. But `--alleles` then needed the client's reference at positions where it had not before.
+A layer with the reference would save those bytes too.
 
 ## Figures
 
@@ -30,12 +39,11 @@ One exome of 420 MB as CRAM, on a reference of 3.2 Gb, with two workers and `--g
 |---|---|---|
 | Without a cluster, CPU seconds | 29 | 29 |
 | Its first night, CPU seconds | 185 | 82 |
-| Its sums | 977 MB | 345 MB |
 | The index afterwards | | 18 CPU seconds, and 31 MB beside 93 MB of pileups |
 | A night without new files, CPU seconds | 25 | 20 |
 | That night's sums | 975 MB | 0.3 MB |
 
-The last row is the stack's gain, and the second and third are that of the blocks. The targets were 2 times the job without a cluster, and 3 seconds. Both are missed.
+The last row is the stack's gain, and the second is that of the blocks. These were measured with letters only around reads. With all letters the sums are as large as before, and the night was not timed again. The targets were 2 times the job without a cluster, and 3 seconds. Both are missed.
 I had guessed that copying the sums was most of an empty night. It was a fifth. The rest was not profiled; there are still 1,025 tasks, and a delivery with several steps for each of 1,025 parts.
 A one-sample index of an exome is large, probably since most of its windows have one read and still take an entry and a stretch.
 
@@ -56,6 +64,7 @@ The threads that share a range's sums were tested for equal bytes, and not timed
 
 ## What is left
 
+- Each kept version of whole genomes has its own sums.
 - Listed indels that are called from several spellings, and windows with over 32 MB of records in a layer, are read from the pileups.
 - An index of deep reads keeps every error that has three reads, whatever `--min-alt-fraction` says.
 - A first count still makes batches of up to 1,024 files, and an erasure rewrites a whole one. Merges now stop at 512.

@@ -232,8 +232,6 @@ pub enum CohortStep {
     Review(ReviewOrder),
     /// Make the summary of any other range.
     Summarize(SummaryOrder),
-    /// Report the [`Findings`] by which a version's other summaries are made again. Its blob is of no use.
-    Recall(RecallOrder),
     /// Make a layer of the store's index.
     Index(IndexOrder),
 }
@@ -306,15 +304,6 @@ impl ReviewOrder {
         let of_baselines = self.baselines.iter().filter_map(Baseline::members);
         of_baselines.fold(self.members.union(&self.earlier), |all, members| all.union(members))
     }
-}
-
-/// A [`CohortStep::Recall`]. It judges nothing, since the version was found sound when it was made.
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-pub struct RecallOrder {
-    /// The version's summary of the [`LEDGER`], which is in the worker's store.
-    pub summary: BasePart,
-    /// As [`ReviewOrder::earlier`].
-    pub earlier: Members,
 }
 
 /// A [`CohortStep::Summarize`]. It reads the members of `touched` and of `fresh`.

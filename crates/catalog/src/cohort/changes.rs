@@ -56,8 +56,6 @@ pub enum StoreChange {
     Strike(Members),
     /// Lets go of members that were to be [carved](Store::to_carve), and of which some ranges are lost.
     Abandon(Members),
-    /// Gives the version of an output its summaries of all ranges but the ledger again, or with none takes them away.
-    Sums { job: JobId, blobs: Vec<BasePart>, under: Vec<BlobId> },
     /// Takes some layers out of the index, and perhaps adds one.
     Index { dropped: Vec<BlobId>, added: Option<Arc<Index>> },
 }
@@ -77,7 +75,6 @@ impl Change {
                 StoreChange::Append { blobs, .. }
                 | StoreChange::Merge { blobs, .. }
                 | StoreChange::Found { blobs, .. }
-                | StoreChange::Sums { blobs, .. }
                 | StoreChange::Rename { blobs, .. }
                 | StoreChange::Carve { blobs, .. } => blobs,
                 StoreChange::Head(version) => &version.summaries,
@@ -235,13 +232,6 @@ impl MetaState {
                 }
             }
             StoreChange::Head(version) => self.check_version(store, version),
-            StoreChange::Sums { job, blobs, under } => {
-                let is_whole = blobs.is_empty() || blobs.len() + 1 == store.range_count() as usize;
-                require(is_whole, "each range needs one blob")?;
-                let are_new = blobs.iter().all(|part| self.may_commit(part.blob));
-                require(are_new, "these blobs were committed before, or are erased")?;
-                store.with_sums(*job, blobs, under).map(drop)
-            }
             StoreChange::Index { added: Some(added), .. } => {
                 let erased = added.members.difference(&store.held);
                 require(erased.is_empty(), "a member has left the store meanwhile")?;
@@ -390,18 +380,6 @@ impl MetaState {
                 let twin = twin.filter(|_| has_all);
                 let head = Version { job, twin, ..Version::clone(version) };
                 store.set_head(last_job, Some(head.into()));
-            }
-            StoreChange::Sums { job, blobs, under } => {
-                let Ok(new) = store.with_sums(*job, blobs, under) else { return };
-                let blobs = blobs.iter().map(|part| part.blob);
-                self.blobs.commit_to_store(id, blobs, || store.lanes_of(&new.members));
-                store.keep_under(&new);
-                // A restored catalog that misses them has them made again too, so no trash need keep them.
-                if let Some(old) =
-                    store.versions.insert(*job, new.into()).filter(|old| old.has_sums())
-                {
-                    store.release(last_job, Release::Version(old, Departure::Removed));
-                }
             }
             StoreChange::Index { added, .. } => {
                 if let Some(added) = added {

@@ -91,7 +91,7 @@ pub struct Version {
     pub summary_key: ContentHash,
     /// A hash of that job's [`CohortSpec::remarks`].
     pub remarks: ContentHash,
-    /// One for each range, or only the ledger's.
+    /// One for each range.
     pub summaries: Vec<BasePart>,
     /// The [layers](Store::sums) that lie under those, the nearest first.
     pub under: Vec<BlobId>,

@@ -17,7 +17,6 @@
 //! | `judgement` | whether the new members fit, and what a sample sheet asks |
 //! | `review` | judging a version as a whole, and comparing it with earlier ones |
 //! | `version` | summaries, and the parts of an output |
-//! | `recall` | making the summaries of an old version again |
 //! | `index` | the cache from which some look-ups are answered without the records |
 //! | `trailer` | how each blob names its kind and its sections, so that several can be read as one file |
 
@@ -31,7 +30,6 @@ mod ledger;
 mod ledger_index;
 mod local;
 mod misfits;
-mod recall;
 mod review;
 mod same_reads;
 #[cfg(test)]
@@ -47,7 +45,6 @@ pub use carve::carve;
 pub use index::{Index, IndexLayer, index};
 pub use ledger::FileFacts;
 pub use local::{LocalStore, LocalVersion};
-pub use recall::recall;
 pub use review::review;
 pub use scan::merge_batches;
 pub use sluice_protocol::{BatchesRead, Changes, CohortSpec, Labelling, Members, Remarks, Subset};

@@ -1,4 +1,4 @@
-//! The sums of old versions and the index of calls, which a store drops and makes again by itself.
+//! The sums that versions share, and the index of calls, which a store makes and drops by itself.
 
 use crate::backup::wipe_and_restore;
 use crate::sandbox::{Sandbox, until};
@@ -81,7 +81,7 @@ impl Study {
 }
 
 #[test]
-fn old_versions_do_without_their_sums_until_somebody_asks() {
+fn old_versions_are_read_without_the_reference_or_any_read_file() {
     let mut study = Study::new(1);
     let mut nights = Vec::new();
     for number in 0..8 {
@@ -93,27 +93,13 @@ fn old_versions_do_without_their_sums_until_somebody_asks() {
         "fetch {} --new-since {} --regions wide:1-90000 --carriers",
         nights[3].0, nights[2].0
     );
-    until("the old sums are dropped", || study.logged("does without its sums") >= 3);
-
-    // The reference is all that they need besides the store.
-    sandbox.shell("mv wide.fa moved.fa");
-    let refusal = sandbox.shell(&format!("sluice fetch {} -o fetched 2>&1 || true", nights[0].0));
-    assert!(refusal.contains("put back the reference") && refusal.contains("wide.fa"), "{refusal}");
-    sandbox.shell("mv moved.fa wide.fa");
-    until("the job can be fetched again", || {
-        sandbox
-            .shell(&format!(
-                "sluice fetch {} --regions wide:1-9 >/dev/null 2>&1 && echo done || true",
-                nights[0].0
-            ))
-            .contains("done")
-    });
-
+    until("the index is made", || study.logged("has added to its index") > 0);
+    until_at_rest(sandbox, 3);
+    sandbox.shell("rm -r wide.fa* cohort");
     sandbox.signal("worker-2", Signal::KILL);
     let carriers = sandbox.shell(&format!("sluice {new_since} | tail -n +2 | cut -f5 | sort -u"));
     assert_eq!(carriers.trim(), "s3");
     nights.iter().for_each(|night| study.reads_back(night));
-    assert!(study.logged("has made the sums of an old version again") >= 3);
 }
 
 #[test]
@@ -160,7 +146,7 @@ fn a_small_night_shares_the_sums_and_an_erasure_leaves_no_layer_with_its_sample(
 }
 
 #[test]
-fn a_backup_brings_back_a_version_whose_sums_were_dropped_after_it() {
+fn a_backup_brings_back_its_head_after_later_nights() {
     let mut study = Study::new(3);
     study.add("Ada", LENGTH);
     let first = study.night();
@@ -169,8 +155,50 @@ fn a_backup_brings_back_a_version_whose_sums_were_dropped_after_it() {
         study.add(&format!("s{number}"), LENGTH);
         study.night();
     }
-    let dropped = format!("does without its sums job={}$", first.0);
-    until("the first sums are dropped", || study.logged(&dropped) > 0);
+    study.sandbox.shell("rm -r wide.fa* cohort");
     wipe_and_restore(&study.sandbox, "early");
     study.reads_back(&first);
+}
+
+#[test]
+fn the_sums_check_an_allele_anywhere_in_a_window_that_has_one_read() {
+    let mut study = Study::new(1);
+    study.add("Ada", 301);
+    let (job, _) = study.night();
+    let sandbox = &study.sandbox;
+    sandbox.shell("rm -r wide.fa* cohort");
+    let ask = |reference: char, alternative: char| {
+        let allele = format!("wide:2500:{reference}:{alternative}");
+        sandbox.shell(&format!(
+            "SLUICE_CACHE=$PWD/empty sluice fetch {job} --alleles {allele} 2>&1 || echo refused"
+        ))
+    };
+    let right = char::from(study.genome[2499]);
+    let wrong = if right == 'A' { 'C' } else { 'A' };
+    let answer = ask(right, wrong);
+    assert!(answer.contains("\nwide\t2500\t") && !answer.contains("refused"), "{answer}");
+    let refusal = ask(wrong, right);
+    assert!(refusal.contains("refused") && !refusal.contains("only with the job's"), "{refusal}");
+}
+
+#[test]
+fn an_erasure_reaches_an_index_that_a_lost_history_has_made() {
+    let mut study = Study::new(3);
+    study.add("Ada", 9000);
+    study.add("Zebedee", 9000);
+    study.night();
+    let sandbox = &study.sandbox;
+    until("the index is made", || study.logged("has added to its index") > 0);
+    until_at_rest(sandbox, 3);
+    sandbox.ok("admin backup early");
+
+    // A lower threshold has the index made again.
+    let layers = study.logged("has added to its index");
+    let lower = JOB.replace("--min-alt-reads 2", "--min-alt-reads 1");
+    sandbox.ok(&format!("run {lower} -o lower data:cohort"));
+    until("it is made again", || study.logged("has added to its index") > layers);
+    wipe_and_restore(sandbox, "early");
+    until_at_rest(sandbox, 3);
+    sandbox.ok("data withdraw cohort Zebedee --outputs");
+    until("no worker has the sample", || files_with(sandbox, "?", "Zebedee").is_empty());
 }
