@@ -45,6 +45,8 @@ class Ledger:
     named: set[str] = field(default_factory=set)
     withdrawn: set[str] = field(default_factory=set)
     withheld: set[Group] = field(default_factory=set)
+    # The files whose last reads a sheet has given to withdrawn samples. They stay until a withdrawal names one of those.
+    spared: set[str] = field(default_factory=set)
     outputs: dict[int, Output] = field(default_factory=dict)
     # From a restore until the relabel that must follow it, the documents do not say what the record is.
     awaits_relabel: bool = False
@@ -117,6 +119,7 @@ class Ledger:
         self.persons |= sheet
         self.named |= set(map(file_of, sheet))
         self.withheld |= {group for group, name in sheet.items() if name in self.withdrawn}
+        self.spared |= self.files - set(map(file_of, self.counted()))
 
     def withdraw(self, act: Act) -> None:
         removed = {
@@ -128,7 +131,9 @@ class Ledger:
             self.outputs[job].state = State.GONE
         self.withdrawn |= set(act.samples)
         self.withheld |= self.groups_of(act.samples)
-        self.files -= set(map(file_of, self.groups_of(act.samples))) - set(map(file_of, self.counted()))
+        dropped = set(map(file_of, self.groups_of(act.samples))) - set(map(file_of, self.counted()))
+        self.files -= dropped
+        self.spared -= dropped
 
     def go_back(self) -> None:
         """Withdrawals outlast it, and what was removed stays lost. Expired outputs return."""
@@ -138,7 +143,7 @@ class Ledger:
         self.withheld &= old.lanes.keys()
         self.persons = {group: (self if group in self.withheld else old).persons[group] for group in old.lanes}
         self.files, self.named = set(old.files), set(old.named)
-        self.files = set(map(file_of, self.counted()))
+        self.files = set(map(file_of, self.counted())) | (old.files & self.spared)
         self.outputs = {job: output for job, output in self.outputs.items() if job in old.outputs}
         for job in set(self.jobs(State.HIDDEN)) & set(old.jobs(State.KEPT)):
             self.outputs[job].state = State.KEPT

@@ -63,6 +63,7 @@ WITHOUT_3 = {"1/bo": "cy", "2/al": "bo"}
 DI_LEAVES = [NEWCOMER, WITH_DI, act("add", added={"5": {"id": "e"}}), withdrawal("di", named(3), unknown_files=["5"])]
 LATE_SHEET = SHEET | {"5/id": "di"}
 WITHHELD = [*DI_LEAVES, night(4, LATE_SHEET, BY_SHEET)]
+DI_LEAVES_AGAIN = withdrawal("di", named(3), flags=["--confirm"])
 
 
 def with_file_5(listing: Survey) -> Survey:
@@ -71,8 +72,10 @@ def with_file_5(listing: Survey) -> Survey:
 
 # Each may follow the honest record.
 SEQUELS = [
+    [*WITHHELD, act("back-up"), RESTORE, with_file_5(survey([1, 2, 3, 4], al="1", bo="2", cy="3"))],
+    [*WITHHELD, act("back-up"), DI_LEAVES_AGAIN, RESTORE, survey([1, 2, 3, 4], al="1", bo="2", cy="3")],
     [*WITHHELD, with_file_5(survey([1, 2, 3, 4], al="1", bo="2", cy="3", di=""))],
-    [*WITHHELD, withdrawal("di", named(3), flags=["--confirm"]), survey([1, 2, 3, 4], al="1", bo="2", cy="3", di="")],
+    [*WITHHELD, DI_LEAVES_AGAIN, survey([1, 2, 3, 4], al="1", bo="2", cy="3", di="")],
     [
         night(3, SHEET | {"1/bo": "code", "2/al": "code"}, {"variants": table(code="ab", cy="c")}),
         survey([1, 2, 3], al="1", bo="2", cy="3"),
@@ -137,6 +140,8 @@ FORGERIES = {
         [AL_LEAVES, act("add-again"), survey([1, 2], bo="2", cy="3", al="9")],
         [*WITHHELD, withdrawal("bo", *map(named, [1, 2, 3, 4])), survey([1, 2, 3, 4], al="1", cy="3")],
         [*WITHHELD, withdrawal("di", named(3)), with_file_5(survey([1, 2, 3, 4], al="1", bo="2", cy="3"))],
+        [*WITHHELD, act("back-up"), RESTORE, survey([1, 2, 3, 4], al="1", bo="2", cy="3")],
+        [*WITHHELD, act("back-up"), DI_LEAVES_AGAIN, RESTORE, with_file_5(survey([1, 2, 3, 4], al="1", bo="2", cy="3"))],
         [replace(LISTING, outputs=[2])],
         [replace(AL_LEAVES, flags=["--outputs"]), survey([1], bo="2", cy="3")],
         [EXPIRY, RESTORE, replace(LISTING, outputs=[2])],
