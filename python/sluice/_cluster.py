@@ -345,7 +345,7 @@ class Job(Questions):
         """
         options: dict[str, Option] = {"output": folder, "overwrite": overwrite, "allow_unguarded": allow_unguarded}
         options |= {"deliver": deliver, "format": format, "shard_size": shard_size} | checked(filters)
-        if regions is None and samples is None and format is None and not filters:
+        if regions is None and samples is None and format is None and not checked(filters):
             return _folder_in(self.cluster._ask(["wait"], [str(self.id)], options, jobs=[self]))
         self._committed_kind()
         options["allow_partial"] = allow_partial

@@ -44,7 +44,7 @@ def checked(filters: Filters) -> dict[str, Any]:
     """The options for some filters. Any other keyword is refused, as it would be by a function that listed them."""
     for name in filters.keys() - Filters.__annotations__.keys():
         raise TypeError(f"there is no keyword argument {name!r}")
-    return dict(filters)
+    return {name: value for name, value in filters.items() if value is not None}
 
 
 class Questions(ABC):
