@@ -103,10 +103,12 @@ impl AlleleFiles {
     ) -> Result<Option<Listed>> {
         let spellings = contigs.keys().map(|name| (plain_name(name), *name)).collect();
         let reader = Reader { contigs, spellings, regions };
-        let read = |path: &Option<PathBuf>| {
-            path.as_deref().map(|path| reader.read(path, holders)).transpose()
+        let read = |path: &Option<PathBuf>, copy: &str| {
+            let copy = holders.scratch().join(copy);
+            path.as_deref().map(|path| reader.read(path, &copy, holders)).transpose()
         };
-        Ok(match (read(&self.alleles_file)?, read(&self.exclude_alleles_file)?) {
+        let kept = read(&self.alleles_file, "piped-alleles")?;
+        Ok(match (kept, read(&self.exclude_alleles_file, "piped-excluded-alleles")?) {
             (None, excluded) => excluded.map(|entries| Listed { keeps: false, entries }),
             (Some(mut entries), excluded) => {
                 let excluded = excluded.unwrap_or_default();
@@ -134,9 +136,9 @@ struct Line {
 }
 
 impl Reader<'_> {
-    fn read(&self, path: &Path, holders: &dyn Holders) -> Result<Vec<Entry>> {
+    fn read(&self, path: &Path, copy: &Path, holders: &dyn Holders) -> Result<Vec<Entry>> {
         let (mut entries, mut lines, mut unknown, mut complex) = (Vec::new(), 0u64, 0, 0);
-        self.for_each_line(&rereadable(path, holders.scratch())?, |line| {
+        self.for_each_line(&rereadable(path, copy)?, |line| {
             entries.extend(line.entries);
             lines += 1;
             unknown += u64::from(line.is_on_unknown_contig);
@@ -264,14 +266,16 @@ fn cells_of(row: TableRow<'_>) -> Option<[&str; 4]> {
     }
 }
 
-/// The path of a file that can be opened twice. A pipe is copied.
-fn rereadable(path: &Path, scratch: &Path) -> Result<PathBuf> {
-    let mut source = File::open(path).map_err(unreadable(path))?;
-    if source.metadata().map_err(unreadable(path))?.is_file() {
+/// The path of a file that can be opened twice. A pipe is given a `copy`, which also serves if the question is asked
+/// again, as a cohort in a folder may do. The pipe would be empty by then.
+fn rereadable(path: &Path, copy: &Path) -> Result<PathBuf> {
+    if path.metadata().map_err(unreadable(path))?.is_file() {
         return Ok(path.into());
     }
-    let copy = scratch.join("piped-alleles");
-    let mut file = File::create(&copy).map_err(disk(&copy))?;
-    io::copy(&mut source, &mut file).map_err(unreadable(path))?;
-    Ok(copy)
+    if !copy.exists() {
+        let mut source = File::open(path).map_err(unreadable(path))?;
+        let mut file = File::create(copy).map_err(disk(copy))?;
+        io::copy(&mut source, &mut file).map_err(unreadable(path))?;
+    }
+    Ok(copy.into())
 }

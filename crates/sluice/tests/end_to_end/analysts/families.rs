@@ -154,4 +154,9 @@ fn a_cohort_in_a_folder_gives_the_answers_of_a_store() {
             --coverage --regions genes.bed --by-name
             --coverage --regions genes.bed --gaps 10""#,
     );
+
+    // A machine that lacks the reference asks once more after a refusal, and finds the pipe empty.
+    let piped = "--exclude-alleles-file <(echo chr1 100 A G) -o none";
+    let said = sandbox.shell(&format!("! SLUICE_CACHE=$PWD/new sluice fetch ./shelf {piped} 2>&1"));
+    assert!(said.contains("no contig chr1"), "{said}");
 }
