@@ -13,7 +13,7 @@ pub const CONTIG: Column = &["chrom", "chr", "chromosome", "contig"];
 /// "From" and "to" are the titles of bcftools' regions, which count from 1.
 const FIRST: Column = &["start", "chromstart", "begin"];
 const LAST: Column = &["end", "chromend", "stop"];
-const NAME: Column = &["name", "gene", "genename", "genesymbol", "symbol"];
+const NAME: Column = &["name", "gene", "genename", "genesymbol", "hgncsymbol", "symbol"];
 const BED: Shape<'static> = Shape {
     columns: &[CONTIG, FIRST, LAST],
     remarks: &[&[], &["bp", "0based", "inclusive"], &["bp", "exclusive"]],

@@ -524,7 +524,10 @@ impl Titles {
 
     fn place_of_further(&self, column: Column) -> Option<usize> {
         let place = |name: &&str| self.cells.iter().position(|title| letters(title) == *name);
-        column.iter().find_map(place).or(self.are_in_order().then_some(self.places.len()))
+        let next = self.places.len();
+        let title = self.cells.get(next).map(|title| letters(title));
+        let is_other = matches!(title.as_deref(), Some("strand" | "score" | "width" | "length"));
+        column.iter().find_map(place).or((self.are_in_order() && !is_other).then_some(next))
     }
 }
 

@@ -21,6 +21,9 @@ const SHAPE: TableShape<'static> = TableShape {
         COLUMNS.iter().position(|column| column.contains(&title)).is_none_or(|own| own + 1 == place)
     },
 };
+/// What stands for an unknown parent. Taken for a name, it would make siblings of all who have it.
+const NOBODY: [&str; 14] =
+    ["", "0", "0.0", "-9", "-1", ".", "-", "?", "NA", "N/A", "#N/A", "None", "null", "unknown"];
 /// A longer line of ancestors means that somebody is their own.
 const MAX_GENERATIONS: usize = 64;
 
@@ -37,7 +40,8 @@ impl Pedigree {
                 return Err("expected a PED line: a family, a sample, a father and a mother".into());
             };
             let known = |name: &str| {
-                (!matches!(name, "" | "0" | "-9" | "." | "NA")).then(|| name.to_owned())
+                let is_unknown = NOBODY.iter().any(|word| word.eq_ignore_ascii_case(name));
+                (!is_unknown).then(|| name.to_owned())
             };
             match (known(child), [father, mother].map(known)) {
                 (None, _) => Err("this line names no sample".into()),

@@ -38,5 +38,7 @@ fn genes_have_the_depths_and_the_gaps_that_samtools_finds() {
         "START NAME;5 ONE;3000 ONE;3100 ONE;3150 ALIAS,TWO;0 .;5900 TWO;"
     );
     sandbox.fails("fetch 3 --coverage --by-name --regions X:1-9 -o none", "X:1-9 has no name");
+    sandbox.write("stranded.bed", "chrom\tstart\tend\tstrand\n1\t5\t400\t+\n");
+    sandbox.fails("fetch 3 --coverage --by-name --regions stranded.bed -o none", "has no name");
     sandbox.fails("fetch 3 --gaps 10 -o none", "are for --coverage");
 }

@@ -119,6 +119,12 @@ fn relatives_have_the_kinship_that_plink2_finds_and_a_wrong_father_is_named() {
     let said = sandbox.shell("sluice fetch 3 --kinship --pedigree wrong.ped 2>&1 > /dev/null");
     assert!(said.contains("contradict the pedigree for ann and bob, bob and n3\n"), "{said}");
     assert!(said.contains("even the parents of thin1, thin2, thin3\n"), "{said}");
+    sandbox.write(
+        "halves.ped",
+        "f ann dad - 2 0\nf dee cy None 2 0\nf n1 N/A - 2 0\nf n2 - None 2 0\n",
+    );
+    let checked = pairs("3 --kinship --pedigree halves.ped");
+    assert!(checked.contains("agrees") && !checked.contains("contradicted"), "{checked}");
     sandbox.write("right.ped", PEDIGREE);
     assert!(
         pairs("3 --kinship --pedigree right.ped --exclude-samples gus2")
