@@ -388,6 +388,9 @@ pub struct JobStatus {
     /// from it. This is recorded only for jobs whose options can use a cohort store.
     #[serde(default)]
     pub delivered: Option<bool>,
+    /// Whether its changes were not delivered, but a later night of the same user and options stands in for it.
+    #[serde(default)]
+    pub is_made_up_for: bool,
     /// The data set that is its only input, if the caller may see its input.
     #[serde(default)]
     pub dataset: Option<String>,

@@ -4,7 +4,6 @@ use crate::show::{self, count, on_one_line};
 use serde::Serialize;
 use sluice_protocol::{ClusterStatus, DatasetSummary, JobState, JobStatus};
 use std::cmp::Reverse;
-use std::collections::BTreeSet;
 
 /// So many data sets or jobs are named in one line.
 const NAMED: usize = 5;
@@ -157,18 +156,13 @@ fn awaits_delivery(status: &JobStatus) -> bool {
     status.state == JobState::Committed
         && status.tells_changes
         && status.delivered == Some(false)
+        && !status.is_made_up_for
         && status.output.is_some()
 }
 
 /// The nights whose changes await their delivery, and which no later night has made up for.
 pub(crate) fn undelivered(jobs: &[JobStatus]) -> Vec<&JobStatus> {
-    let mut seen = BTreeSet::new();
-    let nights = jobs.iter().rev().filter(|status| status.state == JobState::Committed);
-    nights
-        .filter(|status| status.tells_changes || status.delivered == Some(true))
-        .filter(|status| seen.insert((&status.user, &status.dataset, &status.names.options)))
-        .filter(|status| awaits_delivery(status))
-        .collect()
+    jobs.iter().rev().filter(|status| awaits_delivery(status)).collect()
 }
 
 pub(crate) fn held_up(jobs: &[JobStatus]) -> Vec<&JobStatus> {

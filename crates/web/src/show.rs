@@ -603,6 +603,7 @@ mod tests {
             is_version: false,
             tells_changes: false,
             delivered: None,
+            is_made_up_for: false,
             dataset: None,
             may_cancel: false,
             names: Names { preparation: "the reference".into(), ..Names::default() },

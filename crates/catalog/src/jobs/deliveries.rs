@@ -88,6 +88,18 @@ impl MetaState {
         })
     }
 
+    /// See [`JobStatus::is_made_up_for`](sluice_protocol::JobStatus::is_made_up_for).
+    pub fn is_made_up_for(&self, job: JobId) -> bool {
+        let is_undelivered = |record: &&JobRecord| record.tells_changes() && !record.is_delivered;
+        let Some(night) = self.jobs.get(&job).filter(is_undelivered) else { return false };
+        self.jobs.range(job..).skip(1).any(|(_, later)| {
+            later.lineage == night.lineage
+                && later.spec.user == night.spec.user
+                && later.is_committed()
+                && (later.tells_changes() || later.is_delivered)
+        })
+    }
+
     /// A user's last changes of some lineage before this job, or else her last whole output.
     fn last_delivered(
         &self,

@@ -613,6 +613,7 @@ impl Leader {
             is_version: meta.version_of(job).is_some(),
             tells_changes: record.spec.changes.is_some(),
             delivered: record.lineage.map(|_| record.is_delivered),
+            is_made_up_for: meta.is_made_up_for(job),
             dataset: record.counted.as_ref().map(|counted| counted.name.clone()),
             may_cancel: false,
         })

@@ -170,6 +170,7 @@ fn view(name: String, timing: &NightlyResult) -> JobView {
         is_version: false,
         tells_changes: false,
         delivered: None,
+        is_made_up_for: false,
         dataset: None,
         may_cancel: false,
         names: Default::default(),

@@ -74,6 +74,27 @@ fn changes_that_were_not_delivered_are_no_success_until_a_later_night_makes_up_f
 }
 
 #[test]
+fn only_a_night_of_the_same_data_set_makes_up_for_another_whoever_asks() {
+    let sandbox = cohort_on(2);
+    sandbox.ok("credentials issue cluster/credentials --user ada");
+    sandbox.ok("share group:monitors ada");
+    sandbox.ok("data put other cohort/*.bam");
+    sandbox.ok(&format!("submit {VARIANTS} {NIGHT}"));
+    until("it is committed", || sandbox.status(1).state.is_final());
+    sandbox.ok(&format!("run {VARIANTS} -o other {}", NIGHT.replace("data:cohort", "data:other")));
+    let warns = |command: &str| {
+        ["", ADA].map(|who| {
+            sandbox.shell(&format!("sluice {who} {command}")).contains("not known to be delivered")
+        })
+    };
+    assert_eq!([warns("nodes"), warns("status 1")], [[true; 2]; 2]);
+
+    // An option at its default changes nothing.
+    sandbox.ok(&format!("run {VARIANTS} -o changes --min-mapq 0 {NIGHT}"));
+    assert_eq!([warns("nodes"), warns("status 1")], [[false; 2]; 2]);
+}
+
+#[test]
 fn a_stalled_job_blames_no_late_start_and_names_whoever_cancels_it() {
     let sandbox = Sandbox::with_cluster("--workers 3 --threads 1 --schedulers 1");
     sandbox.write("text", "to be\n");
