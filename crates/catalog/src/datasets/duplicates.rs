@@ -33,6 +33,8 @@ pub struct Doubts {
 struct Place<'a> {
     /// A shared file has none, since it is on every worker.
     worker: Option<&'a str>,
+    /// Whether every worker has it, though that one has adopted it.
+    on_shared_storage: bool,
     file: &'a PlainFile,
     id: Option<&'a FileId>,
 }
@@ -242,7 +244,8 @@ fn clues(data: &DataFile) -> Vec<(Clue<'_>, Option<Place<'_>>)> {
     let adopted = data.adopted_copies().map(|(worker, file)| (Some(&**worker), file));
     let mut clues = vec![(Clue::Name(&data.name), None)];
     for (worker, file) in adopted.chain(shared.map(|file| (None, file))) {
-        let place = Place { worker, file, id: data.ids.get(worker.unwrap_or(FileId::CLIENT)) };
+        let id = data.ids.get(worker.unwrap_or(FileId::CLIENT));
+        let place = Place { worker, on_shared_storage: data.on_shared_storage, file, id };
         let inode = place.id.map(|id| Clue::Inode(id.inode));
         // Empty files are often made within one tick of the clock, and have nothing to count.
         let times = place.times().filter(|_| data.bytes > 0).map(Clue::Times);
@@ -257,7 +260,8 @@ fn are_copies(one: &DataFile, other: &DataFile) -> bool {
     let pairs = || one.adopted_copies().flat_map(|a| other.adopted_copies().map(move |b| (a, b)));
     let are_equal = one.hash.is_some() && one.hash == other.hash;
     // A worker that has both can tell whether they are one.
-    are_equal && one.bytes > 0 && pairs().all(|(a, b)| a.0 != b.0)
+    let is_either_shared = one.on_shared_storage || other.on_shared_storage;
+    are_equal && one.bytes > 0 && !is_either_shared && pairs().all(|(a, b)| a.0 != b.0)
 }
 
 impl<'a> Place<'a> {
@@ -273,7 +277,9 @@ impl<'a> Place<'a> {
 
     fn is(self, other: Place) -> bool {
         let ids = self.id.zip(other.id);
-        let is_on_one_machine = self.worker.zip(other.worker).is_none_or(|(a, b)| a == b)
+        let is_on_one_machine = self.on_shared_storage
+            || other.on_shared_storage
+            || self.worker.zip(other.worker).is_none_or(|(a, b)| a == b)
             || ids.is_some_and(|(a, b)| a.machine.is_some() && a.machine == b.machine);
         let has_same_times = self.times().is_some() && self.times() == other.times();
         let is_as_old = self.file.stamp.modified_ns() == other.file.stamp.modified_ns();
@@ -334,6 +340,11 @@ mod tests {
         assert!(!is_same(adopted("b", "/in/two", 7)));
         assert!(!is_same(with_id(link(), |id| id.born_ns = Some(2))), "the inode was used again");
         assert!(!is_same(DataFile { hash: Some(ContentHash::of(b"y")), ..file.clone() }));
+
+        let shared = |file| DataFile { on_shared_storage: true, ..file };
+        assert!(is_same(shared(adopted("b", "/in/two", 7))), "another worker has hashed the link");
+        assert!(is_same(shared(adopted("b", "/in/one", 8))));
+        assert!(!is_same(shared(adopted("b", "/elsewhere/one", 8))));
     }
 
     #[test]
