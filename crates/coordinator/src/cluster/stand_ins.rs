@@ -313,10 +313,10 @@ impl Cluster {
 
     fn survey_file<'a>(&self, file: &'a DataFile, survey: &mut Survey<'a>) {
         survey.steps += 1;
+        // It may have been made while the file had other holders, or another path.
+        let has_any = file.hash.is_some_and(|hash| !self.meta.stand_ins.with_hash(hash).is_empty());
         let is_short_by = |test| match file.on_shared_storage {
-            true => {
-                self.meta.stand_ins.of(file).is_some() && self.adopters(file, test).next().is_none()
-            }
+            true => has_any && self.adopters(file, test).next().is_none(),
             false => self.are_too_few(self.adopters(file, test), file.wanted_copies()),
         };
         survey.short.extend(is_short_by(Cluster::counts_copy).then_some(file));
