@@ -6,6 +6,8 @@
 use super::examination::{is_cut_short, is_deleted, is_relinked, is_rewritten};
 use crate::lock;
 use crate::worker::Worker;
+use rustix::fs::{AtFlags, CWD, StatxFlags, StatxTimestamp, statx};
+use rustix::io::Errno;
 use sluice_protocol::{
     Alteration, KeptCopy, KeptList, ListedCopy, MAX_SUSPECTS, Stamp, StampCheck, StampsChecked,
 };
@@ -82,7 +84,7 @@ fn look(
         return Sight::Changed(Alteration::Rewritten);
     }
     let path = Path::new(&copy.listed.path);
-    let now = match path.metadata() {
+    let now = match State::at(path) {
         Ok(now) if is_untouched(entry, &now) => return Sight::Unchanged,
         Ok(now) => now,
         Err(why) if is_deleted(worker, &copy.listed, &why, folders_in_use) => {
@@ -97,23 +99,47 @@ fn look(
         Ok(true) => Sight::Changed(Alteration::Rewritten),
         Ok(false) => {
             // Had it been touched during the hashing, it would never have this stamp again.
-            *lock(&entry.later_stamp) = Some(Stamp::of(&now));
+            *lock(&entry.later_stamp) = Some(now.stamp);
             Sight::Unchanged
         }
         Err(_) => Sight::Unseen,
     }
 }
 
-fn is_untouched(entry: &KeptCopy, now: &std::fs::Metadata) -> bool {
+struct State {
+    bytes: u64,
+    stamp: Stamp,
+}
+
+impl State {
+    /// The server of a network file system is asked. A plain `stat` may answer from a cache that is a minute old.
+    fn at(path: &Path) -> std::io::Result<State> {
+        let wanted = StatxFlags::SIZE | StatxFlags::INO | StatxFlags::MTIME | StatxFlags::CTIME;
+        let found = match statx(CWD, path, AtFlags::STATX_FORCE_SYNC, wanted) {
+            Err(Errno::NOSYS) => {
+                let metadata = path.metadata()?;
+                return Ok(State { bytes: metadata.len(), stamp: Stamp::of(&metadata) });
+            }
+            found => found?,
+        };
+        let ns = |time: StatxTimestamp| {
+            time.tv_sec.saturating_mul(1_000_000_000).saturating_add(time.tv_nsec.into())
+        };
+        let (changed_ns, modified_ns) = (ns(found.stx_ctime), ns(found.stx_mtime));
+        let stamp = Stamp::File { changed_ns, modified_ns, inode: Some(found.stx_ino) };
+        Ok(State { bytes: found.stx_size, stamp })
+    }
+}
+
+fn is_untouched(entry: &KeptCopy, now: &State) -> bool {
     let copy = &entry.listed.copy;
-    let stamp = Stamp::of(now);
-    now.len() == copy.bytes
-        && (copy.listed.stamp.stands(stamp) || *lock(&entry.later_stamp) == Some(stamp))
+    now.bytes == copy.bytes
+        && (copy.listed.stamp.stands(now.stamp) || *lock(&entry.later_stamp) == Some(now.stamp))
 }
 
 /// A relative link may lie below any root.
 fn is_all_that_link_leads_to(entry: &KeptCopy, worker: &Worker, link: &str) -> bool {
     let roots = if Path::new(link).is_absolute() { 1 } else { usize::MAX };
     let paths = worker.host.roots.iter().take(roots).map(|root| root.join(link));
-    paths.flat_map(std::fs::metadata).all(|target| is_untouched(entry, &target))
+    paths.flat_map(|path| State::at(&path)).all(|target| is_untouched(entry, &target))
 }
