@@ -68,6 +68,13 @@ So one pass gains 84 s by itself, and **the target of 95 s is missed.** The adop
 The simulator charges 2 GB of pileups a genome and 76 GB of sums. It assumes local disks of 2 GB/s, 0.5 ms for a `statx` on shared storage, sums that scale with their threads, and a review that scans keys as fast as an append writes.
 It leaves out the erasure, which follows the delivery, and rows that come from errors. A first model gave the review an output as large as the ledger, and so a night on 500,000 took 255 s.
 
+## What a review found
+
+- A hard link to a shared file was counted twice if another worker hashed it. Files had been compared only on one machine, and the further holders had always supplied one.
+- A stand-in is tied to a worker and a path. If its file was adopted again as shared under others, it went before the file had been read.
+- A plain `statx` may be answered from an NFS client's cache for a minute, which the earlier `open` never was. It now has `AT_STATX_FORCE_SYNC`. This follows from the manual, and was not tried on NFS.
+- `--copies 2` did nothing for a shared file, and is now refused. To honour it would copy the cohort onto the workers, and to count each mount as a copy would be untrue.
+
 ## A pause of the storage
 
 The leader struck off a hasher that was silent for 30 s, if another worker had found its files. A pause of the storage would so leave all files to the few that had finished, just as in the simulator.

@@ -427,14 +427,41 @@ impl Adoption {
             || entry.is_some_and(|entry| entry.totals().holders().any(|group| group.is_shared))
     }
 
-    fn is_shared(&self, cluster: &Cluster, copies: &[(NodeId, FoundFile)]) -> bool {
+    /// Whether these copies are one file on shared storage. The data set may have an `old` file of their name.
+    fn is_shared(
+        &self,
+        cluster: &Cluster,
+        old: Option<&DataFile>,
+        copies: &[(NodeId, FoundFile)],
+    ) -> bool {
+        // It stays so, though only one machine may be up to find it again.
+        let was_shared = old.is_some_and(|old| {
+            let is_at = |(_, copy): &(_, FoundFile)| copy.file == old.proved_copies()[0].1;
+            old.on_shared_storage && copies.iter().all(is_at)
+        });
         let is_expected = self.hashing.is_some() && self.is_shared_expected;
-        is_on_shared_storage(
-            cluster,
-            copies,
-            is_expected,
-            self.options.roll_call == RollCall::AnyOne,
-        )
+        let is_said = self.options.roll_call == RollCall::AnyOne;
+        was_shared || is_on_shared_storage(cluster, copies, is_expected, is_said)
+    }
+
+    /// Refuses a request for two copies of what is said or found to lie on shared storage, since it would get none.
+    fn check_second_copies(&self, cluster: &Cluster) -> Result<(), Refusal> {
+        if self.options.copies != Some(DeclaredCopies::Two) {
+            return Ok(());
+        }
+        let entry = cluster.meta().datasets.get(&self.dataset.name);
+        let present = entry.map(|entry| entry.files_named(self.found.keys())).unwrap_or_default();
+        let is_shared = |name: &&String| {
+            self.is_shared(cluster, present.get(name).copied(), &self.found[*name])
+        };
+        let said = (self.options.roll_call == RollCall::AnyOne).then_some(&self.folder);
+        let Some(shared) = said.or_else(|| self.found.keys().find(is_shared)) else {
+            return Ok(());
+        };
+        Err(Refusal::invalid(format!(
+            "{shared} lies on shared storage, of whose files Sluice makes no copies; leave out --copies 2 \
+             or --adopt-copies 2, or upload the files to have them on the workers"
+        )))
     }
 
     /// Has the new files on shared storage mapped by the workers that are to hash them, if a cohort store will want that.
@@ -451,11 +478,12 @@ impl Adoption {
         let to_map = |(worker, name): (NodeId, &String)| {
             let copies = &self.found[name];
             let (_, found) = copies.iter().find(|(finder, _)| *finder == worker)?;
-            let is_new = present.get(name).is_none_or(|old| old.bytes != found.bytes);
+            let old = present.get(name).copied();
+            let is_new = old.is_none_or(|old| old.bytes != found.bytes);
             let mut file =
                 DataFile::new(name.clone(), found.bytes, None, Location::Adopted(Vec::new()));
             file.unproved.copies.push((cluster.workers()[worker].name.clone(), found.file.clone()));
-            (is_new && self.is_shared(cluster, copies)).then_some(file)
+            (is_new && self.is_shared(cluster, old, copies)).then_some(file)
         };
         let files = Vec::from_iter(ordered.filter_map(to_map).take(MAX_MAPPED_AHEAD));
         let has_any = !files.is_empty();
@@ -471,6 +499,7 @@ impl Adoption {
         cluster: &mut Cluster,
         request_id: RequestId,
     ) -> Result<(), Refusal> {
+        self.check_second_copies(cluster)?;
         let Some(hashing) = &mut self.hashing else { return Ok(()) };
         let entry = cluster.meta().datasets.get(&self.dataset.name);
         let present = entry.map(|entry| entry.files_named(self.found.keys())).unwrap_or_default();
@@ -604,6 +633,7 @@ impl Adoption {
     fn begin_lazily(&self, cluster: &Cluster, request_id: RequestId) -> Result<Change, Refusal> {
         let (folder, options) = (self.folder.clone(), self.options.clone());
         roll_call::check(cluster, &options)?;
+        self.check_second_copies(cluster)?;
         let (answered, state) = (BTreeSet::new(), AdoptionState::Growing);
         let by_operator = cluster.caller(request_id).is_operator;
         let adoption = LazyAdoption {
@@ -797,12 +827,7 @@ impl Adoption {
         let worker = |id: &NodeId| cluster.workers()[*id].name.clone();
         let mut files = Vec::new();
         for (name, replicas) in &self.found {
-            // It stays so, though only one machine may be up to find it again.
-            let was_shared = present.get(name).is_some_and(|old| {
-                let is_at = |(_, copy): &(_, FoundFile)| copy.file == old.proved_copies()[0].1;
-                old.on_shared_storage && replicas.iter().all(is_at)
-            });
-            let is_shared = was_shared || self.is_shared(cluster, replicas);
+            let is_shared = self.is_shared(cluster, present.get(name).copied(), replicas);
             let fewer =
                 self.hashing.as_ref().map(|hashing| hashing.to_record(name, replicas, is_shared));
             let finders = Vec::from_iter(replicas.iter().map(|(finder, _)| *finder));

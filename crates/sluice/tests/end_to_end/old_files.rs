@@ -62,6 +62,9 @@ fn a_night_makes_one_call_for_each_old_file_and_still_notices_a_rewritten_one() 
             night(&sandbox);
         });
         assert_eq!(calls, one_each);
+        // Otherwise NFS would answer from its cache.
+        let uncached = sandbox.shell("grep -c 'old-file-.*AT_STATX_FORCE_SYNC' trace || true");
+        assert!(uncached.trim().parse::<u32>().unwrap() >= size, "only {uncached} ask the storage");
 
         // A file with another stamp is hashed, but only once.
         sandbox.shell("chmod 600 reads/*");
@@ -161,4 +164,62 @@ fn nothing_stays_of_a_file_that_was_mapped_and_then_refused() {
     sandbox.ok(&format!("{add} --replace"));
     let report = &night(&sandbox)["report"];
     assert_eq!(report["reused_bytes"], report["input_bytes"]);
+}
+
+#[test]
+fn a_second_copy_of_a_file_on_shared_storage_is_refused() {
+    let sandbox = Sandbox::with_cluster("--schedulers 1 --threads 1");
+    write_files(&sandbox, "old-", 1);
+    let folder = sandbox.path("reads").display().to_string();
+    for lazy in ["", "--lazy"] {
+        let adopt = format!("data adopt reads {folder} --shared --copies 2 {lazy}");
+        sandbox.fails(&adopt, "leave out --copies 2");
+    }
+    sandbox.ok(&format!("data adopt reads {folder} --shared --copies 1"));
+    write_files(&sandbox, "new-", 1);
+    for file in ["old-0.sam", "new-0.sam"] {
+        let add = format!("data add reads --adopt {folder} {file} --copies 2");
+        sandbox.fails(&add, &format!("{file} lies on shared storage"));
+    }
+}
+
+#[test]
+fn a_hard_link_on_shared_storage_is_refused_whoever_hashes_it_and_a_copy_is_not() {
+    let sandbox = Sandbox::with_cluster("--schedulers 1 --threads 1");
+    // Each worker hashes one of these.
+    ["a", "b", "c"].into_iter().for_each(|name| sandbox.write(&format!("text/{name}"), name));
+    sandbox.shell("sluice data adopt text $PWD/text --shared");
+    let folder = sandbox.path("text").display().to_string();
+    for name in ["a", "b", "c"] {
+        sandbox.shell(&format!("ln text/{name} text/link-{name}"));
+        sandbox.fails(&format!("data add text --adopt {folder} link-{name}"), "is given twice");
+    }
+    sandbox.shell("mkdir copies; cp text/[ab] copies; echo longer > copies/c");
+    sandbox.shell("sluice data adopt copies $PWD/copies --shared");
+    sandbox.ok("run wordcount -o words data:text data:copies");
+    assert_eq!(sandbox.shell("cat words/part* | sort"), "a\t2\nb\t2\nc\t1\nlonger\t1\n");
+}
+
+#[test]
+fn a_stand_in_serves_for_a_file_that_was_moved_to_shared_storage_until_that_is_sound() {
+    let sandbox = crate::stand_ins::cluster(&["x", "y", "z"]);
+    let stand_ins = || sandbox.shell("grep -rls '^@RG' cluster/worker-?/blobs || true");
+    sandbox.shell("rm root-2/reads/a.sam; sluice data adopt local reads --copies 2");
+    until("it has a stand-in", || !stand_ins().is_empty());
+    sandbox.write("cohort/new/old.bai", "");
+    sandbox.shell("cp reads/a.sam cohort/new; sluice data adopt reads $PWD/cohort/new --shared");
+    // The workers have to look again once they have restarted.
+    sandbox.shell("rm cohort/new/a.sam");
+    sandbox.reconfigure_workers("");
+    let listed = || {
+        let all = sandbox.ok("data ls")["datasets"].take();
+        all.as_array().unwrap().iter().find(|set| set["name"] == "reads").unwrap().clone()
+    };
+    until("the shared file has that stand-in too", || listed()["stand_ins"] == 1);
+    sandbox.ok("data rm local");
+    sandbox.ok(&format!("run {VARIANTS} --reuse none -o night data:reads"));
+    sandbox.ok(&format!("run {VARIANTS} --cluster= -o here reads"));
+    assert!(sandbox.vcf("night") == sandbox.vcf("here"));
+    sandbox.shell("cp reads/a.sam cohort/new");
+    until("it has gone", || stand_ins().is_empty());
 }
