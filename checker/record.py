@@ -376,6 +376,8 @@ class Survey:
     samples: list[dict]
     unknown_files: list[str]
     outputs: list[int]
+    # The outputs of which it warned that their holders are down. The registrar then asks again.
+    out_of_reach: list[int] = field(default_factory=list)
 
 
 @dataclass

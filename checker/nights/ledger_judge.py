@@ -2,6 +2,7 @@
 
 from collections import Counter, defaultdict
 from collections.abc import Callable, Iterator
+from dataclasses import replace
 from enum import Enum
 
 from ..record import Act, Record, Survey
@@ -131,8 +132,9 @@ def the_list_of_samples_shows_the_record(ledger: Ledger, survey: Survey) -> Iter
     outputs = {line["sample"]: set(line["outputs"]) for line in survey.samples}
     # Of any other sample the cluster keeps only a hash, so it cannot show the name.
     columns = {name for job in ledger.jobs(State.KEPT) for name in ledger.outputs[job].columns.values()}
+    excused = {*ledger.jobs(State.HIDDEN), *survey.out_of_reach}
     for name in files.keys() | columns:
-        if missed := ledger.holders([name]) - set(ledger.jobs(State.HIDDEN)) - outputs.get(name, set()):
+        if missed := ledger.holders([name]) - excused - outputs.get(name, set()):
             yield f"does not show that the jobs {sorted(missed)} hold {name}"
 
 
@@ -155,16 +157,24 @@ OF_SURVEYS: list[Callable[[Ledger, Survey], Iterator[str]]] = [
 ]
 
 
+def is_repeated(survey: Survey, later: list[Act | Survey]) -> bool:
+    """Only then does a warning excuse a listing. So the last one after each act must be whole."""
+    return isinstance(next((event for event in later if event.registry == survey.registry), None), Survey)
+
+
 def violations(record: Record, truth: Truth) -> dict[str, list[str]]:
     ledgers: dict[str, Ledger] = defaultdict(Ledger)
     found = defaultdict(list)
-    for event in record.events:
+    events = [event for event in record.events if isinstance(event, Act | Survey)]
+    for place, event in enumerate(events):
         if isinstance(event, Act):
             title = f"the {event.verb} of {event.registry} at {event.time:.1f} s"
             for rule in OF_ACTS:
                 found[rule.__name__] += [f"{title} {line}" for line in rule(ledgers[event.registry], event, truth)]
             ledgers[event.registry].follow(event)
         elif isinstance(event, Survey):
+            if not is_repeated(event, events[place + 1 :]):
+                event = replace(event, out_of_reach=[])
             title = f"the listing of {event.registry} at {event.time:.1f} s"
             for check in OF_SURVEYS:
                 found[check.__name__] += [f"{title} {line}" for line in check(ledgers[event.registry], event)]

@@ -12,7 +12,7 @@ from pathlib import Path
 from random import Random
 
 from .. import cohort, owners
-from ..lab import Lab
+from ..lab import TIMEOUT_S, Lab
 from ..record import Act, Call, Erasure, Survey
 from ..stories import DOOMED_RACK
 from .clients import datasets, new_output, read_folder
@@ -22,6 +22,7 @@ from .truth import OPTIONS
 
 REGISTRAR = "registrar"
 MIN_PERSONS, MAX_FILES, MAX_OUTPUTS = 4, 10, 6
+HOLDERS_ARE_DOWN = "no worker that is up has it"
 PENDING = ["files_to_erase", "summary_to_erase", "workers_to_catch_up"]
 
 
@@ -391,16 +392,23 @@ class Registry:
         lab.note(act)
         self.ledger.follow(act)
         self.call_them(act.sheet or {})
+        deadline = lab.now() + TIMEOUT_S
+        while (survey := self.survey()).out_of_reach and lab.now() < deadline:
+            lab.note(survey)
+            time.sleep(1)
+        lab.note(survey)
+        return survey
+
+    def survey(self) -> Survey:
+        lab = self.lab
         files = {
             file["name"]: file.get("wanted_copies") for file in lab.insist("data", "ls", self.name).get("files", [])
         }
         listed, names = lab.insist("data", "ls", self.name, "--samples"), {one["name"] for one in datasets(lab)}
         outputs = [job for job in self.ledger.outputs if f"job-{job}" in names]
-        survey = Survey(
-            self.name, lab.now(), files, listed.get("samples", []), listed.get("unknown_files", []), outputs
-        )
-        lab.note(survey)
-        return survey
+        samples, unknown_files = listed.get("samples", []), listed.get("unknown_files", [])
+        out_of_reach = [one["job"] for one in listed.get("unlisted_outputs", []) if HOLDERS_ARE_DOWN in one["why"]]
+        return Survey(self.name, lab.now(), files, samples, unknown_files, outputs, out_of_reach)
 
     def call_them(self, sheet: Sheet) -> None:
         for group, name in sheet.items():

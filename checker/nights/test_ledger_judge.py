@@ -64,6 +64,8 @@ DI_LEAVES = [NEWCOMER, WITH_DI, act("add", added={"5": {"id": "e"}}), withdrawal
 LATE_SHEET = SHEET | {"5/id": "di"}
 WITHHELD = [*DI_LEAVES, night(4, LATE_SHEET, BY_SHEET)]
 DI_LEAVES_AGAIN = withdrawal("di", named(3), flags=["--confirm"])
+WITHOUT_JOB_1 = replace(survey([2], al="1", bo="2", cy="3"), outputs=[1, 2])
+WARNED = replace(WITHOUT_JOB_1, out_of_reach=[1])
 
 
 def with_file_5(listing: Survey) -> Survey:
@@ -90,6 +92,7 @@ SEQUELS = [
     [*JOINED, withdrawal("cy", status=1), withdrawal("cy", named(1), named(2), named(3), flags=["--confirm"])],
     [EXPIRY, withdrawal("al", named(1, removed=True, expired=True), named(2))],
     [EXPIRY, survey([2], al="1", bo="2", cy="3"), RESTORE, LISTING],
+    [WARNED, WARNED, LISTING],
 ]
 FORGERIES = {
     judge.only_what_contradicts_the_record_or_needs_confirming_is_refused: [
@@ -152,6 +155,10 @@ FORGERIES = {
         [NEWCOMER, survey([1, 2], al="1", bo="2", cy="3", di="4")],
         [survey([2], al="1", bo="2", cy="3")],
         [AL_LEAVES, survey([1, 2], bo="2", cy="3")],
+        [WARNED],
+        [WARNED, act("back-up"), LISTING],
+        [WITHOUT_JOB_1, LISTING],
+        [replace(WITHOUT_JOB_1, out_of_reach=[2]), LISTING],
     ],
     judge.a_file_keeps_its_declared_copies: [[replace(LISTING, files={"1": 2, "2": 1, "3": 2})]],
 }
