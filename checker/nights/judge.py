@@ -125,14 +125,17 @@ class Case:
         return any(held.files.get(file) and not hers & held.files[file].items() for file, hers in files for held in between)
 
     def may_have_had_otherwise(self, night: Night, since: int, sample: str, files: object) -> bool:
-        """Whether its user has tried to get an output after that job in which the sample had other files.
-
-        Of an output that is removed, the cluster may be unable to show the contrary.
-        """
+        """Whether its user has tried to get an output after that job in which the sample had other files, or may have."""
         tried = [one.job for one in self.own_deliveries(night) if since < one.job < night.job and night.since is None]
         had = (files_of(held.files, self.nights[job].sheet) for job in tried for held in self.possible[job])
-        is_unknown = any(self.is_removed(job, night.end) and may_differ(self, night, job) for job in [since, *tried])
+        is_unknown = any(self.leaves_in_doubt(job, night, sample) for job in [since, *tried] if job)
         return is_unknown or any(then.get(sample) != files for then in had)
+
+    def leaves_in_doubt(self, job: int, night: Night, sample: str) -> bool:
+        """Whether that job's output is removed, and a sheet or the name of a file may have given it this column."""
+        stems = {file.rsplit(".", 1)[0] for held in self.possible[job] for file in held.files}
+        may_be_named = bool(self.nights[job].sheet or night.sheet) or sample in stems
+        return self.is_removed(job, night.end) and may_differ(self, night, job) and may_be_named
 
     def own_deliveries(self, night: Night) -> list[Delivery]:
         """Its user's tries to get all of an output of her own over its cohort, in the order of their jobs."""

@@ -111,8 +111,17 @@ WITH_INDEL = [Holding("other", 0, 1, {"1": {"al": "e"}}), night(4, 2, cohort="ot
 INDEL = Question("sites", alleles=["chr2:5000:A:AC"], spellings=["chr2:5001:C:CC"])
 RESTORE = Restoration(50, 80, [1, 2, 3], ["job-2", "job-3"], {"cohort": ["2", "3"]})
 SINCE_3 = [night(9, 76), delivery(9, 78, changes("job-3", ""))]
+# The last output is gone, and so is file 3.
+UNAIDED = [Expiry(["job-3"], [], 70, 10), replace(WITHOUT_BO, start=72, end=73), night(8, 74)]
+
+
+def unaided(lines, **new):
+    return [*UNAIDED, delivery(8, 76, changes("job-3", lines, **new) | {"sites": table([], cy="c")})]
+
+
 # Each may follow the honest record.
 SEQUELS = [
+    unaided("3\twithdrawn\nbo\twithdrawn\ncy\tchanged\n", cy="c"),
     [RESTORE, delivery(6, 82, None, status=1), Recovery("a loss", 82, 90, [])],
     [Expiry(["job-3"], [], 70, 10), delivery(3, 72, None, status=1)],
     [night(8, 72), delivery(8, 74, changes("job-3", "")), RESTORE, night(None, 82, error="give --since none")],
@@ -120,6 +129,8 @@ SEQUELS = [
 FORGERIES = {
     judge.all_that_a_job_delivers_is_of_the_cohort_as_it_was_when_it_was_accepted: [
         [delivery(1, 50, SECOND)],
+        unaided("3\twithdrawn\ncy\tchanged\n", cy="c"),
+        unaided("al\twithdrawn\nbo\twithdrawn\ncy\tchanged\n", cy="c"),
         [delivery(3, 50, FIRST)],
         [delivery(3, 50, changes("job-1", "al\twithdrawn\nbo\tadded\n", bo="b"))],
         [delivery(3, 50, CHANGES | {"sites": table([], al="a", bo="b", cy="cd")})],
