@@ -202,26 +202,28 @@ fn a_backup_finds_its_versions_after_a_merge_and_its_store_heals_after_an_erasur
 
 #[test]
 fn a_night_that_finds_every_copy_gone_takes_its_files_in_again() {
-    let sandbox = Sandbox::with_cluster("--threads 1 --schedulers 1");
-    found(&sandbox, &["Ada", "Bea"]);
-    let uploads = sandbox.blobs();
-    let first = night(&sandbox);
-    until_at_rest(&sandbox, 3);
-    for blob in sandbox.blobs() {
-        if uploads.iter().all(|upload| upload.file_name() != blob.file_name()) {
-            fs::remove_file(blob).unwrap();
+    // Under another sheet, nothing shows that Bea is unchanged.
+    let renamed = "Ada\twithdrawn\nAnn\tadded\nBea\tchanged\n";
+    for (sheet, told) in [("", ""), ("--sample-sheet sheet", renamed)] {
+        let sandbox = Sandbox::with_cluster("--threads 1 --schedulers 1");
+        found(&sandbox, &["Ada", "Bea"]);
+        let uploads = sandbox.blobs();
+        let first = night(&sandbox);
+        until_at_rest(&sandbox, 3);
+        for blob in sandbox.blobs() {
+            if uploads.iter().all(|upload| upload.file_name() != blob.file_name()) {
+                fs::remove_file(blob).unwrap();
+            }
         }
+        sandbox.write("sheet", "file,sample\nAda.sam,Ann\nBea.sam,Bea\n");
+        sandbox.ok(&format!("run {VARIANTS} {sheet} --deliver changes -o lost data:cohort"));
+        assert_eq!((store(&sandbox).files, store(&sandbox).former_files), (2, 2));
+        let changes = sandbox.shell("cat lost/changes.tsv");
+        assert_eq!(changes, format!("#since\tjob-1\nsample\tchange\n{told}"));
+        first.remove(&sandbox);
+        night(&sandbox).reads_back(&sandbox);
+        until_at_rest(&sandbox, 3);
     }
-    // Under a sheet, nothing tells what job 1 has called the files.
-    sandbox.write("sheet", "file,sample\nAda.sam,Ann\nBea.sam,Bea\n");
-    let run = format!("run {VARIANTS} --deliver changes -o lost data:cohort");
-    sandbox.fails(&format!("{run} --sample-sheet sheet"), "data rm job-1");
-    assert_eq!((store(&sandbox).files, store(&sandbox).former_files), (2, 2));
-    sandbox.ok(&run);
-    assert_eq!(sandbox.shell("cat lost/changes.tsv"), "#since\tjob-1\nsample\tchange\n");
-    first.remove(&sandbox);
-    night(&sandbox).reads_back(&sandbox);
-    until_at_rest(&sandbox, 3);
 }
 
 #[test]
