@@ -16,7 +16,8 @@ An answer of under 1 kB needed a slot and a connection of its own, and a step wa
 | Each order sets room aside, and the report gives back what was not used. | Taken. The bound holds even if paused workers all answer at once. An answer counts twice, since it passes through the leader. |
 
 **A step goes to the next holder after 0.3 s without progress.** A spike repeated every step after 0.3 s, which triples the work of a long question. The worker now reads its executor's processor time ten times a second, and
-says when that has moved. A step that waits for a disk, for its turn or for a lost packet says nothing. Once one try advances, the others are stopped. An answer that needs a slot is asked of the next holder after 0.5 s, if the look-up has at most 1 MB on its way.
+says when that has moved. A step that waits for a disk, for its turn or for a lost packet says nothing. Once one try advances, those that never have are stopped. At first a try that had only stalled was stopped too. A review found that holders which all stall within a step would then stop each other for ever.
+An answer that needs a slot is asked of the next holder after 0.5 s, if the look-up has at most 1 MB on its way.
 
 **A late worker is remembered for everybody,** for 20 s. [Dead routes](unreachable-workers.md) are kept for each user, so that nobody can harm another by failing on purpose. This memory can be shared because it is only a preference among holders, and a look-up that has run for a second uses them all.
 

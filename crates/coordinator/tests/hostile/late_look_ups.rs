@@ -97,6 +97,19 @@ fn a_step_is_repeated_once_it_stops_advancing_and_then_everybody_goes_round_its_
     }
 }
 
+/// Otherwise two holders whose disks stall at the same point of a step would stop each other for ever.
+#[test]
+fn a_step_that_has_advanced_is_not_stopped_by_one_that_began_later() {
+    let mut scenario = two_holders();
+    let first = scenario.select(ADA, Some(Reach::Rows));
+    scenario.pass_a_moment();
+    scenario.happen(Event::Received(first.0, ToLeader::StepAdvanced(first.1.number)));
+    let later = Vec::from_iter((0..4).flat_map(|_| scenario.pass_a_moment()));
+    let [(other, hedge)] = &later[..] else { panic!("{later:?}") };
+    scenario.happen(Event::Received(*other, ToLeader::StepAdvanced(hedge.number)));
+    assert_eq!(scenario.answer(&first, 3), Some(Exported::Answer(vec![7; 3])));
+}
+
 #[test]
 fn an_overload_refuses_at_once_only_those_whose_earlier_questions_are_waiting() {
     let mut scenario = two_holders();
