@@ -87,6 +87,12 @@ fn a_leader_dies() {
     nothing_is_redone(16, 3, killed);
 }
 
+/// Its successor is elected at once, while the last grants still run.
+#[test]
+fn a_leader_is_told_to_stop() {
+    nothing_is_redone(16, 3, |leader| [Fault::Stop(leader), Fault::Restart(leader)]);
+}
+
 #[test]
 fn a_leader_is_paused() {
     nothing_is_redone(16, 3, paused);
