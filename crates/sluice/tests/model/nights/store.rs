@@ -140,6 +140,16 @@ impl Night {
         Kept { job: self.job, vcf: &self.vcf, is_version: self.is_version }
     }
 
+    /// Whether its output is removed, and the catalog cannot show that it had this sample as a later `night` has it. A sheet
+    /// may give any read group another name, and a file that has left may have had a column under its own name.
+    /// The catalog does not know a pool's column at all.
+    fn leaves_in_doubt(&self, sample: &str, night: &Night) -> bool {
+        let mut gone = self.sources.difference(&night.sources);
+        let is_its_name = |file: &Source| file.name.rsplit_once('.').unwrap().0 == sample;
+        let has_other_names = self.has_sheet || night.has_sheet || sample == "pooled";
+        !self.is_kept && (has_other_names || gone.any(is_its_name))
+    }
+
     /// The header records all options that decide the rows and their text.
     fn has_the_options_of(&self, other: &Night) -> bool {
         self.vcf.split("\n#CHROM").next() == other.vcf.split("\n#CHROM").next()
@@ -435,12 +445,11 @@ impl Study<'_> {
                 }
             }
         }
-        // Without an output, the cluster cannot always show that a sample is unchanged, or was never there.
-        if since.iter().chain(others).any(|other| !other.is_kept) {
-            let nobody = BTreeSet::new();
-            let present = BTreeMap::from_iter(self::changes([&nobody, &night.sources]));
-            for (sample, change) in list.lines().skip(2).filter_map(|line| line.split_once('\t')) {
-                let is_present = present.keys().any(|name| *name == sample);
+        let nobody = BTreeSet::new();
+        let present = BTreeMap::from_iter(self::changes([&nobody, &night.sources]));
+        for (sample, change) in list.lines().skip(2).filter_map(|line| line.split_once('\t')) {
+            if since.iter().chain(others).any(|other| other.leaves_in_doubt(sample, night)) {
+                let is_present = present.contains_key(sample);
                 let words: &[_] = if is_present { &["added", "changed"] } else { &["withdrawn"] };
                 let word = words.iter().find(|word| **word == change);
                 changes.insert(sample, word.unwrap_or_else(|| panic!("{story}: {list}")));
