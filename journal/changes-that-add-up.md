@@ -50,4 +50,7 @@ A baseline whose output was removed or lost had to be made whole too. The table 
 one were. **A wrong guess** was that a header gives a file's columns. Reads without a group get a column under the file's own name, and only reading shows whether there are any. So such a night
 also withdraws that name, which is harmless to a reader who lacks it. A pooled job's column is in no table at all, and counts as changed.
 
+At first every delivery with other options was a baseline, but the catalog remembers only the last one's version. An independent test removed an older output, and every later night was refused.
+A delivery is now left out once later changes with its own options have settled, since whoever applies those has exactly their cohort.
+
 What still asks is a removed output that was no version, or whose sheet is not on record, after a file has left. No fault leads there by itself.

@@ -235,10 +235,17 @@ impl MetaState {
                     && (record.lineage == lineage
                         || is_first && is_alike && lineages.insert(record.lineage))
         };
-        let between = self
-            .nights(&spec.user, name)
-            .rev()
-            .filter(|(other, record)| since < Some(*other) && *other < job && may_have(record));
+        // Whoever applies the changes with some options has the last that are settled, and nothing of an earlier job.
+        let mut settled = BTreeSet::new();
+        let mut is_replaced = |record: &JobRecord| {
+            let is_replaced = record.lineage.is_some_and(|own| settled.contains(&own));
+            settled
+                .extend(record.lineage.filter(|_| record.tells_changes() && record.is_settled()));
+            is_replaced
+        };
+        let between = self.nights(&spec.user, name).rev().filter(|(other, record)| {
+            since < Some(*other) && *other < job && !is_replaced(record) && may_have(record)
+        });
         let undone = between.filter(|(other, _)| !self.is_harmless(since, *other, job, members));
         Ok((since, undone.map(|(other, _)| other).collect()))
     }

@@ -466,6 +466,19 @@ fn an_older_since_with_other_options_swallows_no_withdrawal() {
 }
 
 #[test]
+fn a_night_needs_only_the_last_of_the_changes_with_other_options() {
+    let (sandbox, night) = after_a_night();
+    let strict = format!("run {night} --min-alt-reads 4");
+    sandbox.ok("data add cohort cohort/S4.sam");
+    changes(&sandbox, &format!("{strict} --since 1"));
+    sandbox.ok("data drop cohort S4.sam");
+    assert_eq!(changes(&sandbox, &strict), "job-2 S4 withdrawn");
+    sandbox.ok("data rm job-2");
+    sandbox.ok("data drop cohort one.sam");
+    assert_eq!(changes(&sandbox, &format!("run {night}")), "job-1 S1 withdrawn");
+}
+
+#[test]
 fn a_night_allows_for_all_changes_with_other_options_since_its_own() {
     let (sandbox, night) = after_a_night();
     let run = format!("run {night}");

@@ -150,6 +150,12 @@ impl Night {
         !self.is_kept && (has_other_names || gone.any(is_its_name))
     }
 
+    /// The later changes with its options. They take its place, unless they were told to count from an older job.
+    fn successors<'n>(&self, nights: &'n [Night]) -> impl Iterator<Item = &'n Night> {
+        let later = nights.iter().filter(|other| other.job > self.job && other.changes.is_some());
+        later.filter(|other| other.has_the_options_of(self))
+    }
+
     /// The header records all options that decide the rows and their text.
     fn has_the_options_of(&self, other: &Night) -> bool {
         self.vcf.split("\n#CHROM").next() == other.vcf.split("\n#CHROM").next()
@@ -218,7 +224,9 @@ fn passed_over<'n>(since: Option<&Night>, night: &Night, earlier: &'n [Night]) -
         other.changes.is_some() || other.has_the_options_of(night) || is_first && is_last(other)
     };
     let later = earlier.iter().filter(|other| since.is_none_or(|since| since.job < other.job));
-    later.filter(|other| other.is_delivered).filter(may_have).collect()
+    let is_replaced =
+        |other: &Night| other.successors(earlier).any(|successor| successor.named.is_none());
+    later.filter(|other| other.is_delivered && !is_replaced(other)).filter(may_have).collect()
 }
 
 impl Study<'_> {
@@ -345,7 +353,7 @@ impl Study<'_> {
                 Some(since) => (Some(since), Vec::new()),
                 None => self.default_start(&night, earlier, question),
             };
-            self.check_changes(texts, &night, (since, &others), &options);
+            self.check_changes(texts, &night, (since, &others), earlier, &options);
         }
         night
     }
@@ -430,15 +438,18 @@ impl Study<'_> {
         [list, sites, new_samples]: &[String; 3],
         night: &Night,
         (since, others): (Option<&Night>, &[&Night]),
+        earlier: &[Night],
         options: &Options,
     ) {
         let (story, contigs) = (&self.story, &self.genome.contigs);
         let before = since.map(|since| since.sources.clone()).unwrap_or_default();
         let mut changes = BTreeMap::from_iter(self::changes([&before, &night.sources]));
         for other in others {
+            let may_be_replaced =
+                other.successors(earlier).next().is_some() && !other.has_the_options_of(night);
             for (sample, change) in self::changes([&other.sources, &night.sources]) {
                 // Either word is right for a sample that its user may lack, or have otherwise.
-                if !changes.contains_key(sample)
+                if !changes.contains_key(sample) && !may_be_replaced
                     || list.contains(&format!("\n{sample}\t{change}\n"))
                 {
                     changes.insert(sample, change);
