@@ -730,10 +730,11 @@ impl Leader {
 
     fn cluster_status(&self) -> ClusterStatus {
         let cluster = &self.cluster;
-        // One that an operator has had forgotten is gone.
+        // One that an operator has had forgotten is gone, unless it is to be shown as drained.
         let known = cluster.workers().iter();
-        let known =
-            known.filter(|(_, worker)| worker.up || cluster.meta().workers.contains(&worker.name));
+        let known = known.filter(|(_, worker)| {
+            worker.up || worker.draining || cluster.meta().workers.contains(&worker.name)
+        });
         let workers = known.map(|(id, worker)| WorkerStatus {
             name: worker.name.clone(),
             machine: worker.machine.clone(),

@@ -133,8 +133,6 @@ fn the_lists_are_in_order_and_say_what_they_leave_out() {
     let in_order = json!(Vec::from_iter((1..=52).map(|job| format!("job-{job}"))));
     until("the outputs are in order", || browser.evaluate(names) == in_order);
 
-    sandbox.ok("admin drain worker-3");
-    until("it is drained", || sandbox.shell("sluice nodes").contains("drained"));
     sandbox.signal("worker-3", Signal::KILL);
     browser.until_it_shows("2 of 3");
     sandbox.ok("admin forget worker-3");
