@@ -177,11 +177,12 @@ To hash every k-mer would cost more than to count the read. So only those with `
 A copy has n₀ = 0. So chance needs no model of depth, variants, errors or amplicons. In a deep file the k-mers that occur once are its errors, and in a thin one they are its places. The same tally and rule are used for 128 k-mers with the qualities under them, and for 64 with a sequencer's name. Those
 find a copy whose reads have no errors. They replace the sketch's 128 cores, three of its four comparisons, and its keys. A read with a sequencer's name then needs no core at all.
 
-Three things had to be added, since they are not Poisson.
+Four things had to be added, since they are not Poisson.
 
 - A read has several anchors. Each k-mer that occurs once keeps a byte of its read's hash, and the rule counts distinct reads.
 - Mates overlap. So a k-mer is taken in the direction in which it was sequenced, which no alignment changes.
 - Simulated twins have the same places, and tiled reads cover each place equally often. Files whose contents mostly agree are left to the older rules, and a tiled file is no original by its bases alone.
+- Nor is an assembly, which has each k-mer once. A review found two of one strain refused, if their contigs lay on one strand. It is known by long records without qualities that cover the genome and hardly repeat a k-mer.
 
 A test finds all 24 mixtures of trimming, realigning, renaming, flattening and another sample's name that change the contents, at six depths and with three kinds of qualities. The anchors refuse none of 9,660 pairs of lanes.
 

@@ -87,6 +87,12 @@ impl Anchors {
         self.keys(KEYS)
     }
 
+    /// Whether fewer occur more than once than in reads that cover the genome once on average.
+    pub(super) fn are_seldom_repeated(&self) -> bool {
+        let singles = self.bare.singles(1).count();
+        10 * singles > 9 * self.bare.len()
+    }
+
     /// Whether the other file has this one's reads, as their names or their qualities show.
     pub(super) fn have_marks_of(&self, original: &Anchors) -> bool {
         let is_copy = |ours: &Tally, theirs| {

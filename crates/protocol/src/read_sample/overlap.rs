@@ -6,9 +6,10 @@
 
 use super::keys::pairs_to_compare;
 use super::suspects::share_reads;
-use super::{ABSENT, Owned, ReadPlace, ReadSample, SampledRead, trimmed};
+use super::{ABSENT, Anchors, Owned, ReadPlace, ReadSample, SampledRead, trimmed};
 use crate::FileReads;
 use std::collections::HashSet;
+use std::ops::Range;
 
 /// So many contents must agree in their names alone, or in their qualities alone.
 const MIN_AGREEING: usize = 3;
@@ -29,6 +30,9 @@ const AMPLICON_CONTENTS: u64 = 8;
 const NEAR_POSITIONS: u32 = 16;
 /// So many more steps of the qualities must be able to agree than do by chance.
 const MIN_TELLING_STEPS: u32 = 64;
+/// An assembly's sampled contigs are so long on average. Its depth is 1, but seems greater, since long ones rank first.
+const MIN_CONTIG_BASES: u64 = 1000;
+const ASSEMBLY_DEPTHS: Range<f64> = 0.75..4.0;
 
 /// The numbers of two files that have the same reads.
 pub fn find_overlap(files: &[&FileReads]) -> Option<[usize; 2]> {
@@ -44,8 +48,9 @@ pub fn overlap(files @ [ours, theirs]: [&FileReads; 2]) -> bool {
     let pair = Pair::new(files.map(Side::new));
     let is_moved_or_trimmed = |[copy, original]: [usize; 2]| {
         let (ours, theirs) = (&files[copy].anchors, &files[original].anchors);
+        let side = &pair.sides[original];
         let is_copy = ours.have_marks_of(theirs)
-            || ours.have_bases_of(theirs) && !pair.sides[original].is_tiled();
+            || ours.have_bases_of(theirs) && !side.is_tiled() && !side.is_assembly(theirs);
         is_copy && !pair.is_settled_by_contents(copy)
     };
     pair.overlaps()
@@ -96,6 +101,24 @@ impl<'a> Side<'a> {
         let mut places = Vec::from_iter(self.reads.iter().map(|(_, read)| read.place));
         places.sort_unstable();
         common_step(&places) > 1 && self.reads.iter().all(|(_, read)| read.count == 1)
+    }
+
+    /// Whether its records are contigs: long, without qualities, and over most of the genome, but hardly anywhere twice.
+    /// Two assemblies of one strain have the same k-mers once each, as reads at random places never do.
+    fn is_assembly(&self, anchors: &Anchors) -> bool {
+        let mut reads = Vec::from_iter(self.reads.iter().map(|(_, read)| read));
+        reads.sort_unstable_by_key(|read| read.place);
+        let spans: u64 = reads.iter().map(|read| u64::from(read.span)).sum();
+        let mean_span = spans / reads.len().max(1) as u64;
+        let extent =
+            |all: &[&SampledRead]| end(all[all.len() - 1]).position - all[0].place.position;
+        let contigs = reads.chunk_by(|one, next| one.place.contig == next.place.contig);
+        let positions: u64 = contigs.map(|all| u64::from(extent(all))).sum();
+        let depth = self.sample.totals.records as f64 * mean_span as f64 / positions as f64;
+        mean_span >= MIN_CONTIG_BASES
+            && ASSEMBLY_DEPTHS.contains(&depth)
+            && reads.iter().all(|read| read.qualities == ABSENT)
+            && anchors.are_seldom_repeated()
     }
 
     /// Its read of this content, and of this owner if it has one.

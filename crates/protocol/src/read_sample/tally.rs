@@ -121,6 +121,11 @@ impl Tally {
         self.unpack().filter(|(token, _)| !self.is_marked || token.mark() != Token::UNMARKED)
     }
 
+    /// How many different tokens it has.
+    pub fn len(&self) -> usize {
+        self.unpack().count()
+    }
+
     /// The tokens that it has once, and at most so many of each anchor.
     pub fn singles(&self, of_anchor: usize) -> impl Iterator<Item = Token> {
         let mut rank = 0;

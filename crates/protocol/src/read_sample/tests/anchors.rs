@@ -316,3 +316,43 @@ fn reads_that_tile_a_genome_pass_beside_a_thin_lane() {
         assert!(!are_refused(&files[0], &files[1]), "{step}");
     }
 }
+
+/// Contigs of about this length without qualities, as an assembler makes them. With a `depth`, they are reads at random places.
+fn contigs(seed: u64, length: u64, depth: Option<f64>) -> Vec<Sequenced> {
+    const GENOME: u64 = 600_000;
+    let (mut all, mut covered) = (Vec::new(), 0);
+    while (covered as f64) < GENOME as f64 * depth.unwrap_or(1.0) {
+        let own = seed << 32 | covered;
+        let start = if depth.is_some() { random(own, 0) % GENOME } else { covered };
+        let end = GENOME.min(start + length / 2 + random(own, 1) % length);
+        all.push(Sequenced {
+            position: start as u32,
+            is_reverse: false,
+            codes: (start..end).map(|position| 1 << (random(position, 6) % 4)).collect(),
+            qualities: Vec::new(),
+            name: ReadName { hash: random(own, 11), is_unique: false },
+        });
+        covered += end - start;
+    }
+    all
+}
+
+#[test]
+fn assemblies_of_one_strain_pass_but_a_copy_of_long_reads_without_qualities_does_not() {
+    for length in [1500, 4000, 12_000] {
+        for seed in 0..4 {
+            let [one, other] =
+                [1, 2].map(|owner| drawn(&contigs(2 * seed + owner, length, None), owner, 0));
+            assert!(!overlap([&one, &other]), "{length} {seed}");
+        }
+    }
+    for depth in [0.2, 0.5, 1.0, 2.0] {
+        let reads = contigs(1, 2000, Some(depth));
+        let trim = |read: &Sequenced| Sequenced {
+            codes: read.codes[..read.codes.len() * 9 / 10].into(),
+            ..rename(read.clone())
+        };
+        let copy = Vec::from_iter(reads.iter().map(trim));
+        assert!(overlap([&drawn(&reads, 1, 0), &drawn(&copy, 2, 0)]), "{depth}");
+    }
+}
