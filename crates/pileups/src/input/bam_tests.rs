@@ -25,8 +25,19 @@ const HEADER: &str = "@SQ\tSN:b\tLN:7000\n@SQ\tSN:a\tLN:7000\n@RG\tID:1\tSM:s\n\
 /// All that a mapper says, in order.
 #[derive(Default, PartialEq)]
 pub struct Said {
-    records: Vec<(Vec<u8>, Vec<u8>)>,
+    pub records: Vec<(Vec<u8>, Vec<u8>)>,
     pub rest: Vec<String>,
+    /// These are compared as a part of the rest.
+    pub reads: Uncompared<FileReads>,
+}
+
+#[derive(Default)]
+pub struct Uncompared<T>(pub T);
+
+impl<T> PartialEq for Uncompared<T> {
+    fn eq(&self, _: &Self) -> bool {
+        true
+    }
 }
 
 impl Emit for Said {
@@ -51,6 +62,7 @@ impl Emit for Said {
         let said = format!("{reads:?}");
         let (before, floor) = said.split_once("Floor { level: ").unwrap();
         self.rest.push([before, floor.trim_start_matches(char::is_numeric)].concat());
+        self.reads = Uncompared(reads);
     }
     fn advance(&mut self, group: &[u8]) {
         self.rest.push(format!("{group:?}"));

@@ -13,6 +13,8 @@ mod container;
 mod digests;
 mod embedded;
 mod encoding;
+#[cfg(test)]
+mod large_tests;
 mod mates;
 mod names;
 mod qualities;

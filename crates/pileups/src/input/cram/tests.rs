@@ -26,7 +26,7 @@ thread_local! {
     pub static TRIED_HEADERS: Cell<usize> = const { Cell::new(0) };
 }
 
-const BASES: usize = 20_000;
+pub const BASES: usize = 20_000;
 
 /// Takes the reference, a position and the levels of quality.
 type LineMaker = fn(&mut StdRng, &[u8], usize, &[u8]) -> String;
@@ -60,7 +60,7 @@ fn random_line(rng: &mut StdRng, letters: &[u8], position: usize, levels: &[u8])
 }
 
 /// Writes a reference and a sorted file as SAM and as CRAM, and returns the reference.
-fn prepare(
+pub fn prepare(
     folder: &Path,
     rng: &mut StdRng,
     (reads, line): (usize, LineMaker),
@@ -85,7 +85,7 @@ fn prepare(
 }
 
 /// All that the mapper says of a file, which is CRAM if a width is given.
-fn said(
+pub fn said(
     reference: &LazyReference,
     file: &Vec<u8>,
     simd: Option<Simd>,
@@ -180,7 +180,7 @@ fn a_container_is_found_after_a_megabyte_of_noise_by_trying_few_places() {
 }
 
 /// A line of SAM as a sequencer's reads give them: of one length, mostly good, and with few differences.
-fn usual_line(rng: &mut StdRng, letters: &[u8], position: usize, levels: &[u8]) -> String {
+pub fn usual_line(rng: &mut StdRng, letters: &[u8], position: usize, levels: &[u8]) -> String {
     let (head, tail) = *[(0, 0), (0, 0), (0, 0), (9, 0), (0, 20), (3, 4)].choose(rng).unwrap();
     let bases = String::from_iter((0..150usize).map(|index| {
         let own = index.checked_sub(head).map(|step| letters[position + step]);

@@ -60,6 +60,9 @@ pub fn advance<I: Instructions>(
         }
     }
     assert!(streams.len() <= STREAMS && steps.is_multiple_of(WORD_STEPS));
+    #[cfg(test)]
+    crate::input::cram::large_tests::MARKED_SYMBOLS
+        .with(|symbols| symbols.update(|symbols| symbols + 4 * steps * streams.len()));
     match search {
         Search::FourMarks => of::<I, 4>(cpu, streams, steps),
         _ => of::<I, 8>(cpu, streams, steps),
