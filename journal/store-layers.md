@@ -20,6 +20,9 @@ As a layer of its own, with a digest of each sample's members, it needs no gener
 
 A restore set aside the layers that the lost history had made, and they outlasted an erasure. No backup needs a cache, so its blobs' owner says what they are, and an unused one is unlinked.
 
+Stacked sums were then put into the catalog's model, which found two losses in 10,000 histories. Both came from taking a summary for the property of one version.
+The erasure of an expired version took the sums under it, which another expired version needed. And a removal after a restore unlinked sums under a version that only a newer backup knew. Such sums are now set aside.
+
 ## What was taken out
 
 Both of these are in "Keep an index of calls, and let old versions do without their sums". A review took them out, since each made an answer depend on a file of the user's.

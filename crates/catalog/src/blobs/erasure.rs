@@ -73,6 +73,7 @@ impl MetaState {
     /// Has all spared that the outputs of a history may need which is lost for certain.
     pub(crate) fn follow_lost_history(&mut self) {
         self.blobs.follow_lost_history();
+        self.spare_sums_for_lost_history();
         let withdrawn = &self.blobs.erasures.withdrawn;
         self.stores.values_mut().for_each(|store| store.spare_for_lost_history(withdrawn));
         let being_read = withdrawn.difference(&self.without_lanes_of_jobs(withdrawn.clone()));

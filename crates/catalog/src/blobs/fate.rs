@@ -77,7 +77,9 @@ impl MetaState {
             matches!(span.kind, Kind::Store(_)) && span.standing != Standing::Forgotten
         });
         let has_lanes = copy.lanes(span).is_some();
-        let may_be_erased = is_given_up || copy.is_in_trash || is_of_store && has_lanes;
+        // A version that lies over some sums has all of their members.
+        let is_under = span.is_some_and(|span| span.standing == Standing::UnderLostVersion);
+        let may_be_erased = is_given_up || copy.is_in_trash || is_under || is_of_store && has_lanes;
         if may_be_erased && self.names_erased_lane(copy, span) && !self.is_hidden(copy.blob) {
             Fate::Unlink
         } else if is_given_up {

@@ -24,6 +24,8 @@ pub struct Hidden {
     pub has_paths: bool,
     /// Its own blobs, and those of the options that were uploaded for it.
     ids: Vec<Range<u64>>,
+    /// The sums under a version. Others may share those, so they are erased only by their own lanes.
+    under: Vec<Range<u64>>,
     /// For how long it has been hidden at least, once any time has been logged.
     age: Option<Duration>,
 }
@@ -34,7 +36,8 @@ impl MetaState {
     }
 
     pub(crate) fn is_hidden(&self, blob: BlobId) -> bool {
-        let mut ids = self.blobs.hidden.values().flat_map(|hidden| &hidden.ids);
+        let mut ids =
+            self.blobs.hidden.values().flat_map(|hidden| hidden.ids.iter().chain(&hidden.under));
         ids.any(|ids| ids.contains(&blob.0))
     }
 
@@ -62,13 +65,10 @@ impl MetaState {
         if self.holds_up_an_erasure(job, &lanes) {
             return Departure::Removed;
         }
-        let mut ids = match self.version_of(job) {
-            Some((store, version)) => {
-                let layers = Vec::from_iter(version.layers().take(1).chain(store.stack(version)));
-                id_ranges(layers.iter().flat_map(Layer::blobs).map(|part| part.blob))
-            }
-            None => id_ranges(blobs_of(&output.dataset.files)),
-        };
+        let mut ids = id_ranges(blobs_of(&output.dataset.files));
+        let stack = self.version_of(job).map(|(store, version)| store.stack(version));
+        let under = stack.iter().flatten().skip(1).flat_map(Layer::blobs);
+        let under = id_ranges(under.map(|part| part.blob));
         let mut kind = String::new();
         if let Origin::Job { program, .. } = &output.origin {
             kind.clone_from(&program.kind);
@@ -81,7 +81,9 @@ impl MetaState {
         ids.extend(self.blobs.end_output(job, Departure::Expired));
         let user = output.owner.clone();
         let has_paths = !output.input_paths.is_empty();
-        self.blobs.hidden.insert(job, Hidden { user, lanes, kind, has_paths, ids, age: None });
+        self.blobs
+            .hidden
+            .insert(job, Hidden { user, lanes, kind, has_paths, ids, under, age: None });
         Departure::Expired
     }
 
@@ -105,8 +107,14 @@ impl MetaState {
             self.blobs.hidden.values().filter(|hidden| hidden.lanes.intersects(withdrawn));
         for ids in Vec::from_iter(removed.flat_map(|hidden| hidden.ids.iter().cloned())) {
             self.blobs.turn(ids, |span| {
-                matches!(span.standing, Standing::GivenUp | Standing::InDoubt | Standing::Forgotten)
-                    .then_some(Standing::Erased)
+                matches!(
+                    span.standing,
+                    Standing::GivenUp
+                        | Standing::InDoubt
+                        | Standing::Forgotten
+                        | Standing::UnderLostVersion
+                )
+                .then_some(Standing::Erased)
             });
         }
         self.end_hiding(|_, hidden| hidden.lanes.intersects(withdrawn));

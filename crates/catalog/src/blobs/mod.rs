@@ -21,8 +21,8 @@ use crate::Departure;
 use crate::cohort::StoreId;
 use crate::{Change, MetaState};
 use serde::{Deserialize, Serialize};
-use sluice_protocol::{BlobLabel, IdMap, JobId, Members};
-use std::collections::BTreeMap;
+use sluice_protocol::{BlobId, BlobLabel, IdMap, JobId, Members};
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 use std::sync::Arc;
 
@@ -34,6 +34,8 @@ pub struct Blobs {
     of_jobs: BTreeMap<JobId, Vec<Range<u64>>>,
     erasures: erasure::Erasures,
     hidden: BTreeMap<JobId, Hidden>,
+    /// The layers of sums that the stores had when a history was last lost, unless that has been purged.
+    older_than_a_loss: BTreeSet<BlobId>,
     /// Counts the removals and erasures.
     removals: u64,
 }
@@ -91,6 +93,7 @@ impl MetaState {
             BlobChange::EndHiding(job) => self.end_hiding(|hidden, _| hidden == *job),
             BlobChange::Purge => {
                 self.end_hiding(|_, _| true);
+                self.blobs.older_than_a_loss.clear();
                 self.blobs.make_room();
             }
         }

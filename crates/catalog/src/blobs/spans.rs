@@ -1,7 +1,7 @@
 //! Whose each range of blob ids is, and how far its blobs have come.
 
 use super::{Blobs, Departure, Maker};
-use crate::cohort::StoreId;
+use crate::cohort::{Layer, StoreId};
 use crate::{MetaState, blocks};
 use serde::{Deserialize, Serialize};
 use sluice_protocol::{
@@ -52,6 +52,8 @@ pub enum Standing {
     Erased,
     /// They were in doubt for a store when a history was lost for certain. A newer backup may read other samples from them.
     Forgotten,
+    /// They are sums that have left their store, but a version of a lost history may lie over them.
+    UnderLostVersion,
 }
 
 impl Standing {
@@ -134,6 +136,17 @@ impl Blobs {
         self.leave(blobs, why.in_store());
     }
 
+    /// Notes that a store lets go of a layer of a version.
+    pub(crate) fn leave_with_version(&mut self, layer: &Layer, why: Departure) {
+        let blobs = layer.blobs().iter().map(|part| part.blob);
+        if self.older_than_a_loss.remove(&layer.id()) {
+            self.removals += 1;
+            self.leave(blobs, Standing::UnderLostVersion);
+        } else {
+            self.leave_store(blobs, why);
+        }
+    }
+
     /// Notes that members have left a store, which may have been anybody's.
     pub(crate) fn note_members_left(&mut self) {
         self.removals += 1;
@@ -204,7 +217,8 @@ impl Blobs {
             | Standing::InDoubt
             | Standing::Abandoned
             | Standing::Erased
-            | Standing::Forgotten => None,
+            | Standing::Forgotten
+            | Standing::UnderLostVersion => None,
             _ => Some(Standing::InDoubt),
         });
     }
@@ -250,6 +264,13 @@ pub(super) fn blobs_of(files: &[DataFile]) -> impl Iterator<Item = BlobId> {
 }
 
 impl MetaState {
+    /// Notes that a lost history may have laid its versions over any sums that the stores have now.
+    pub(crate) fn spare_sums_for_lost_history(&mut self) {
+        let layers = self.stores.values().flat_map(|store| store.layers());
+        let sums = layers.filter(|layer| matches!(layer, Layer::Sums(_) | Layer::Version(_)));
+        self.blobs.older_than_a_loss = sums.map(|layer| layer.id()).collect();
+    }
+
     /// Refuses a job or an upload if its blobs could not be recorded.
     pub fn check_room_for_blobs(&self) -> Result<(), Refusal> {
         if self.blobs.spans.len() < MAX_SPANS {

@@ -163,7 +163,7 @@ impl MetaState {
                 let Release::Version(version, why) = released.what else { continue };
                 for layer in store.let_go_of(version) {
                     let why = if self.is_hidden(layer.id()) { Departure::Expired } else { why };
-                    self.blobs.leave_store(layer.blobs().iter().map(|part| part.blob), why);
+                    self.blobs.leave_with_version(&layer, why);
                 }
             }
         }

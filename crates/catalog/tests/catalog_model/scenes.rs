@@ -26,6 +26,46 @@ fn holds(history: &[Step]) {
 // Losses.
 
 #[test]
+fn a_removal_after_a_restore_spares_the_sums_under_a_forgotten_version() {
+    holds(&[
+        Upload(Cohort, FileName(1), Content::AnnAgain),
+        NIGHT,
+        BackUp,
+        Settle,
+        NIGHT,
+        NIGHT,
+        NIGHT,
+        RESTORE,
+        Upload(Cohort, FileName(4), Content::Cat),
+        AbandonUpload(Cohort, Content::Ann),
+        Settle,
+        NIGHT,
+        Remove(1),
+    ]);
+}
+
+#[test]
+fn the_erasure_of_an_expired_version_spares_the_sums_under_it() {
+    holds(&[
+        Upload(Cohort, FileName(2), Content::BobTwice),
+        NIGHT,
+        Drop(Cohort, 1),
+        NIGHT,
+        Upload(Cohort, FileName(1), Content::BobCatAndDan),
+        Upload(Cohort, FileName(2), Content::AnnAgain),
+        run(Kind::Count),
+        Settle,
+        run(Kind::CountOf(Person::Ann)),
+        NIGHT,
+        Expire(0),
+        BackUp,
+        NIGHT,
+        Expire(3),
+        Withdraw(Cohort, Person::Bob),
+    ]);
+}
+
+#[test]
 fn an_expired_subset_outlasts_the_erasure_of_a_file_that_it_never_had() {
     let subset = run(Kind::NightOf(Person::Bob));
     holds(&[
