@@ -12,12 +12,12 @@
 //!        ◄═ length, ciphertext, tag ════════════════════►           18 bytes for each record
 //! ```
 //!
-//! In a sweep the caller has another greeting, and its [`Ask`] follows the 60 bytes. The callee works the ticket out
-//! from that, so the ask is not encrypted. It has only numbers: the ids and sizes of segments, a time and a rate.
+//! In a sweep the caller has another greeting, and its first message carries its [request](Turn::request) as the
+//! encrypted payload. The length of that comes before the ephemeral key. The callee works the ticket out from the id.
 
 use crate::fence::fenced;
 use crate::records::{Cipher, OVERHEAD_BYTES, RECORD_BYTES, TAG_BYTES, rejected};
-use sluice_protocol::{Ask, Ticket, Time, TransferId};
+use sluice_protocol::{Ask, Ticket, Time, TransferId, Turn};
 use sluice_wire::now;
 use snow::{Builder, HandshakeState};
 use socket2::SockRef;
@@ -84,24 +84,27 @@ impl Channel {
     }
 
     /// The same for the receiver of a sweep. The sender answers when it is ready.
-    pub async fn open_asking(tcp: TcpStream, ask: &Ask, ticket: &Ticket) -> io::Result<Channel> {
-        let prologue = [&ASKING_GREETING[..], &ask.transfer.0.to_le_bytes()].concat();
-        Channel::knock(tcp, &prologue, &ask.to_bytes(), ticket).await
+    pub async fn open_asking(tcp: TcpStream, turn: &Turn) -> io::Result<Channel> {
+        let (id, request) = (turn.ask.transfer.0.to_le_bytes(), turn.request());
+        let length = (request.len() as u16).to_le_bytes();
+        let prologue = [&ASKING_GREETING[..], &id, &length].concat();
+        Channel::knock(tcp, &prologue, &request, &turn.ticket).await
     }
 
     async fn knock(
         mut tcp: TcpStream,
         prologue: &[u8],
-        ask: &[u8],
+        payload: &[u8],
         ticket: &Ticket,
     ) -> io::Result<Channel> {
         SockRef::from(&tcp).set_linger(Some(Duration::ZERO))?;
         let mut handshake = builder(prologue, ticket)?.build_initiator().map_err(rejected)?;
-        let mut message = [0; HANDSHAKE_BYTES];
-        handshake.write_message(&[], &mut message).map_err(rejected)?;
-        tcp.write_all(&[prologue, &message, ask].concat()).await?;
-        tcp.read_exact(&mut message).await?;
-        handshake.read_message(&message, &mut []).map_err(rejected)?;
+        let mut message = vec![0; HANDSHAKE_BYTES + payload.len()];
+        handshake.write_message(payload, &mut message).map_err(rejected)?;
+        tcp.write_all(&[prologue, &message].concat()).await?;
+        let mut answer = [0; HANDSHAKE_BYTES];
+        tcp.read_exact(&mut answer).await?;
+        handshake.read_message(&answer, &mut []).map_err(rejected)?;
         Channel::new(tcp, handshake, Vec::new())
     }
 
@@ -255,45 +258,64 @@ impl Channel {
 pub struct Knock {
     /// The transfer whose ticket the caller claims to hold.
     pub transfer: TransferId,
-    /// What it asks for, if it is the receiver of a sweep.
-    pub ask: Option<Ask>,
+    /// Whether it is the receiver of a sweep.
+    pub is_asking: bool,
     tcp: TcpStream,
-    message: [u8; PROLOGUE_BYTES + HANDSHAKE_BYTES],
+    prologue: Vec<u8>,
+    message: Vec<u8>,
 }
 
 impl Knock {
     /// Reads the caller's half of the handshake.
     pub async fn read(mut tcp: TcpStream) -> io::Result<Knock> {
         SockRef::from(&tcp).set_linger(Some(Duration::ZERO))?;
-        let mut message = [0; PROLOGUE_BYTES + HANDSHAKE_BYTES];
+        let mut message = vec![0; PROLOGUE_BYTES + HANDSHAKE_BYTES];
         tcp.read_exact(&mut message).await?;
         let is_asking = message.starts_with(&ASKING_GREETING);
         let greeting = if is_asking { ASKING_GREETING } else { GREETING };
         let id = message.strip_prefix(&greeting).and_then(<[u8]>::first_chunk);
         let id = id.ok_or_else(|| io::Error::other("not a call of this version"))?;
         let transfer = TransferId(u64::from_le_bytes(*id));
-        let mut ask = None;
+        let mut prologue = Vec::from_iter(message.drain(..PROLOGUE_BYTES));
         if is_asking {
-            let mut head = [0; Ask::HEAD_BYTES];
-            tcp.read_exact(&mut head).await?;
-            let mut rest = vec![0; Ask::bytes_after(&head).ok_or(ErrorKind::InvalidData)?];
-            tcp.read_exact(&mut rest).await?;
-            ask = Some(Ask::from_bytes(transfer, &head, &rest));
+            let length = usize::from(u16::from_le_bytes([message[0], message[1]]));
+            if length > Ask::MAX_BYTES {
+                return Err(rejected("a request of a wrong length"));
+            }
+            prologue.extend(message.drain(..size_of::<u16>()));
+            let read_bytes = message.len();
+            message.resize(HANDSHAKE_BYTES + length, 0);
+            tcp.read_exact(&mut message[read_bytes..]).await?;
         }
-        Ok(Knock { transfer, ask, tcp, message })
+        Ok(Knock { transfer, is_asking, tcp, prologue, message })
     }
 
     /// Checks that the caller holds `ticket`, which costs no public-key operation if it does not.
     /// The answer is held back until the channel is first written or flushed, so that it can share
     /// a packet with a clear-to-send.
     pub fn accept(self, ticket: &Ticket) -> io::Result<Channel> {
-        let (prologue, message) = self.message.split_at(PROLOGUE_BYTES);
-        let mut handshake = builder(prologue, ticket)?.build_responder().map_err(rejected)?;
-        handshake.read_message(message, &mut []).map_err(rejected)?;
+        self.accept_with(ticket, &mut [])
+    }
+
+    /// The same for the receiver of a sweep, whose ask must be signed under this key.
+    pub fn accept_asking(self, key: &Ticket) -> io::Result<(Channel, Ask)> {
+        let (transfer, mut request) =
+            (self.transfer, vec![0; self.message.len() - HANDSHAKE_BYTES]);
+        let channel = self.accept_with(&Turn::ticket_of(transfer, key), &mut request)?;
+        Ok((channel, signed_ask(transfer, &request, key)?))
+    }
+
+    fn accept_with(self, ticket: &Ticket, payload: &mut [u8]) -> io::Result<Channel> {
+        let mut handshake = builder(&self.prologue, ticket)?.build_responder().map_err(rejected)?;
+        handshake.read_message(&self.message, payload).map_err(rejected)?;
         let mut answer = vec![0; HANDSHAKE_BYTES];
         handshake.write_message(&[], &mut answer).map_err(rejected)?;
         Channel::new(self.tcp, handshake, answer)
     }
+}
+
+pub(crate) fn signed_ask(transfer: TransferId, request: &[u8], key: &Ticket) -> io::Result<Ask> {
+    Ask::from_request(transfer, request, key).ok_or_else(|| rejected("an ask that is not signed"))
 }
 
 pub(crate) fn builder<'a>(prologue: &'a [u8], ticket: &'a Ticket) -> io::Result<Builder<'a>> {

@@ -41,10 +41,10 @@ pub(crate) async fn listen(listener: TcpListener, security: Security, table: Arc
 }
 
 async fn answer_new(tcp: TcpStream, table: &Arc<Table>) -> io::Result<()> {
-    let mut knock = Knock::read(tcp).await?;
-    if let Some(ask) = knock.ask.take() {
+    let knock = Knock::read(tcp).await?;
+    if knock.is_asking {
         let key = table.sweep_key().await;
-        let channel = knock.accept(&ask.sign(&key))?;
+        let (channel, ask) = knock.accept_asking(&key)?;
         table.take_turn(key, channel, ask);
         return Ok(());
     }

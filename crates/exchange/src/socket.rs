@@ -12,9 +12,9 @@
 //! A sender that is paused between reading the clock and writing finds its socket shut when it
 //! wakes: see [`crate::fence`].
 
-use crate::channel::{Channel, IO_BYTES, no_deadline};
+use crate::channel::{Channel, IO_BYTES, no_deadline, signed_ask};
 use crate::lease::Grant;
-use sluice_protocol::{Ask, SocketLimits, Ticket, TransferId};
+use sluice_protocol::{Ask, SocketLimits, Ticket, TransferId, Turn};
 use socket2::{SockRef, Socket};
 use std::io;
 use std::os::fd::AsRawFd;
@@ -102,20 +102,20 @@ impl DataSocket {
     }
 
     /// Asks for a turn on a kept connection.
-    pub async fn ask(&mut self, ask: &Ask, ticket: &Ticket) -> io::Result<()> {
-        let bytes = [&ask.transfer.0.to_le_bytes()[..], &ticket.0, &ask.to_bytes()].concat();
+    pub async fn ask(&mut self, turn: &Turn) -> io::Result<()> {
+        let bytes = [&turn.ask.transfer.0.to_le_bytes()[..], &turn.request()].concat();
         self.0.write(&bytes, no_deadline).await
     }
 
-    /// Reads what [`ask`](Self::ask) has written.
-    pub async fn read_ask(&mut self) -> io::Result<(Ask, Ticket)> {
-        let (mut id, mut ticket, mut head) = ([0; 8], Ticket([0; 32]), [0; Ask::HEAD_BYTES]);
-        for part in [&mut id[..], &mut ticket.0, &mut head] {
+    /// Reads what [`ask`](Self::ask) has written, which must be signed under this key.
+    pub async fn read_ask(&mut self, key: &Ticket) -> io::Result<Ask> {
+        let (mut id, mut head) = ([0; 8], [0; Ask::HEAD_BYTES]);
+        for part in [&mut id[..], &mut head] {
             self.0.read_exact(part, no_deadline).await?;
         }
         let mut rest = vec![0; Ask::bytes_after(&head).ok_or(io::ErrorKind::InvalidData)?];
         self.0.read_exact(&mut rest, no_deadline).await?;
-        Ok((Ask::from_bytes(TransferId(u64::from_le_bytes(id)), &head, &rest), ticket))
+        signed_ask(TransferId(u64::from_le_bytes(id)), &[&head[..], &rest].concat(), key)
     }
 
     /// On a new connection, this goes in one packet with the answer to the handshake.

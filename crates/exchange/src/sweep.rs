@@ -94,13 +94,13 @@ impl Receiver {
         let limits = self.socket_limits.at_pace(turn.ask.pace);
         let kept = self.pool.take(turn.peer, limits.reuse_delay);
         if let Some(Ok(mut socket)) = kept.map(DataSocket::move_to_this_thread)
-            && socket.ask(&turn.ask, &turn.ticket).await.is_ok()
+            && socket.ask(turn).await.is_ok()
             && socket.await_ready().await.is_ok()
         {
             return Ok(socket);
         }
         let tcp = self.security.dial(&turn.dial).await?;
-        let channel = Channel::open_asking(tcp, &turn.ask, &turn.ticket).await?;
+        let channel = Channel::open_asking(tcp, turn).await?;
         let mut socket = DataSocket::incoming(channel, &limits)?;
         socket.await_ready().await?;
         Ok(socket)

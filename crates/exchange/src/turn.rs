@@ -84,9 +84,5 @@ impl Sender {
 /// Waits on a kept connection for the next ask that is signed with this key.
 pub(crate) async fn await_ask(socket: &mut DataSocket, key: &Ticket) -> io::Result<Ask> {
     // The caller gives up first, so that no ask meets a connection that is just being closed.
-    let (ask, ticket) = timeout(IDLE_TIMEOUT * 2, socket.read_ask()).await??;
-    match ask.is_signed(key, &ticket) {
-        true => Ok(ask),
-        false => Err(io::Error::other("the leader has not signed this ask")),
-    }
+    timeout(IDLE_TIMEOUT * 2, socket.read_ask(key)).await?
 }

@@ -8,6 +8,7 @@ use sluice_exchange::channel::{Channel, Knock, no_deadline};
 use sluice_protocol::*;
 use sluice_wire::{Security, now};
 use std::time::Duration;
+use tokio::io::AsyncReadExt;
 use tokio::net::{TcpListener, TcpStream};
 
 const KEY: Ticket = Ticket([9; 32]);
@@ -28,7 +29,7 @@ fn turn(number: u64, address: &str, bytes: u32) -> Turn {
         job: JobId(1),
         segments: vec![segment],
     };
-    Turn { dial: address.into(), peer: PeerId(number), ticket: ask.sign(&KEY), ask }
+    Turn::signed(address.into(), PeerId(number), ask, &KEY)
 }
 
 fn begin(receiver: &Node, turns: &[Turn]) {
@@ -59,8 +60,8 @@ async fn listen(number: u64) -> (TcpListener, Turn) {
 
 async fn say_ready(listener: &TcpListener, turn: &Turn) -> Channel {
     let knock = Knock::read(listener.accept().await.unwrap().0).await.unwrap();
-    assert_eq!(knock.ask.as_ref(), Some(&turn.ask));
-    let mut channel = knock.accept(&turn.ticket).unwrap();
+    let (mut channel, ask) = knock.accept_asking(&KEY).unwrap();
+    assert_eq!(ask, turn.ask);
     channel.write(b"?", no_deadline).await.unwrap();
     channel
 }
@@ -78,7 +79,7 @@ async fn is_silent(channel: &Channel) -> bool {
 /// Plays a receiver, until the sender is ready.
 async fn ask(turn: Turn) -> std::io::Result<Channel> {
     let tcp = TcpStream::connect(&turn.dial).await?;
-    let mut channel = Channel::open_asking(tcp, &turn.ask, &turn.ticket).await?;
+    let mut channel = Channel::open_asking(tcp, &turn).await?;
     read(&mut channel, 1).await.map(|_| channel)
 }
 
@@ -162,16 +163,46 @@ async fn an_ask_that_is_changed_late_or_repeated_moves_nothing() {
     let sender = sender();
     let good = turn(1, &sender.address, 1000);
     let later = Ask { until: good.ask.until + Duration::from_secs(1), ..good.ask.clone() };
-    assert!(ask(Turn { ask: later, ..good.clone() }).await.is_err());
+    for changed in [later, Ask { job: JobId(2), ..good.ask.clone() }] {
+        assert!(ask(Turn { ask: changed, ..good.clone() }).await.is_err());
+    }
 
     let late = Ask { transfer: TransferId(7), until: now(), ..good.ask.clone() };
-    let late = Turn { ticket: late.sign(&KEY), ask: late, ..good.clone() };
+    let late = Turn::signed(good.dial.clone(), good.peer, late, &KEY);
     assert!(async { take(ask(late.clone()).await?, &late).await }.await.is_err());
 
     let channel = ask(good.clone()).await.unwrap();
     assert!(is_silent(&channel).await, "it has not been cleared");
     assert_eq!(take(channel, &good).await.unwrap(), packed(&good.ask.items()));
     assert!(take(ask(good.clone()).await.unwrap(), &good).await.is_err());
+}
+
+#[tokio::test]
+async fn an_ask_of_an_earlier_session_moves_nothing() {
+    let mut sender = sender();
+    let old = turn(1, &sender.address, 1000);
+    let ready = ask(old.clone()).await.unwrap();
+    sender.new_session(SOCKET_LIMITS);
+    sender.exchange.order(TransferOrder::SweepKey(Ticket([8; 32])));
+    assert!(take(ready, &old).await.is_err());
+    assert!(ask(old).await.is_err());
+}
+
+#[tokio::test]
+async fn the_network_cannot_read_what_is_asked_for() {
+    const MAP_OUTPUT: u64 = 0x0123_4567_89ab_cdef;
+    let (listener, plain) = listen(1).await;
+    let segments =
+        vec![AskedSegment { map_output: MapOutputId(MAP_OUTPUT), ..plain.ask.segments[0] }];
+    let turn = Turn::signed(plain.dial, plain.peer, Ask { segments, ..plain.ask }, &KEY);
+    let receiver = Node::new();
+    begin(&receiver, std::slice::from_ref(&turn));
+    // The lab's meter knows it by this size.
+    let mut knock = [0; 119 + 16];
+    listener.accept().await.unwrap().0.read_exact(&mut knock).await.unwrap();
+    for secret in [&MAP_OUTPUT.to_le_bytes()[..], &turn.signature.0, &turn.ticket.0] {
+        assert!(!knock.windows(secret.len()).any(|bytes| bytes == secret));
+    }
 }
 
 #[tokio::test]

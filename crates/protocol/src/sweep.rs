@@ -62,8 +62,29 @@ pub struct Turn {
     pub peer: PeerId,
     /// What the sender is asked for.
     pub ask: Ask,
-    /// The leader's [signature](Ask::sign), which is also the key to a new connection.
+    /// The leader's [signature](Ask::sign).
+    pub signature: Ticket,
+    /// The [key to a new connection](Turn::ticket_of).
     pub ticket: Ticket,
+}
+
+impl Turn {
+    /// Signs an ask under its sender's key.
+    pub fn signed(dial: String, peer: PeerId, ask: Ask, key: &Ticket) -> Turn {
+        let (signature, ticket) = (ask.sign(key), Turn::ticket_of(ask.transfer, key));
+        Turn { dial, peer, ask, signature, ticket }
+    }
+
+    /// The sender works this out from the transfer's id alone, so that the ask can be encrypted under it.
+    /// It is no signature, since those are hashes of more bytes.
+    pub fn ticket_of(transfer: TransferId, key: &Ticket) -> Ticket {
+        Ticket(blake3::keyed_hash(&key.0, &transfer.0.to_le_bytes()).into())
+    }
+
+    /// What the receiver tells the sender, after the transfer's id.
+    pub fn request(&self) -> Vec<u8> {
+        [&self.signature.0[..], &self.ask.to_bytes()].concat()
+    }
 }
 
 /// What a sender may send in its turn, and until when.
@@ -101,11 +122,13 @@ impl AskedSegment {
 impl Ask {
     /// So many fit one packet.
     pub const MAX_SEGMENTS: usize = 64;
-    /// On the data port an ask has a head, whose last byte counts its segments, and then those. The
+    /// A [request](Turn::request) has a head, from its signature to the number of its segments, and then those. The
     /// sizes are fixed, so that the switch can tell an ask from a transfer.
-    pub const HEAD_BYTES: usize = 25;
+    pub const HEAD_BYTES: usize = size_of::<Ticket>() + 25;
     /// What each segment adds.
-    pub const SEGMENT_BYTES: usize = 16;
+    const SEGMENT_BYTES: usize = 16;
+    /// The size of the longest request.
+    pub const MAX_BYTES: usize = Ask::HEAD_BYTES + Ask::MAX_SEGMENTS * Ask::SEGMENT_BYTES;
 
     /// What moves.
     pub fn items(&self) -> Vec<Item> {
@@ -118,20 +141,20 @@ impl Ask {
         self.segments.iter().map(item).collect()
     }
 
-    /// Its ticket, under the sender's key.
-    pub fn sign(&self, key: &Ticket) -> Ticket {
+    /// Its signature, under the sender's key.
+    fn sign(&self, key: &Ticket) -> Ticket {
         let mut hasher = blake3::Hasher::new_keyed(&key.0);
         hasher.update(&self.transfer.0.to_le_bytes()).update(&self.to_bytes());
         Ticket(hasher.finalize().into())
     }
 
-    /// Whether this is its ticket. The time taken does not tell how close a wrong one came.
-    pub fn is_signed(&self, key: &Ticket, ticket: &Ticket) -> bool {
-        blake3::Hash::from(self.sign(key).0) == ticket.0
+    /// Whether this is its signature. The time taken does not tell how close a wrong one came.
+    pub fn is_signed(&self, key: &Ticket, signature: &Ticket) -> bool {
+        blake3::Hash::from(self.sign(key).0) == signature.0
     }
 
     /// All of it but the transfer's id, with which every call begins.
-    pub fn to_bytes(&self) -> Vec<u8> {
+    fn to_bytes(&self) -> Vec<u8> {
         assert!((1..=Ask::MAX_SEGMENTS).contains(&self.segments.len()));
         let mut bytes =
             Vec::with_capacity(Ask::HEAD_BYTES + Ask::SEGMENT_BYTES * self.segments.len());
@@ -153,8 +176,11 @@ impl Ask {
         (1..=Ask::MAX_SEGMENTS).contains(&count).then_some(count * Ask::SEGMENT_BYTES)
     }
 
-    /// Reads a head, and the [bytes after it](Ask::bytes_after).
-    pub fn from_bytes(transfer: TransferId, head: &[u8; Ask::HEAD_BYTES], rest: &[u8]) -> Ask {
+    /// Reads a [request](Turn::request), if it is whole and signed under this key.
+    pub fn from_request(transfer: TransferId, request: &[u8], key: &Ticket) -> Option<Ask> {
+        let (head, rest) = request.split_first_chunk()?;
+        Ask::bytes_after(head).filter(|bytes| *bytes == rest.len())?;
+        let (signature, head) = head.split_first_chunk()?;
         let number =
             |bytes: &[u8]| bytes.iter().rev().fold(0, |high, low| high << 8 | u64::from(*low));
         let segment = |bytes: &[u8]| AskedSegment {
@@ -162,13 +188,14 @@ impl Ask {
             partition: number(&bytes[8..12]) as Partition,
             bytes: number(&bytes[12..]) as u32,
         };
-        Ask {
+        let ask = Ask {
             transfer,
             until: Time(number(&head[..8])),
             pace: Some(number(&head[8..16])).filter(|rate| *rate > 0),
             job: JobId(number(&head[16..24])),
             segments: rest.chunks_exact(Ask::SEGMENT_BYTES).map(segment).collect(),
-        }
+        };
+        ask.is_signed(key, &Ticket(*signature)).then_some(ask)
     }
 }
 
@@ -192,7 +219,7 @@ mod tests {
     use super::*;
 
     #[test]
-    fn an_ask_crosses_whole_and_its_ticket_fits_no_other() {
+    fn an_ask_crosses_whole_and_its_signature_fits_no_other() {
         let segment = AskedSegment { map_output: MapOutputId(1 << 41), partition: 7, bytes: 900 };
         let ask = Ask {
             transfer: TransferId(5),
@@ -201,14 +228,20 @@ mod tests {
             job: JobId(3),
             segments: vec![segment; 2],
         };
-        let bytes = ask.to_bytes();
-        let (head, rest) = bytes.split_first_chunk().unwrap();
-        assert_eq!(Ask::bytes_after(head), Some(rest.len()));
-        assert_eq!(Ask::from_bytes(ask.transfer, head, rest), ask);
-
         let key = Ticket([1; 32]);
-        let ticket = ask.sign(&key);
-        assert!(ask.is_signed(&key, &ticket) && !ask.is_signed(&Ticket([2; 32]), &ticket));
+        let turn = Turn::signed(String::new(), PeerId(1), ask.clone(), &key);
+        let request = turn.request();
+        let read = |request: &[u8]| Ask::from_request(ask.transfer, request, &key);
+        assert_eq!(read(&request), Some(ask.clone()));
+        assert_eq!(Ask::from_request(ask.transfer, &request, &Ticket([2; 32])), None);
+        assert_eq!(read(&[&request[..], &[0; 16]].concat()), None);
+        for at in 0..request.len() {
+            let mut changed = request.clone();
+            changed[at] ^= 1;
+            assert_eq!([read(&changed), read(&request[..at])], [None, None], "byte {at}");
+        }
+
+        assert!(!ask.is_signed(&key, &turn.ticket));
         let others = [
             Ask { transfer: TransferId(6), ..ask.clone() },
             Ask { until: Time(123_456_790), ..ask.clone() },
@@ -216,6 +249,6 @@ mod tests {
             Ask { job: JobId(4), ..ask.clone() },
             Ask { segments: vec![segment], ..ask.clone() },
         ];
-        assert!(!others.iter().any(|other| other.is_signed(&key, &ticket)));
+        assert!(!others.iter().any(|other| other.is_signed(&key, &turn.signature)));
     }
 }

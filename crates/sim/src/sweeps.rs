@@ -195,15 +195,15 @@ impl World {
             true => self.one_way(),
             false => 3 * self.one_way() + self.transfers.overheads.handshake,
         };
-        let Turn { ask, ticket, .. } = self.sweeps.open[&id].order.turns[place].clone();
-        self.on(sender, connecting, move |world| world.hear_ask(sender, turn, ask, ticket));
+        let Turn { ask, signature, .. } = self.sweeps.open[&id].order.turns[place].clone();
+        self.on(sender, connecting, move |world| world.hear_ask(sender, turn, ask, signature));
     }
 
-    fn hear_ask(&mut self, sender: usize, turn: TurnId, ask: Ask, ticket: Ticket) {
+    fn hear_ask(&mut self, sender: usize, turn: TurnId, ask: Ask, signature: Ticket) {
         let Some(key) = self.sweeps.ports.get(&sender).and_then(|port| port.key) else {
             // It waits for its key, which may be on the way.
             if self.ends_of_turn(turn).is_some() {
-                self.on(sender, ms(1), move |world| world.hear_ask(sender, turn, ask, ticket));
+                self.on(sender, ms(1), move |world| world.hear_ask(sender, turn, ask, signature));
             }
             return;
         };
@@ -212,7 +212,7 @@ impl World {
         if self.read_rate(sender, &items).is_some() {
             return;
         }
-        match self.load(sender, items).ok().filter(|_| ask.is_signed(&key, &ticket)) {
+        match self.load(sender, items).ok().filter(|_| ask.is_signed(&key, &signature)) {
             Some(cargo) => {
                 let port = self.sweeps.ports.entry(sender).or_default();
                 port.waiting.push_back(Waiter::Turn(turn, ask, cargo));

@@ -218,12 +218,8 @@ impl Cluster {
         let session = &self.sessions[from.node];
         let pace = self.topology().pace(from.port, route.to.port);
         let ask = Ask { transfer, until: session.clock_by(until), pace, job, segments };
-        Turn {
-            dial: self.workers[from.node].address.clone(),
-            peer: session.peer.expect("only workers have segments"),
-            ticket: ask.sign(&key),
-            ask,
-        }
+        let peer = session.peer.expect("only workers have segments");
+        Turn::signed(self.workers[from.node].address.clone(), peer, ask, &key)
     }
 
     fn grant(&mut self, transfer: TransferId, route: Route, until: Time) {

@@ -320,20 +320,20 @@ mod tests {
     #[test]
     fn each_turn_of_a_sweep_is_a_transfer_even_if_it_has_the_size_of_a_signal() {
         let (transfers, totals) =
-            count_dialogue(&[101, -67, 19, -19, 20, 115, -19, 19, -20, 20, 99, -19, 19, -99, 20]);
+            count_dialogue(&[135, -67, 19, -19, 20, 115, -19, 19, -20, 20, 99, -19, 19, -99, 20]);
         assert_eq!(transfers, [19, 20, 99]);
-        assert_eq!((totals.left_out_bytes, totals.turns), (537, 3));
-        assert_eq!(count_dialogue(&[101, -67, -500]).0, [500], "sent without being cleared");
+        assert_eq!((totals.left_out_bytes, totals.turns), (571, 3));
+        assert_eq!(count_dialogue(&[135, -67, -500]).0, [500], "sent without being cleared");
         assert_eq!(count_dialogue(&[60, -48, 500, -20, 99]).0, [500, 99], "no sweep's connection");
-        for bytes in [101, 99, -67, -19, 19, 20] {
-            let (_, totals) = count_dialogue(&[[101].as_slice(), &[bytes; 100]].concat());
-            assert!(totals.left_out_bytes <= 101 + 67, "{bytes}: {totals:?}");
+        for bytes in [135, 99, -67, -19, 19, 20] {
+            let (_, totals) = count_dialogue(&[[135].as_slice(), &[bytes; 100]].concat());
+            assert!(totals.left_out_bytes <= 135 + 67, "{bytes}: {totals:?}");
         }
     }
 
     #[test]
     fn two_senders_in_one_sweep_overlap_and_those_that_take_turns_do_not() {
-        let ready = [(0, 101), (1, 101), (0, -67), (1, -67), (0, 19), (0, -900)];
+        let ready = [(0, 135), (1, 135), (0, -67), (1, -67), (0, 19), (0, -900)];
         let peak_of = |rest: &[_]| peak(&[&ready, rest].concat());
         let again = [(0, 20), (1, 19), (1, -900), (1, 20), (0, 99), (0, -19), (0, 19), (0, -900)];
         assert_eq!(peak_of(&again), 1);

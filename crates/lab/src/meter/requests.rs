@@ -12,7 +12,7 @@ pub const CLEAR_TO_SEND_BYTES: u64 = 19;
 const RECEIPT_BYTES: u64 = 20;
 const READY_BYTES: u64 = 19;
 /// In a sweep, the knock and the call have so many bytes, and more for each segment that they ask for.
-const ASKING_KNOCK_BYTES: u64 = 85;
+const ASKING_KNOCK_BYTES: u64 = 119;
 const ASKING_CALL_BYTES: u64 = 83;
 const ASKED_SEGMENT_BYTES: u64 = 16;
 const MAX_ASKED_SEGMENTS: u64 = 64;
