@@ -239,8 +239,11 @@ impl SlotTable {
             return;
         }
         let batches = std::mem::take(&mut sweep.batches);
+        // The order came too late for any turn, and so might every further one.
+        let was_in_vain = ends.iter().all(|end| *end == TurnEnd::Postponed);
         let mut broken = Vec::new();
-        for (batch, &end) in batches.into_iter().zip(ends) {
+        for (mut batch, &end) in batches.into_iter().zip(ends) {
+            batch.missed_turns += u32::from(was_in_vain);
             let sender = batch.route.from;
             if end == TurnEnd::Broken {
                 self.sweeps.listing_mut(sender.port).keeper = None;

@@ -148,6 +148,17 @@ fn a_sender_that_is_late_twice_or_fails_once_gets_a_transfer_of_its_own() {
 }
 
 #[test]
+fn a_receiver_that_always_gets_its_order_too_late_gets_transfers_of_their_own() {
+    let mut scenario = Scenario::sweeping(3);
+    for _ in 0..2 {
+        scenario.report(|_| TurnEnd::Postponed);
+        scenario.pass(TICK);
+    }
+    assert_eq!(scenario.sweeps.len(), 2);
+    assert!(!scenario.granted.is_empty());
+}
+
+#[test]
 fn the_turns_of_a_node_that_leaves_have_one_outcome_each() {
     let mut scenario = Scenario::sweeping(3);
     scenario.table.node_left(scenario.now, NodeId(1));
