@@ -100,6 +100,7 @@ pub fn audit(client: Client) -> Result<Remains> {
     Ok(Remains {
         peak_transfers: reading.peak_transfers,
         hand_offs: reading.hand_offs,
+        swept_transfers: reading.swept_transfers,
         peak_s: reading.peak_unix_s - began_s,
         peak_unweighted: reading.peak_unweighted,
         busiest_uplink: reading.uplink_slots.map(|slots| UplinkPeak { slots, transfers, at_s }),

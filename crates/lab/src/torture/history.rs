@@ -226,6 +226,8 @@ pub struct Remains {
     pub busiest_uplink: Option<UplinkPeak>,
     #[serde(rename = "cues")]
     pub hand_offs: u64,
+    #[serde(default)]
+    pub swept_transfers: u64,
     /// Blobs that are on only one worker's disk.
     pub lone_blobs: Vec<String>,
     /// Cohort stores that still have something to erase, to copy or to move.

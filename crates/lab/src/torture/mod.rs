@@ -23,6 +23,7 @@ mod history;
 mod nemesis;
 mod nights;
 
+use crate::rivals::Policy;
 use crate::{Lab, Node, Shape, disk};
 use analyst::{Analyst, paths};
 use anyhow::{Result, ensure};
@@ -103,6 +104,11 @@ pub struct Options {
     // their shape. Turn it on after a change to the slot table. See journal/links.md.
     #[arg(long)]
     links: bool,
+    /// Send short segments in sweeps, however few they are
+    // Checks the promises of sweeps under faults. It is off since so small a cluster has none, and they would
+    // displace the chains. Turn it on after a change to the slot table. See journal/sweeps.md.
+    #[arg(long, conflicts_with = "nightly")]
+    sweeps: bool,
     /// The room that each worker has for the pileups of earlier jobs
     #[arg(long, default_value = "1GB", value_parser = parse_bytes, value_name = "SIZE")]
     keep_limit: u64,
@@ -289,7 +295,8 @@ impl Options {
         if self.nightly == 0 {
             // The analysts' jobs mix Sluice's strategy with its rivals, which the shipped scheduler
             // lacks. Runs with nights test that one.
-            shape.scheduler_program = Some(crate::rivals::Policy::Planned.scheduler()?);
+            let policy = if self.sweeps { Policy::Sweeps } else { Policy::Planned };
+            shape.scheduler_program = Some(policy.scheduler()?);
         }
         let queued = usize::from(self.analysts).div_ceil(6);
         shape.scheduler_flags =
@@ -393,7 +400,7 @@ impl Options {
             "slots": self.slots, "peak_transfers": history.remains.peak_transfers,
             "peak_unweighted": history.remains.peak_unweighted,
             "busiest_uplink": history.remains.busiest_uplink,
-            "cues": history.remains.hand_offs,
+            "cues": history.remains.hand_offs, "swept_transfers": history.remains.swept_transfers,
             "faults_by_kind": count_each(hit.iter().map(|blow| blow.harm)),
             "faults_missed": missed.len(),
             "jobs_by_end": count_each(history.states().into_values()),

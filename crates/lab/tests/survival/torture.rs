@@ -69,6 +69,15 @@ fn a_short_torture_overfills_no_link_of_a_mixed_network() {
     assert_eq!(figures["busiest_uplink"]["transfers"], 2, "no uplink was ever full: {figures}");
 }
 
+#[test]
+fn a_short_torture_breaks_no_promise_while_segments_go_in_sweeps() {
+    let mut lab = Command::new(env!("CARGO_BIN_EXE_sluice-lab"));
+    lab.args(["torture", "--json", "--sweeps", "--analysts=4", "--faults=12", "--size=300kB"]);
+    let figures: Value = serde_json::from_str(&sluice_testing::printed_by(&mut lab)).unwrap();
+    assert_eq!(figures["violations"], 0);
+    assert!(figures["swept_transfers"].as_u64() > Some(10), "too little was swept: {figures}");
+}
+
 /// `scripts/mutation-tests.sh` takes too long to run here, but its patches must not go out of date.
 #[test]
 fn every_mutation_still_applies() {
