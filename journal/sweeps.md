@@ -20,7 +20,10 @@ A sweep has up to 256 turns or 150 ms of bytes, and is never renewed. The receiv
 itself, so that the leader need not know when a turn takes place. The leader signs each ask, with the lease's end on the *sender's* clock. So both ends are fenced as they were before,
 and a new leader waits no longer. [Convoys](convoys.md) turned signed orders down because they could be replayed; these last for one lease, and a sender takes each once.
 
-A sweep diagnoses nothing. A batch that fails in one, or whose sender is late twice, gets a transfer of its own, and with it all the old rules for slow disks and cut links.
+At first the signature was also the key to a new connection, so the ask had to cross in the clear, with the ids and sizes of segments. A review found that weaker than the old orders over TLS. The key now follows
+from the transfer's id alone, and the signed ask is the encrypted payload of the handshake. That costs 34 bytes on a new connection and 32 in the leader's order for each turn, and no packet. The figures below are from before.
+
+A sweep diagnoses nothing. A batch that fails in one, or whose sender or order is late twice, gets a transfer of its own, and with it all the old rules for slow disks and cut links.
 Without a report, the leader holds the slot as if any listed sender were still sending.
 
 ## What each change gained
