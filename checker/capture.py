@@ -14,7 +14,7 @@ FULL_PACKET_BYTES = 1514
 # The longest signals that can share a packet. Any larger packet belongs to a transfer.
 SIGNAL_BYTES = 67
 # In a sweep the receiver calls. Its first ask and its later ones have so many bytes, and 16 more for each of up to 64 segments.
-FIRST_ASK_BYTES, LATER_ASK_BYTES = 85, 83
+FIRST_ASK_BYTES, LATER_ASK_BYTES = 119, 83
 NANOSECOND_PCAP = b"\x4d\x3c\xb2\xa1"
 
 

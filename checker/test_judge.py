@@ -283,16 +283,16 @@ class Recount(unittest.TestCase):
             times_ms = [1, 4, 5, 10, 13]
             return self.spans_ms(sorted(calls + [one._replace(time_ns=at * MS) for one, at in zip(sent, times_ms)]))
 
-        self.assertEqual(turns([85 + 16, 83 + 64 * 16]), [(4, 5), (13, 13)])
-        self.assertEqual(turns([85 + 16, 83 + 16], ready_bytes=68), [(4, 5), (10, 13)])
+        self.assertEqual(turns([119 + 16, 83 + 64 * 16]), [(4, 5), (13, 13)])
+        self.assertEqual(turns([119 + 16, 83 + 16], ready_bytes=68), [(4, 5), (10, 13)])
         # Other sizes are data, and so is an ask on a connection that began without one.
-        for forged in [85 + 16, 83 + 17], [85 + 16, 83 + 65 * 16], [60, 83 + 16]:
+        for forged in [119 + 16, 83 + 17], [119 + 16, 83 + 65 * 16], [60, 83 + 16]:
             self.assertEqual(turns(forged), [(9, 12), (4, 13)])
 
     def test_two_senders_of_one_sweep_are_caught_on_their_receivers_port(self):
         packets = []
         for sender in "s1", "s2":
-            packets += stream("r", sender, 0, sizes=[101, 19]) + stream(sender, "r", 2, ports=(7401, 50000))
+            packets += stream("r", sender, 0, sizes=[135, 19]) + stream(sender, "r", 2, ports=(7401, 50000))
         self.assertTrue(list(judge.p4_a_port_has_one_transfer_each_way(Record(HONEST, sorted(packets)))))
 
     def test_a_packet_sent_again_counts_only_if_it_fills_a_hole(self):
