@@ -82,7 +82,7 @@ pub fn commit(
         if create(place, &mut next)? {
             return Ok(Some(next));
         }
-        taken = place.read(&key_of(next.number))?.map_or(taken, |_| next.number);
+        taken = next.number;
         std::thread::sleep(pause.mul_f64(rand::random()));
         pause = MAX_PAUSE.min(pause * 2);
     }

@@ -12,6 +12,7 @@ use std::ops::Range;
 use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 use std::sync::{Arc, Mutex};
+use std::time::Duration;
 
 /// Has the manifests.
 pub const LOG: &str = "log";
@@ -20,6 +21,9 @@ pub const DATA: &str = "data";
 /// A larger object goes to S3 in chunks of this size.
 const CHUNK_BYTES: u64 = 8 << 20;
 const CHUNKS_AT_ONCE: usize = 16;
+/// A write that S3 refuses for another under way is tried so often. Each pause is so much longer than the last.
+const MAX_REFUSALS: u32 = 50;
+const REFUSAL_PAUSE: Duration = Duration::from_millis(50);
 /// A question about all samples opens an object of every batch, which may be more than a process can have open.
 const MAX_OPEN_FILES: usize = 256;
 
@@ -68,11 +72,11 @@ impl Place {
         sync_folder(root).map_err(disk(root))
     }
 
-    /// Makes an object unless there is one of that name, and says whether this content is now there. The object is never
-    /// seen in part. In a folder it is first written under the name `draft`.
+    /// Makes an object unless there is one of that name, and says whether this content is now there. If it is not, other
+    /// content is, so this can never arrive. The object is never seen in part. In a folder it is first written under the name `draft`.
     pub fn create(&self, key: &str, draft: &str, content: &[u8]) -> Result<bool> {
         let created = match self {
-            Place::S3(prefix) => prefix.join(key)?.write_if(None, content.into()),
+            Place::S3(prefix) => write_unless_there(&prefix.join(key)?, content),
             Place::Folder { root, .. } => {
                 let draft = root.join(draft);
                 let linked = write_synced(&draft, content)
@@ -86,7 +90,7 @@ impl Place {
             Ok(true) => true,
             failed => match (self.read(key)?, failed) {
                 (Some(found), _) => found == content,
-                (None, failed) => failed?,
+                (None, failed) => return failed.and(Err(self.damaged(key))),
             },
         };
         if is_ours {
@@ -123,7 +127,7 @@ impl Place {
         };
         if bytes <= CHUNK_BYTES {
             // Only an earlier try of this request can be in its way.
-            return object.write_if(None, chunk(0)?).map(drop);
+            return write_unless_there(&object, &chunk(0)?).map(drop);
         }
         let (upload, _) = object.begin_upload("cohort")?;
         let write = |number| object.write_chunk(&upload, number as u32, chunk(number)?);
@@ -223,6 +227,23 @@ impl Place {
         let start = self.show(DATA) + "/";
         prefix.join(DATA)?.delete_hidden(&|url| url.strip_prefix(&start).is_some_and(is_garbage))
     }
+}
+
+/// Says whether this call has written the object. Otherwise it is there already.
+///
+/// A refusal does not show that. Amazon also refuses while another write is under way, which may yet succeed or fail, and
+/// may be an earlier try of this one.
+fn write_unless_there(object: &Object, content: &[u8]) -> Result<bool> {
+    for tries in 0..MAX_REFUSALS {
+        if object.write_if(None, content.into())? {
+            return Ok(true);
+        }
+        if object.find()?.is_some() {
+            return Ok(false);
+        }
+        std::thread::sleep(REFUSAL_PAUSE * tries);
+    }
+    Err(Failure::Retryable(format!("{} is not there, and yet cannot be created", object.url())))
 }
 
 fn read_range(file: &File, range: Range<u64>) -> io::Result<Vec<u8>> {

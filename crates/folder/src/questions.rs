@@ -5,7 +5,7 @@
 use crate::manifest::{Version, VersionId};
 use crate::pack::Layers;
 use crate::settings::Settings;
-use crate::{Cohort, Snapshot, Updated};
+use crate::{Cohort, Snapshot, Updated, log};
 use sluice_mapreduce::{
     Answer, Failure, Holders, Host, JobId, LookUp, OutputFormat, PartBytes, Reach, Result,
     Selection, SelectionPlan, StoredRecords, disk,
@@ -260,6 +260,12 @@ impl Cohort {
                     }
                     Some((_, answer)) => answer?,
                 };
+            // A large answer takes long, and a withdrawal may have come meanwhile.
+            if self.place.read(&log::key_of(snapshot.manifest.number + 1))?.is_some()
+                && self.snapshot()?.manifest.is_barred(version)
+            {
+                return Ok(None);
+            }
             let is_outdated = version.members != snapshot.manifest.current;
             Ok(Some(Answered {
                 version: id,

@@ -15,6 +15,16 @@ fn meddling(
     server: &Server,
     edit: impl FnMut(&mut String) -> bool + Send + 'static,
 ) {
+    meddling_with(sandbox, server, "503 Lost", edit);
+}
+
+/// This status takes the place of a lost answer.
+fn meddling_with(
+    sandbox: &mut Sandbox,
+    server: &Server,
+    status: &'static str,
+    edit: impl FnMut(&mut String) -> bool + Send + 'static,
+) {
     let listener = TcpListener::bind("127.0.0.1:0").unwrap();
     let port = server.ports[6];
     sandbox.set("AWS_ENDPOINT_URL", format!("http://{}", listener.local_addr().unwrap()));
@@ -32,11 +42,9 @@ fn meddling(
         server.write_all(&body)?;
         let mut answer = Vec::new();
         server.read_to_end(&mut answer)?;
-        client.write_all(if is_lost {
-            b"HTTP/1.1 503 Lost\r\nContent-Length: 0\r\nConnection: close\r\n\r\n"
-        } else {
-            &answer
-        })
+        let instead =
+            format!("HTTP/1.1 {status}\r\nContent-Length: 0\r\nConnection: close\r\n\r\n");
+        client.write_all(if is_lost { instead.as_bytes() } else { &answer })
     };
     std::thread::spawn(move || {
         for client in listener.incoming().flatten() {
@@ -118,6 +126,42 @@ fn writes_whose_answers_are_lost_take_effect_once_and_a_store_without_conditions
     assert_eq!(keys(&sandbox, "other"), [""; 0]);
 }
 
+/// Amazon may answer so to the repeats of a write whose first try is still under way.
+#[test]
+fn a_write_that_is_refused_for_a_conflict_loses_nothing_whether_its_first_try_arrives_or_not() {
+    if !has_tool(&format!("{WEED} version")) {
+        return;
+    }
+    let mut sandbox = Sandbox::new();
+    let server = Server::start_with(&mut sandbox, &[]);
+    five_people(&sandbox, URL, "");
+    for (file, first_try_arrives) in [("ann.sam", true), ("bea.sam", false)] {
+        // The first is the manifest that names Ann's batch.
+        let object = if first_try_arrives { ".2.json" } else { ".pack" };
+        // An object's writes are refused until somebody has looked for it in vain.
+        let mut is_refused = std::collections::HashMap::new();
+        meddling_with(&mut sandbox, &server, "409 Conflict", move |head| {
+            let path = head.split(' ').nth(1).unwrap_or_default().to_owned();
+            if head.starts_with("PUT") && path.ends_with(object) {
+                let is_refused = *is_refused.entry(path).or_insert(true);
+                if is_refused && !first_try_arrives {
+                    *head = head.replacen("/study/", "/lost/", 1);
+                }
+                return is_refused;
+            }
+            if is_refused.get_mut(&path).is_some_and(std::mem::take) {
+                *head = head.replacen("/study/", "/not-yet/", 1);
+            }
+            false
+        });
+        sandbox.ok(&format!("cohort add {URL} {file}"));
+        meddling(&mut sandbox, &server, |_| false);
+        sandbox.ok(&format!("cohort verify {URL}"));
+    }
+    sandbox.ok(&format!("cohort update {URL}"));
+    assert_eq!(carriers(&sandbox, URL), "Ann@100 Bea@200");
+}
+
 #[test]
 fn an_erasure_leaves_no_old_version_and_no_upload_and_a_delayed_commit_does_not_undo_it() {
     if !has_tool(&format!("{WEED} version")) {
@@ -173,6 +217,23 @@ fn an_erasure_leaves_no_old_version_and_no_upload_and_a_delayed_commit_does_not_
     sandbox.shell(&format!("sluice cohort update {URL}; sluice cohort sweep {URL}"));
     assert_eq!(versions_with_the_name(), 0);
     assert_eq!(carriers(&sandbox, URL), "Bea@200 Dora@400");
+}
+
+#[test]
+fn a_question_that_a_withdrawal_overtakes_gives_nothing_of_that_sample() {
+    if !has_tool(&format!("{WEED} version")) {
+        return;
+    }
+    let mut sandbox = Sandbox::new();
+    let server = Server::start(&mut sandbox);
+    five_people(&sandbox, URL, "");
+    sandbox.shell(&format!("sluice cohort add {URL} ann.sam bea.sam; sluice cohort update {URL}"));
+    let fetch = format!("fetch {URL} -o late");
+    let (paused, resume) = held_at(&mut sandbox, &server, &fetch, ["GET", ".pack"]);
+    sandbox.shell(&format!("sluice cohort withdraw {URL} Ann; sluice cohort update {URL}"));
+    drop(resume);
+    assert_eq!(paused.ends_with(0)["version"], 2);
+    assert_eq!(sandbox.shell("bcftools query -l late/variants.vcf.gz"), "Bea\n");
 }
 
 #[test]
