@@ -119,8 +119,23 @@ impl Holder {
             Some(known) => ContentHash::of(format!("{known:?}").as_bytes()).id().0,
             None => rand::random(),
         };
-        Holder { unix_s: unix_s(), machine, process: std::process::id() }
+        let process = std::process::id();
+        Holder { unix_s: unix_s(), machine, process, start: start_of(process).unwrap_or(0) }
     }
+
+    /// Whether this machine's process has ended.
+    pub fn has_ended(&self) -> bool {
+        start_of(self.process) != Some(self.start)
+    }
+}
+
+/// See [`Holder::start`].
+fn start_of(process: u32) -> Option<u64> {
+    const FIELD_AFTER_NAME: usize = 19;
+    let status = std::fs::read(format!("/proc/{process}/stat")).ok()?;
+    let status = String::from_utf8_lossy(&status);
+    let (_, fields) = status.rsplit_once(") ")?;
+    fields.split(' ').nth(FIELD_AFTER_NAME)?.parse().ok()
 }
 
 /// An open ticket. If it is dropped without a commit, its objects are deleted.

@@ -111,6 +111,8 @@ pub struct Holder {
     /// Stands for one boot of one machine, and a namespace of processes on it.
     pub machine: u64,
     pub process: u32,
+    /// When that began, in ticks since the boot. Its number soon goes to another process or thread.
+    pub start: u64,
 }
 
 /// Why some bytes are no manifest.

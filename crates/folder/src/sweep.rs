@@ -7,7 +7,6 @@ use crate::manifest::{Holder, Manifest, VersionId};
 use crate::place::{DATA, LOG};
 use serde::Serialize;
 use sluice_mapreduce::{Failure, Result};
-use std::path::Path;
 
 /// A ticket of another machine is closed after so long. If its holder is still alive, that only begins again.
 const TICKET_LIFE_S: u64 = 24 * 3600;
@@ -27,8 +26,7 @@ pub struct Swept {
 
 impl Holder {
     fn may_be_at_work(&self, here: &Holder) -> bool {
-        let has_ended =
-            self.machine == here.machine && !Path::new(&format!("/proc/{}", self.process)).exists();
+        let has_ended = self.machine == here.machine && self.has_ended();
         !has_ended && here.unix_s.saturating_sub(self.unix_s) < TICKET_LIFE_S
     }
 }
@@ -111,4 +109,13 @@ impl Cohort {
         self.place.sync(LOG)?;
         self.place.delete(&keys).map(|()| keys.len())
     }
+}
+
+#[cfg(test)]
+#[test]
+fn a_holder_has_ended_though_a_later_process_has_its_number() {
+    let here = Holder::this_process();
+    assert!(here.may_be_at_work(&here));
+    let earlier = Holder { start: here.start - 1, ..here };
+    assert!(!earlier.may_be_at_work(&here));
 }
