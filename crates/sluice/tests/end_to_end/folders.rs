@@ -3,7 +3,9 @@
 mod faults;
 
 use crate::sandbox::{Sandbox, VARIANTS};
+use serde_json::{Value, json};
 use sluice_testing::pack_has_name;
+use std::collections::BTreeSet;
 use std::fs;
 
 /// Makes the empty cohort `study`, and `ann.sam` and so on. Ann's reads lie at position 100, Bea's at 200, and so on.
@@ -44,6 +46,28 @@ fn files_with(sandbox: &Sandbox, name: &str) -> Vec<String> {
     let files = sandbox.shell("find study -type f");
     let has_it = |file: &&str| pack_has_name(&fs::read(sandbox.path(file)).unwrap(), name);
     files.lines().filter(has_it).map(String::from).collect()
+}
+
+/// After a sweep `study` has only its settings, its register, its batches, and the head's layers of sums and of the index.
+#[track_caller]
+fn check_no_garbage(sandbox: &Sandbox) {
+    assert_eq!(sandbox.ok("cohort sweep study --keep 1")["versions"].as_array().unwrap().len(), 1);
+    assert_eq!(sandbox.ok("cohort verify study")["objects"], sandbox.names("study/data").len());
+    let latest = sandbox.shell("logs=(study/log/*); head -1 ${logs[0]}");
+    let manifest: Value = serde_json::from_str(&latest).unwrap();
+    assert_eq!(manifest["tickets"], json!({}));
+    let versions = manifest["versions"].as_object().unwrap();
+    let (_, head) = versions.iter().max_by_key(|(id, _)| id.parse::<u64>().unwrap()).unwrap();
+    // Two of the same members would be one too many. That is not so of sums, since each version has its own.
+    let distinct = |layers: &Value, field: &str| {
+        let layers = layers.as_array().unwrap().iter();
+        BTreeSet::from_iter(layers.map(|layer| layer[field].to_string())).len()
+    };
+    let needed = 2
+        + distinct(&manifest["batches"], "members")
+        + head["sums"].as_array().unwrap().len()
+        + distinct(&manifest["index"], "covers");
+    assert_eq!(sandbox.names("study/data").len(), needed, "{latest}");
 }
 
 #[test]
@@ -150,7 +174,7 @@ fn changes_count_from_the_last_delivery_and_old_versions_stay_until_a_sweep_is_t
         "sluice cohort drop study dora.sam; sluice cohort update study; sluice cohort sweep study",
     );
     assert_eq!(carriers(&sandbox, "study --version 1"), "Ann@100 Bea@200");
-    assert_eq!(sandbox.ok("cohort sweep study --keep 1")["versions"], serde_json::json!([6]));
+    assert_eq!(sandbox.ok("cohort sweep study --keep 1")["versions"], json!([6]));
     sandbox.fails("fetch study --version 5 -o old", "has no version 5");
     assert_eq!(changes(&sandbox, "study"), "#since job-5 Dora withdrawn");
     assert_eq!(carriers(&sandbox, "study"), "Ann@150 Bea@200 Cleo@300");
@@ -195,7 +219,7 @@ fn a_withdrawal_holds_at_once_and_leaves_no_name_in_any_file_sheet_list_or_versi
     sandbox.fails("cohort sweep study", "not erased yet");
     sandbox.shell("mkdir away; mv shared.sam swapped.sam away");
     assert!(changes(&sandbox, "study").ends_with(&format!("{NAME} withdrawn")));
-    assert_eq!(sandbox.ok("cohort sweep study")["versions"], serde_json::json!([1, 3]));
+    assert_eq!(sandbox.ok("cohort sweep study")["versions"], json!([1, 3]));
     assert_eq!(files_with(&sandbox, NAME), [""; 0]);
     assert_eq!(carriers(&sandbox, "study"), "Ann@100 Bea@700 Cleo@900");
 
@@ -259,7 +283,7 @@ fn recorded_reads_change_hands_only_by_a_relabel_which_needs_no_file() {
     assert_eq!(changes(&sandbox, "study"), "#since job-2 P1 changed P2 changed");
     assert_eq!(carriers(&sandbox, "study"), "P2@100 P1@200 Cleo@300");
     sandbox.shell("sluice cohort withdraw study P1; sluice cohort update study");
-    assert_eq!(sandbox.ok("cohort sweep study")["versions"], serde_json::json!([4]));
+    assert_eq!(sandbox.ok("cohort sweep study")["versions"], json!([4]));
     assert_eq!(carriers(&sandbox, "study"), "P2@100 Cleo@300");
 
     write_sam(&sandbox, "edna.sam", &[("Edna", 500)]);
@@ -328,5 +352,5 @@ fn the_tasks_of_an_array_add_each_file_once_and_their_small_batches_end_in_a_few
     assert_eq!(carriers(&sandbox, "study"), expected.join(" "));
     let batches = sandbox.ok("cohort ls study")["batches"].as_u64().unwrap() as usize;
     assert!(batches <= 9, "{batches}");
-    assert_eq!(sandbox.ok("cohort verify study")["objects"], sandbox.names("study/data").len());
+    check_no_garbage(&sandbox);
 }

@@ -1,6 +1,6 @@
 //! Commands on a cohort that are killed or paused at each step that touches its storage, and storage that fails.
 
-use super::{carriers, changes, files_with, five_people, write_sam};
+use super::{carriers, changes, check_no_garbage, files_with, five_people, write_sam};
 use crate::sandbox::{Sandbox, has_tool, until};
 use std::collections::BTreeSet;
 use std::fs;
@@ -35,14 +35,6 @@ fn at_each_sync(sandbox: &Sandbox, command: &str, fault: &str, check: impl Fn(bo
         sandbox.ok("cohort verify study");
         check(status.contains("done"));
     }
-}
-
-/// After a sweep there are only the packs that one version needs.
-#[track_caller]
-fn check_no_garbage(sandbox: &Sandbox) {
-    assert_eq!(sandbox.ok("cohort sweep study --keep 1")["versions"].as_array().unwrap().len(), 1);
-    let packs = sandbox.names("study/data").into_iter().filter(|name| name.ends_with(".pack"));
-    assert_eq!(sandbox.ok("cohort verify study")["objects"], packs.count());
 }
 
 #[test]
