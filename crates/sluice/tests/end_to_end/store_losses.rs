@@ -586,6 +586,28 @@ fn relatives_keep_their_pileups_in_a_store_that_knows_her_by_another_name() {
     assert!(sandbox.vcf("recount") == sandbox.vcf("carved"));
 }
 
+/// See docs/reference/known-issues.md.
+#[test]
+#[should_panic = "the id of the read group stays"]
+fn an_erasure_leaves_no_id_of_a_withdrawn_read_group_of_a_shared_file() {
+    let sandbox = Sandbox::with_cluster("--threads 1 --schedulers 1");
+    let groups = format!("@RG\tID:{HER}.0\tSM:{HER}\n@RG\tID:1\tSM:Bea\n");
+    let own_tag = format!("\tRG:Z:{HER}.0");
+    let reads = [(100, "C", own_tag.as_str()), (200, "G", "\tRG:Z:1")];
+    write_reads(&sandbox, "cohort/family.sam", &groups, &reads);
+    adopt(&sandbox, &["Ada"]);
+    stored_night(&sandbox);
+    sandbox.ok(&format!("data withdraw cohort {HER} --outputs"));
+    until("the sample is erased", || {
+        let store = store(&sandbox);
+        (store.files, store.files_to_erase, store.summary_to_erase) == (2, 0, false)
+    });
+    until("the name has gone but for that id", || {
+        files_with(&sandbox, "?", &format!("'{HER}[^.]'")).is_empty()
+    });
+    assert_eq!(files_with(&sandbox, "?", HER), "", "the id of the read group stays");
+}
+
 #[test]
 fn relatives_keep_the_pileups_of_a_night_during_which_she_was_withdrawn() {
     let sandbox = Sandbox::with_cluster("--threads 1 --schedulers 1 --workers 3");
