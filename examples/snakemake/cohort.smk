@@ -2,7 +2,8 @@
 #
 #   snakemake --cores 8 --snakefile examples/snakemake/cohort.smk --config reference=ref.fa reads=folder night=2027-01-10
 #
-# The cohort is no output of any rule, since Snakemake deletes the outputs of a job that fails.
+# Neither the cohort nor the changes are the output of any rule, since Snakemake deletes the outputs of a job that fails or
+# is repeated. Changes that have appeared are not told again. So files that come after them wait for the next night.
 
 from pathlib import Path
 
@@ -14,10 +15,12 @@ rule update:
     input:
         expand("added/{file}", file=FILES),
     output:
-        directory(f"changes/{config['night']}"),
+        touch(f"updated/{config['night']}"),
+    params:
+        changes=f"changes/{config['night']}",
     threads: workflow.cores
     shell:
-        "sluice cohort update {COHORT:q} --threads {threads} -o {output:q}"
+        "test -e {params.changes:q}/changes.tsv || sluice cohort update {COHORT:q} --threads {threads} -o {params.changes:q}"
 
 
 rule add:

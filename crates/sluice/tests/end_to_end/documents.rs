@@ -129,10 +129,11 @@ fn the_examples_for_slurm_and_snakemake_keep_a_cohort() {
         sluice fetch 'by slurm' -o all"#,
     );
     assert_eq!(sandbox.vcf("all"), expected);
+    // A night that is repeated keeps its changes.
     let told = sandbox.shell(
-        r#"mkdir reads; for night in 123 45; do
+        r#"mkdir reads; for night in 123 45 45; do
             cp cohort/S00[$night].bam reads
-            snakemake --cores 8 --snakefile "$REPOSITORY/examples/snakemake/cohort.smk" \
+            snakemake --forcerun update --cores 8 --snakefile "$REPOSITORY/examples/snakemake/cohort.smk" \
                 --config reference=cohort/reference.fa reads=reads night=$night >&2
         done; xargs <changes/45/changes.tsv"#,
     );
