@@ -74,6 +74,8 @@ The first try at that fix kept a restored store from taking such a batch in, whi
 Those 32,000 now pass. Of 16,000 further ones, seed 915817 failed. After two restores, a readmission and four withdrawals, a restored backup kept a file both of whose samples were withdrawn. Their memos were of different histories, and only one said that the file had been dropped. The memo that was read last decided. Now it is enough that one says so.
 Seed 186831 was the model's own error. It forgot which file a withdrawal had dropped, once that withdrawal was repeated in an earlier data set of the same name, and demanded the file back.
 So were seeds 2208649 and 2222027. A withdrawal that was repeated after a restore took further lanes of a file that the restored catalog had never had, and the model then demanded that of the next restore.
+So was seed 2404565. After a restore the model doubted all that a relabel had recorded, though the backup had that relabel. It then took the next relabel for a first sheet, and gave a former file to the new name.
+It now doubts only after a relabel that was lost, which also excuses less.
 
 ## What it excuses, and what it does not reach
 

@@ -25,7 +25,8 @@ pub(crate) struct Cohort {
     /// Whether any job has had a sheet, and whether one is certain to be on record.
     has_sheet: bool,
     has_recorded_sheet: bool,
-    was_relabelled: bool,
+    /// The steps at which it was relabelled, in this timeline or in one whose loss it has followed.
+    relabels: BTreeSet<usize>,
     /// The contents that it has had under two names at once. No sheet corrects those, since it could call each copy otherwise.
     doubled: BTreeSet<Content>,
     pub withdrawals: BTreeMap<Person, Withdrawal>,
@@ -78,7 +79,7 @@ impl Cohort {
             grounds: BTreeMap::new(),
             has_sheet: false,
             has_recorded_sheet: false,
-            was_relabelled: false,
+            relabels: BTreeSet::new(),
             doubled: BTreeSet::new(),
             withdrawals: BTreeMap::new(),
             barred: BTreeSet::new(),
@@ -204,9 +205,9 @@ impl Cohort {
     }
 
     /// Says whether any lane has moved.
-    pub fn relabel(&mut self, sheet: &Sheet) -> bool {
+    pub fn relabel(&mut self, sheet: &Sheet, step: usize) -> bool {
         let has_moved = self.record_sheet(sheet);
-        self.was_relabelled = true;
+        self.relabels.insert(step);
         self.withhold(sheet.keys().copied());
         has_moved
     }
@@ -214,8 +215,10 @@ impl Cohort {
     /// Follows the loss of what any other timeline has recorded.
     pub fn recall_sheets(&mut self, lost: &Cohort) {
         self.has_sheet |= lost.has_sheet;
+        let has_lost_a_relabel = !lost.relabels.is_subset(&self.relabels);
+        self.relabels.extend(&lost.relabels);
         let may_be_disputed = |lane: &&Lane| {
-            !self.is_withheld(**lane) && (lost.was_relabelled || self.is_withdrawn(**lane))
+            !self.is_withheld(**lane) && (has_lost_a_relabel || self.is_withdrawn(**lane))
         };
         let disputed = Vec::from_iter(self.holders.keys().filter(may_be_disputed).copied());
         self.grounds.extend(disputed.into_iter().map(|lane| (lane, Grounds::InDoubt)));

@@ -211,7 +211,7 @@ impl<F: Folder> Referee<F> {
             Err(_) if self.cohort.moves_withdrawn_reads(&sheet) => return Ok(()),
             outcome => granted(outcome)?,
         }
-        if self.cohort.relabel(&sheet) {
+        if self.cohort.relabel(&sheet, self.step) {
             self.marks.insert("a lane is relabelled");
         }
         self.uphold_withdrawals();

@@ -428,7 +428,7 @@ impl<H: Home> Referee<H> {
             outcome => granted(outcome)?,
         }
         let before = cohort.clone();
-        let has_moved = cohort.relabel(&sheet);
+        let has_moved = cohort.relabel(&sheet, self.step);
         let withheld = Reads::from_iter(
             sheet.keys().copied().filter(|lane| cohort.withdrawal_of(*lane).is_some()),
         );

@@ -337,6 +337,23 @@ fn a_late_file_that_a_lost_readmission_has_counted_is_erased_by_a_repeat() {
 }
 
 #[test]
+fn a_restore_that_loses_no_relabel_does_not_make_the_next_one_a_first_sheet() {
+    holds(&[
+        adopt(2, Content::Bob),
+        adopt(0, Content::AnnAgain),
+        Relabel(Cohort, 0, Person::Dan),
+        BackUp,
+        RESTORE,
+        run(Kind::Sort),
+        adopt(3, Content::Ann),
+        adopt(0, Content::BobTwice),
+        adopt(2, Content::BobTwice),
+        Relabel(Cohort, 7, Person::Eve),
+        Withdraw(Cohort, Person::Eve),
+    ]);
+}
+
+#[test]
 fn a_file_whose_samples_were_withdrawn_in_different_histories_leaves_a_restored_backup() {
     holds(&[
         adopt(2, Content::AnnAndBob),
