@@ -76,6 +76,7 @@ Seed 186831 was the model's own error. It forgot which file a withdrawal had dro
 So were seeds 2208649 and 2222027. A withdrawal that was repeated after a restore took further lanes of a file that the restored catalog had never had, and the model then demanded that of the next restore.
 So was seed 2404565. After a restore the model doubted all that a relabel had recorded, though the backup had that relabel. It then took the next relabel for a first sheet, and gave a former file to the new name.
 It now doubts only after a relabel that was lost, which also excuses less.
+Of 75,000 seeds after that, 3146684 failed. A user took out a file that a relabel had given to a withdrawn sample. The workers remember that as they would a repeated withdrawal, and the model had not counted it as one.
 
 ## What it excuses, and what it does not reach
 

@@ -307,6 +307,14 @@ impl Cohort {
         self.withdrawal_of(lane).is_some_and(|withdrawal| withdrawal.lanes.contains(&lane))
     }
 
+    /// Whose reads a file has that has left, if all of them are withdrawn and no withdrawal has dropped it.
+    pub fn persons_of_spared(&self, content: Content) -> BTreeSet<Person> {
+        let is_spared = content.lanes(self.life).all(|lane| self.is_withheld(lane))
+            && !self.barred.contains(&content)
+            && self.files.values().all(|file| file.content != content);
+        content.lanes(self.life).filter(|_| is_spared).map(|lane| self.holder(lane)).collect()
+    }
+
     pub fn withdraw(&mut self, person: Person, step: usize) {
         let theirs = self.lanes_of(person);
         let withdrawal = self.withdrawals.entry(person).or_default();

@@ -181,6 +181,7 @@ impl<H: Home> Referee<H> {
         cohort.additions.insert(self.step, file.content);
         let life = cohort.life;
         self.forfeit_forgotten_versions(life, old.filter(|_| is_added));
+        self.truth.note_removal(dataset, old);
         self.mark(!is_added, "a withdrawn person's file is left out");
         Ok(())
     }
@@ -232,6 +233,7 @@ impl<H: Home> Referee<H> {
         let old = cohort.take_out(name);
         let life = cohort.life;
         self.forfeit_forgotten_versions(life, old);
+        self.truth.note_removal(dataset, old);
         granted(self.home.drop_file(dataset, name))
     }
 

@@ -7,7 +7,7 @@ use crate::cohort::Cohort;
 
 use crate::home::Home;
 use crate::home::Request;
-use crate::reads::{Content, Dataset, FileName, Job, Lane, Life, Person, Reads};
+use crate::reads::{Content, Dataset, File, FileName, Job, Lane, Life, Person, Reads};
 use std::collections::{BTreeMap, BTreeSet};
 
 #[derive(Default)]
@@ -120,6 +120,16 @@ impl Truth {
                 let is_first = !before.withdrawals.contains_key(&person);
                 self.consents.push(Consent { dataset, person, then, is_first });
             }
+        }
+        self.now.consents_heard = self.consents.len();
+    }
+
+    /// Notes that a user has taken a file out. If it had only withdrawn people, that is news of their withdrawals.
+    pub fn note_removal(&mut self, dataset: Dataset, file: Option<File>) {
+        let Some((cohort, file)) = self.now.cohort(dataset).zip(file) else { return };
+        for person in cohort.persons_of_spared(file.content) {
+            let then = Some(cohort.clone());
+            self.consents.push(Consent { dataset, person, then, is_first: false });
         }
         self.now.consents_heard = self.consents.len();
     }

@@ -354,6 +354,21 @@ fn a_restore_that_loses_no_relabel_does_not_make_the_next_one_a_first_sheet() {
 }
 
 #[test]
+fn the_removal_of_a_withdrawn_samples_file_reaches_a_backup_of_another_data_set_of_that_name() {
+    holds(&[
+        AdoptLazily(Cohort, Content::Bob, Content::Ann),
+        Withdraw(Cohort, Person::Ann),
+        Relabel(Cohort, 0, Person::Ann),
+        BackUp,
+        AdoptLazily(Cohort, Content::BobTwice, Content::AnnAgain),
+        adopt(1, Content::Bob),
+        Withdraw(Cohort, Person::Ann),
+        RESTORE,
+        adopt(0, Content::Cat),
+    ]);
+}
+
+#[test]
 fn a_file_whose_samples_were_withdrawn_in_different_histories_leaves_a_restored_backup() {
     holds(&[
         adopt(2, Content::AnnAndBob),
