@@ -5,8 +5,8 @@ mod rig;
 use rig::{happen, hello};
 use sluice_coordinator::{Command, Event, SessionId};
 use sluice_protocol::{
-    AdoptOptions, ContentHash, FoundFile, FromLeader, Inventory, PlainFile, Reply, Request, Role,
-    RollCall, Time, ToLeader,
+    AdoptOptions, ContentHash, DataFile, FoundFile, FromLeader, Inventory, PlainFile, Reply,
+    Request, Role, RollCall, Time, ToLeader,
 };
 use std::collections::VecDeque;
 use std::time::Duration;
@@ -162,4 +162,75 @@ fn a_pause_of_shared_storage_leaves_each_file_with_its_hasher() {
         }
     }
     assert_eq!((orders, is_done), (COUNT, true));
+}
+
+/// What an adoption records of a file that all workers find with one stamp, each on this machine and this local disk.
+fn adopt_from(places: [(&str, Option<u64>); 3], options: &AdoptOptions) -> DataFile {
+    let mut leader = rig::leader(Default::default());
+    let mut events = VecDeque::new();
+    for (session, (machine, _)) in WORKERS.into_iter().zip(places) {
+        let hello = hello(&format!("w{}", session.0), machine, Some(Inventory::default()));
+        events.push_back(Event::Opened(session, hello, Role::Worker));
+    }
+    events.push_back(Event::Opened(OPERATOR, hello("root", "desk", None), Role::Operator));
+    let mut replies = Vec::new();
+    for second in 0..20 {
+        let now = Time(0) + Duration::from_secs(second);
+        let heartbeat = || ToLeader::Heartbeat { clock: now, free_bytes: 0 };
+        let sessions = WORKERS.into_iter().chain([OPERATOR]);
+        events.extend(sessions.map(|session| Event::Received(session, heartbeat())));
+        events.push_back(Event::Tick);
+        let request = match second {
+            5 => Some(Request::Adopt {
+                name: "text".into(),
+                token: "once".into(),
+                folder: "/shared".into(),
+                options: options.clone(),
+                edit: None,
+            }),
+            19 => Some(Request::Dataset("text".into())),
+            _ => None,
+        };
+        events.extend(
+            request.map(|request| Event::Received(OPERATOR, ToLeader::Request(second, request))),
+        );
+        while let Some(event) = events.pop_front() {
+            for command in happen(&mut leader, now, event) {
+                match command {
+                    Command::Send(worker, FromLeader::List(number, _, options, ..)) => {
+                        let hash = (!options.is_lazy).then(|| ContentHash::of(b"words"));
+                        let (_, local_disk) = places[worker.0 as usize - 1];
+                        let found = FoundFile { local_disk, ..found(hash.unwrap_or_default()) };
+                        let listed = ToLeader::Listed(number, Ok(vec![found]));
+                        events.push_back(Event::Received(worker, listed));
+                    }
+                    Command::Send(OPERATOR, FromLeader::Reply(_, reply)) => {
+                        replies.push(reply.unwrap())
+                    }
+                    _ => {}
+                }
+            }
+        }
+    }
+    let Some(Reply::Dataset(dataset, _)) = replies.pop() else { panic!("there is no data set") };
+    dataset.files[0].clone()
+}
+
+#[test]
+fn a_file_on_the_workers_own_disks_keeps_its_holders_though_its_stamps_are_equal() {
+    let cloned_machines = [("a", Some(1)), ("b", Some(2)), ("c", Some(3))];
+    let one_machine = [("a", Some(1)); 3];
+    let mounts = [("a", None), ("b", None), ("c", None)];
+    let only = std::collections::BTreeSet::from(["words".to_owned()]).into();
+    let by_name = AdoptOptions { only, ..AdoptOptions::default() };
+    let as_shared = AdoptOptions { roll_call: RollCall::AnyOne, ..AdoptOptions::default() };
+    for options in [&by_name, &as_shared] {
+        for places in [cloned_machines, one_machine] {
+            let file = adopt_from(places, options);
+            assert_eq!((file.on_shared_storage, file.wanted_copies()), (false, 3), "{places:?}");
+        }
+        assert!(adopt_from(mounts, options).on_shared_storage);
+    }
+    // The disk may be of a kind that is not known to be local.
+    assert!(!adopt_from([("a", None); 3], &by_name).on_shared_storage);
 }
