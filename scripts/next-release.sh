@@ -32,6 +32,7 @@ field="#[doc = \"New.\"] #[serde(with = \"crate::encoding::since::OptionalField:
 # The new number also keeps this build's files apart from the present one's.
 edit Cargo.toml 's/^(version = ".*)"/\1+next"/'
 edit crates/protocol/src/encoding.rs "s/(SUPPORTED.*newest:) $newest/\1 $next/"
+edit crates/folder/src/manifest.rs "s/(const FORMAT: [a-z0-9]+ =) $newest/\1 $next/"
 edit crates/protocol/src/job.rs "s/^pub struct JobReport \{/& $field energy_joules: u64,/"
 edit crates/coordinator/src/job/report/mod.rs 's/^    let report = JobReport \{/& energy_joules: 1000,/'
 edit crates/migrations/src/jobs.rs 's/^pub fn reshape\((\w+): Name, (\w+): .*/& if \1 == "JobReport" { \2.set("energy_joules", \&0)?; }/'
