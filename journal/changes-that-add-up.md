@@ -52,5 +52,6 @@ also withdraws that name, which is harmless to a reader who lacks it. A pooled j
 
 At first every delivery with other options was a baseline, but the catalog remembers only the last one's version. An independent test removed an older output, and every later night was refused.
 A delivery is now left out once later changes with its own options have settled, since whoever applies those has exactly their cohort.
+The opposite mistake was there too: a whole output made the catalog forget the unconfirmed changes before it, from which the next night counts.
 
 What still asks is a removed output that was no version, or whose sheet is not on record, after a file has left. No fault leads there by itself.

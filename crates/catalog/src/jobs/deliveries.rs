@@ -448,9 +448,13 @@ impl MetaState {
         let is_aside = self.is_aside(job);
         self.jobs.entry(job).and_modify(|record| record.handover.is_aside = is_aside);
         let last = self.last_delivered(&spec.user, lineage, JobId(u64::MAX));
+        // The next changes may count from those before a whole output, so that replaces none.
+        let replaces_changes = last.is_some_and(|last| self.jobs[&last].tells_changes());
         for (other, record) in &mut self.jobs {
-            let is_replaced =
-                Some(*other) < last && record.lineage == lineage && record.spec.user == spec.user;
+            let is_replaced = Some(*other) < last
+                && record.lineage == lineage
+                && record.spec.user == spec.user
+                && (replaces_changes || !record.tells_changes());
             let kept = &mut record.handover.version;
             kept.take_if(|kept| is_replaced || !self.stores.contains_key(&kept.store));
         }

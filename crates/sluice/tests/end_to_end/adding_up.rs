@@ -116,6 +116,20 @@ fn no_night_asks_after_a_killed_client_whatever_becomes_of_its_output() {
 }
 
 #[test]
+fn no_night_asks_after_a_killed_client_and_then_a_whole_output() {
+    let sandbox = three_files();
+    sandbox.ok("data put cohort cohort/*.sam");
+    let night = format!("run {VARIANTS} --deliver changes data:cohort");
+    sandbox.ok(&night);
+    begin_a_delivery(&sandbox, 1);
+    sandbox.ok("data withdraw cohort S1");
+    sandbox.ok(&format!("run {VARIANTS} -o whole data:cohort"));
+    sandbox.ok("data rm job-1");
+    until_erased(&sandbox);
+    assert_eq!(changes(&sandbox, &night), "job-1 S1 withdrawn");
+}
+
+#[test]
 fn the_first_night_with_other_options_keeps_its_start_though_its_client_is_killed() {
     for (since, told) in
         [("1", "job-1 S4 withdrawn"), ("none", "none S1 added S2 added S3 added S4 withdrawn")]
