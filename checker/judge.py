@@ -493,13 +493,13 @@ def logged(record: Record) -> dict[str, int]:
 
 def mechanisms(record: Record) -> dict[str, int]:
     """What any run may happen to meet."""
-    ahead = [call for call in record.all(Call) if "parts are written ahead" in call.stderr]
+    ahead = [call for call in record.all(Call) if "parts are written ahead" in call.ahead]
     return logged(record) | {
         "turns of sweeps": capture.count_asks(record.packets),
         "deliveries that wrote ahead": len(ahead),
         "of those, killed": sum(call.status is None for call in ahead),
         "of those, failed or cancelled": sum(bool(call.status) for call in ahead),
-        "of those, written afresh": sum("will be written afresh" in call.stderr for call in ahead),
+        "of those, written afresh": sum("will be written afresh" in call.ahead for call in ahead),
         "most bytes of answers without a slot in a term": max((call.get("answer_bytes", 0) for call in record.calls("nodes")), default=0),
     }
 

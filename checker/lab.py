@@ -16,8 +16,8 @@ from .record import Answer, Call, Detour, Fault, Recovery, encode
 # No call may take longer than this, whatever faults it meets, and nor may a step of the recovery.
 TIMEOUT_S = 180
 KILLED = (137, -9)
-# Has the client say what it has written before the commit.
-CLIENT_LOG = "SLUICE_LOG=error,sluice_client::output::ahead=info"
+# The part of the client that logs what it writes before the commit.
+AHEAD = "sluice_client::output::ahead"
 
 
 class Lab:
@@ -130,11 +130,14 @@ class Lab:
             kill_after_s or TIMEOUT_S,
         ]
         start = self.now()
-        done = self.command("exec", "--", "env", CLIENT_LOG, *limit, "sluice", *words, check=False)
+        done = self.command("exec", "--", "env", f"SLUICE_LOG=error,openraft=off,{AHEAD}=info", *limit, "sluice", *words, check=False)
         end = self.now()
         status = None if done.returncode in KILLED else done.returncode
         overdue = status is None and not kill_after_s
-        call = Call(words, start, end, status, overdue, parse(done.stdout), done.stderr[-2000:])
+        lines = done.stderr.splitlines(keepends=True)
+        stderr = "".join(line for line in lines if AHEAD not in line)
+        call = Call(words, start, end, status, overdue, parse(done.stdout), stderr[-2000:])
+        call.ahead = "".join(line.partition(AHEAD)[2] for line in lines)
         call.subject, call.user = subject, user
         if subject and call.get("job") and "--regions" not in words:
             self.jobs.setdefault(call.get("job"), subject)

@@ -74,6 +74,8 @@ class Call:
     litter: list[str] = field(default_factory=list)
     # The analyst whose credential it had. Without one it was the operator's.
     user: str | None = None
+    # What it logged of the parts that it wrote before the commit.
+    ahead: str = ""
 
     @property
     def verb(self):
