@@ -28,6 +28,8 @@ nights --seconds 150
 rules --seconds 150 --analysts 4 --also $rules users rollback
 rules-restore --seconds 150 --analysts 4 --workers 12 --schedulers 5 --also $rules edits lazy-adoption restore
 mornings --seconds 150 --mornings --read-rates 150kB/s $hardware
+sweeps --seconds 150 --analysts 4 --also sweeps writing-ahead double-losses
+questions --seconds 150 --port-kbit 80000 --also stacked-sums filters shared-storage late-holders handovers
 links --seconds 150 --analysts 6 --workers 9 $hardware --also racks double-losses
 END
 }
@@ -35,7 +37,7 @@ END
 run() {
     local check=(checker "$folder/$2")
     [[ $2 != power ]] || check=(checker.power)
-    [[ $2 != nights && $2 != mornings ]] || check[0]=checker.nights
+    [[ $2 != nights && $2 != mornings && $2 != questions ]] || check[0]=checker.nights
     if python3 -m "${check[@]}" --programs "$programs" --seed "$1" "${@:3}" >"$folder/$2.json" 2>&1; then
         echo "$2, seed $1: held"
         rm -rf "${folder:?}/$2"

@@ -476,6 +476,10 @@ def tried(record, extra):
         yield "leaders lost after a worker", sum(it.words[0] == "lose-both" for it in record.all(Fault))
     elif extra == "handovers":
         yield "handovers", logged(record).get("handovers", 0)
+    elif extra == "writing-ahead":
+        ahead = wrote_ahead(record)
+        yield "clients killed after writing ahead", sum(call.status is None for call in ahead)
+        yield "jobs cancelled after writing ahead", sum(call.get("state") == "cancelled" for call in ahead)
     elif extra == "sweeps":
         yield "turns of sweeps", capture.count_asks(record.packets)
     elif extra == "wrong-clock":
@@ -491,14 +495,16 @@ def logged(record: Record) -> dict[str, int]:
     return {deed: count for event in record.all(Logged) for deed, count in event.counts.items()}
 
 
+def wrote_ahead(record: Record) -> list[Call]:
+    return [call for call in record.all(Call) if "parts are written ahead" in call.ahead]
+
+
 def mechanisms(record: Record) -> dict[str, int]:
     """What any run may happen to meet."""
-    ahead = [call for call in record.all(Call) if "parts are written ahead" in call.ahead]
+    ahead = wrote_ahead(record)
     return logged(record) | {
         "turns of sweeps": capture.count_asks(record.packets),
         "deliveries that wrote ahead": len(ahead),
-        "of those, killed": sum(call.status is None for call in ahead),
-        "of those, failed or cancelled": sum(bool(call.status) for call in ahead),
         "of those, written afresh": sum("will be written afresh" in call.ahead for call in ahead),
         "most bytes of answers without a slot in a term": max((call.get("answer_bytes", 0) for call in record.calls("nodes")), default=0),
     }

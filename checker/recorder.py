@@ -17,8 +17,6 @@ EXTRAS += ["handovers", "sweeps"]
 # What a scheduler logs of each deed.
 DEEDS = {
     "handovers": "handing over to scheduler",
-    "sums dropped": "an old version does without its sums",
-    "sums made again": "has made the sums of an old version again",
     "layers of the index": "has added to its index",
     "broken sweeps": "a sweep broke",
 }

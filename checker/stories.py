@@ -7,10 +7,12 @@ import shutil
 import subprocess
 import time
 from collections.abc import Callable
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 from random import Random
 
 from .clients import download
+from .judge import ENDS
 from .lab import Lab
 from .owners import count_words, inputs, place, scatter, texts
 from .record import Absence, Call, Doubt, Intrusion, Refusal, Replacement, Spared
@@ -243,10 +245,38 @@ def count(lab: Lab, subject: str, source: str) -> Call:
     return call
 
 
+def writing_ahead(lab: Lab, random: Random, workload: Workload) -> None:
+    """Once some of a job's waves are finished, the job is cancelled under its waiting client, or those clients are killed."""
+    plan = ["--stages=2", "--waves=6", "--token", lab.unique("token")]
+    number = lab.insist("submit", *workload.job, *workload.files, *plan, subject=workload.name).get("job")
+    if not number:
+        return
+
+    def has_parts() -> bool:
+        status = lab.insist("status", number)
+        return status.get("state") in ENDS or status.get("report", {}).get("reduced", 0) > 0
+
+    if random.random() < 0.5:
+        with ThreadPoolExecutor(1) as pool:
+            # The thread is the operator's, who may have anybody's output.
+            waiting = pool.submit(lab.insist, "wait", number, **workload.fetching)
+            lab.wait_until(has_parts, every_s=0.1)
+            time.sleep(random.uniform(0, 0.5))
+            lab.insist("cancel", number, subject=workload.name)
+            waiting.result()
+    else:
+        lab.wait_until(has_parts, every_s=0.1)
+        for _ in range(3):
+            lab.call("wait", number, **workload.fetching, kill_after_s=round(random.uniform(0.1, 0.6), 2))
+        lab.insist("wait", number, **workload.fetching)
+    lab.insist("data", "rm", f"job-{number}")
+
+
 STORIES: dict[str, Callable[[Lab, Random, Workload], None]] = {
     "racks": lost_rack,
     "replacements": replacements,
     "roll-call": roll_call,
     "refusals": refusals,
     "unshare": unshare,
+    "writing-ahead": writing_ahead,
 }

@@ -134,7 +134,8 @@ def read_vcf(folder):
     text = gzip.decompress(vcf.read_bytes()).decode()
     rows = [line for line in text.splitlines() if not line.startswith("#")]
     contigs = dict.fromkeys(row.split("\t", 1)[0] for row in rows)
-    if subprocess.check_output(["tabix", vcf, *contigs], text=True).splitlines() != rows:
+    # Without rows, the index must list no contig.
+    if subprocess.check_output(["tabix", vcf, *(contigs or ["--list-chroms"])], text=True).splitlines() != rows:
         raise ValueError("the index does not find the file's rows")
     return pileup.table_of_vcf(text)
 

@@ -10,8 +10,7 @@ from ..record import Fault, LookUp, Night, Record
 def tried(record: Record) -> Iterator[tuple[str, int]]:
     also, logged = record.setup.also, judge.logged(record)
     answered = [asked for asked in record.all(LookUp) if asked.found]
-    if "old-sums" in also:
-        yield from ((deed, logged.get(deed, 0)) for deed in ("sums dropped", "sums made again"))
+    if "stacked-sums" in also:
         yield "versions with stacked sums", len(stacked_versions(record))
     if "filters" in also:
         yield "layers of the index", logged.get("layers of the index", 0)

@@ -27,14 +27,14 @@ from .years import Years
 
 # Stores are filled, merged and erased only in idle time. So the clients rest for a part of each period, and the faults do not.
 PERIOD_S, REST_S = 22, 7
-EXTRAS = ["old-sums", "filters", "shared-storage", "late-holders", "handovers", "sweeps"]
+EXTRAS = ["stacked-sums", "filters", "shared-storage", "late-holders", "handovers", "sweeps"]
 
 
 def record(options: Namespace) -> None:
     options.folder.mkdir(parents=True)
     random = Random(options.seed)
     genome, lanes = truth.make_lanes(options.folder / "input", random)
-    if "old-sums" in options.also:
+    if "stacked-sums" in options.also:
         genome = truth.widen(options.folder / "input", genome, random)
     lab = Lab(options.programs, options.folder, options.workers, 3)
     lab.racks = {worker: f"rack-{number * RACKS // options.workers}" for number, worker in enumerate(lab.workers)}
