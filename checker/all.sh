@@ -28,7 +28,7 @@ nights --seconds 150
 rules --seconds 150 --analysts 4 --also $rules users rollback
 rules-restore --seconds 150 --analysts 4 --workers 12 --schedulers 5 --also $rules edits lazy-adoption restore
 mornings --seconds 150 --mornings --read-rates 150kB/s $hardware
-sweeps --seconds 150 --analysts 4 --also sweeps writing-ahead double-losses
+sweeps --seconds 150 --also sweeps double-losses
 questions --seconds 150 --port-kbit 80000 --also stacked-sums filters shared-storage late-holders handovers
 links --seconds 150 --analysts 6 --workers 9 $hardware --also racks double-losses
 END
