@@ -32,7 +32,7 @@ impl Cohort {
     ) -> Result<Vec<Baseline>> {
         let recall = |id: &VersionId| {
             let version = manifest.versions.get(id).ok_or_else(|| self.no_version(*id))?;
-            remembered(*id, version, manifest, register).ok_or_else(|| self.forgotten(manifest))
+            remembered(*id, version, manifest, register).ok_or_else(|| self.forgotten(*id))
         };
         let offered = manifest.offered.iter().map(recall);
         match (since, &manifest.delivered) {
@@ -46,10 +46,10 @@ impl Cohort {
         }
     }
 
-    fn forgotten(&self, manifest: &Manifest) -> Failure {
-        let since = manifest.delivered.map_or(String::new(), |id| format!(" since version {id}"));
+    /// That version may be older than the last delivered one, if its own delivery was late.
+    fn forgotten(&self, id: VersionId) -> Failure {
         Failure::Input(format!(
-            "a sweep has erased the name of a sample that was withdrawn{since}, and that the changes \
+            "a sweep has erased the name of a sample that was withdrawn since version {id}, and that the changes \
              must name; repeat `sluice cohort withdraw {}` for those samples, or give --since none, \
              and replace what you have by that output",
             self.url

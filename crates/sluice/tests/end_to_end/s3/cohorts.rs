@@ -237,6 +237,28 @@ fn a_question_that_a_withdrawal_overtakes_gives_nothing_of_that_sample() {
 }
 
 #[test]
+fn changes_that_appear_after_an_erasure_have_the_next_ask_for_the_withdrawals_since_their_version()
+{
+    if !has_tool(&format!("{WEED} version")) {
+        return;
+    }
+    let mut sandbox = Sandbox::new();
+    let server = Server::start(&mut sandbox);
+    five_people(&sandbox, "study", "");
+    sandbox.ok("cohort add study ann.sam bea.sam");
+    let update = "cohort update study -o s3://lab/late";
+    let (paused, resume) = held_at(&mut sandbox, &server, update, ["PUT", "late/_SUCCESS"]);
+    sandbox.ok("cohort withdraw study Ann");
+    changes(&sandbox, "study");
+    sandbox.ok("cohort sweep study");
+    drop(resume);
+    assert_eq!(paused.ends_with(0)["version"], 1);
+    sandbox.fails("cohort update study -o refused", "withdrawn since version 1,");
+    sandbox.ok("cohort withdraw study Ann");
+    assert_eq!(changes(&sandbox, "study"), "#since job-2 Ann withdrawn");
+}
+
+#[test]
 fn a_large_batch_is_uploaded_in_chunks() {
     if !has_tool(&format!("{WEED} version")) {
         return;
