@@ -43,6 +43,36 @@ The model's random histories are played on a real folder, with real read files (
 confirmed. Erasure is checked by a search that undoes checksums, compression and base64, since `grep` finds no name in a compressed register whether or not it is there.
 Other tests kill, pause or fail a command at each of its syncs, and check the order of syncs and links that a loss of power needs. No power was really cut, and no NFS, Lustre or Amazon was tried.
 
+## An independent check under faults
+
+Ten clients ran `add`, `update`, `withdraw`, `sweep`, `fetch` and `verify` at once, on 150 samples in 110 BAM files, 20 of which had three samples each. There were eight runs of 40 to 100 s on a busy machine,
+half in a folder and half on SeaweedFS. Of 4,179 commands, 795 were killed, 175 got SIGTERM, and 446 were paused, some for the rest of the run. The last two runs followed the last fix. The script is not in this repository.
+
+| Promise | What was checked | Verdict |
+|---|---|---|
+| An answer is that of a plain run. | 449 whole tables, and the substitutions in 160 lists of carriers, against `sluice run` | held |
+| A confirmed `add` is not lost, and nothing counts twice. | each of those versions, against the times of 1,704 `add`s | held |
+| A withdrawal holds from its commit. | each answer that began after one, for 88 samples | held |
+| After an update and a sweep the name is gone. | 85 searches of all packs, with compression undone. The read groups' ids had the names. | held |
+| A paused command holds up no other. | The slowest command without a fault took 5.6 s, beside pauses of up to 100 s. | held |
+| Changes add up. | 290 confirmed deliveries, applied in the order of their versions | held, if the reader also uses a killed command's output |
+| If `update -o` is killed, the next one repeats its changes. | the same | **broken** |
+
+The last promise cannot be kept, since a command can die between its last commit and its exit. That happened in each run in a folder. The guide now tells its reader to use every output that has appeared.
+The Snakemake example deleted such an output, and that of any repeated night, so its changes are no longer a rule's output.
+
+One run ended with every `update -o` refused, so that its last erasure was never made. A paused command had delivered version 36 after version 39, and so the changes had to name somebody whom a sweep had erased.
+The refusal was right, but asked only for the withdrawals since version 39. It now names the version that it means, and the clients go by that.
+
+Reading the code found three more bugs, each of which now has a test.
+
+- **A loss on S3.** The library reports a `409 Conflict` that outlasts its six retries as "already exists". If the command's own first try then arrived, it found its ticket closed, and deleted the packs that its manifest named.
+  A refusal now counts only once the object is seen.
+- A question that began before a withdrawal still gave that sample, however long it took. It now looks again before it answers.
+- A sweep took a killed command for alive if any thread had got its number.
+
+The check did not try several machines, NFS, Amazon, a loss of power or large files. Sheets, `relabel`, `readmit`, `drop` and `--replace` were tried only one after another.
+
 ## What it costs
 
 These are single runs of a build with little optimization, on a machine with a load of over 200. So trust the counts, and take the CPU seconds only as ratios. `sluice-lab bench folder` has not been run at full size.
