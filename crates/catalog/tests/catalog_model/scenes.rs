@@ -596,3 +596,22 @@ fn a_recalled_withdrawal_drops_a_file_that_was_replaced_before_it() {
         Withdraw(Cohort, Person::Bob),
     ]);
 }
+
+// Open bugs.
+
+#[test]
+#[should_panic(expected = "a batch is gone")]
+fn an_erasure_spares_a_forgotten_subset_of_another_withdrawn_sample() {
+    holds(&[
+        adopt(2, Content::Ann),
+        adopt(3, Content::Bob),
+        NIGHT,
+        BackUp,
+        run(Kind::NightOf(Person::Bob)),
+        Withdraw(Cohort, Person::Bob),
+        RESTORE,
+        Remove(0),
+        Settle,
+        Withdraw(Cohort, Person::Ann),
+    ]);
+}
