@@ -12,4 +12,7 @@ The next withdrawal dropped the file and erased the withdrawn lane, which no bat
 **The judge was wrong as well.** It expected that night to count the withdrawn sample, since it recorded a sheet only after it had worked out the columns. It also expected any withdrawal to drop such a file, where only one that names its sample does.
 Both rules are still exact, and each has a forged record for the new case. The registrar now plays this scene in every round.
 
+**Left.** While an output is kept that was made with that file in the data set, the store keeps the file's record. An independent run found that. It is the [known issue](../../docs/reference/known-issues.md#withdrawals-and-rights) about the IDs of read groups,
+and the guide says that a file's pileups go with the last output that has the file. So the registrar removes such outputs before it searches the disks, as it does subsets. It then still demands that no trace is left.
+
 **Test.** `a_withdrawal_erases_the_header_of_a_file_that_was_only_ever_withheld`.
