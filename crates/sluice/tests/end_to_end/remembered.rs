@@ -6,6 +6,31 @@ use crate::sandbox::{Sandbox, VARIANTS, until};
 use sluice::local_cluster::Signal;
 
 #[test]
+fn changes_name_whom_a_restore_withdraws_again_though_the_last_output_is_removed() {
+    let sandbox = Sandbox::with_cluster("--threads 1 --workers 2");
+    for sample in ["S1", "S2", "S3"] {
+        write_file(&sandbox, sample, &[sample]);
+    }
+    sandbox.ok("data put cohort cohort/S1.sam cohort/S2.sam cohort/S3.sam");
+    let night = format!("run {VARIANTS} --deliver changes --overwrite -o night data:cohort");
+    let first = sandbox.ok(&night)["job"].take();
+    sandbox.ok("admin backup before");
+    sandbox.ok("data withdraw cohort S2");
+    // The workers have heard of it by the time that they have stored this.
+    sandbox.ok("data put later cohort/S1.sam");
+
+    wipe_and_restore(&sandbox, "before");
+    let store = || sandbox.ok("data ls cohort")["stores"][0].take();
+    until("the withdrawal is made again", || {
+        sandbox.ok("data ls cohort")["files"].as_array().unwrap().len() == 2
+    });
+    sandbox.ok(&format!("data rm job-{first}"));
+    until("the sample is erased", || store()["files_to_erase"] == 0);
+    sandbox.ok(&night);
+    assert_eq!(sandbox.shell("tail -n +3 night/changes.tsv").trim(), "S2\twithdrawn");
+}
+
+#[test]
 fn a_withdrawal_outlasts_a_restore_and_a_rollback() {
     for is_rollback in [false, true] {
         let sandbox = Sandbox::with_cluster("--threads 1 --workers 2");

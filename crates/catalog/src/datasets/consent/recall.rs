@@ -40,6 +40,13 @@ fn by_hashes(mut recalled: Recalled, files: &[DataFile]) -> Recalled {
     recalled
 }
 
+/// The names of those of these files that the withdrawals list.
+fn names_of(recalled: &Recalled, files: &[DataFile]) -> BTreeSet<String> {
+    let contents = BTreeSet::from_iter(recalled.values().flatten().map(|file| file.content));
+    let is_listed = |file: &&DataFile| file.hash.is_some_and(|hash| contents.contains(&hash));
+    files.iter().filter(is_listed).map(|file| file.name.clone()).collect()
+}
+
 impl MetaState {
     /// Has the workers remember the withdrawals of these names from a data set.
     pub(super) fn remember_consents(&mut self, name: &str, labels: &BTreeSet<NameHash>) {
@@ -94,8 +101,13 @@ impl MetaState {
 
     pub(crate) fn repeat_lost_withdrawals(&mut self, change: &Change) {
         for (name, recalled) in self.lost_withdrawals(change) {
-            self.change_persons(&name, |persons, entry, numbering| {
-                persons.recall(&by_hashes(recalled, &entry.dataset.files), numbering);
+            let files = &self.datasets[&name].dataset.files;
+            let recalled = by_hashes(recalled, files);
+            let taken = names_of(&recalled, files);
+            // Afterwards the table gives those reads no label, and the next changes must name them.
+            self.remember_former_labels(&name, &taken, &BTreeMap::new());
+            self.change_persons(&name, |persons, _, numbering| {
+                persons.recall(&recalled, numbering);
                 BTreeSet::new()
             });
             let last_job = Some(JobId(self.last_job));
