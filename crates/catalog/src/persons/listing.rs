@@ -31,7 +31,7 @@ impl Persons {
         listed
     }
 
-    /// The columns that a file gives a job now, if their names are known.
+    /// The columns that a file with these marks gives a job, if their names are known.
     pub fn columns(&self, file: &DataFile, columns: Columns) -> Option<Vec<String>> {
         self.columns_with(file, columns, Presence::Certain)
     }
@@ -48,6 +48,10 @@ impl Persons {
         reads: Presence,
     ) -> Option<Vec<String>> {
         let record = self.record(self.place_of(file)?);
+        // A job has counted this form of the file before those reads were withdrawn, under a name that may be gone.
+        if record.marks().iter().any(|mark| !file.labels.withdrawn.contains(mark)) {
+            return None;
+        }
         let name = |lane: &Lane| match columns {
             Columns::Declared => self.spelling(lane.declared?, file),
             Columns::Recorded => self.spelling(lane.holder?, file),

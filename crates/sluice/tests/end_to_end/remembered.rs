@@ -5,6 +5,14 @@ use crate::samples::{columns, write_file};
 use crate::sandbox::{Sandbox, VARIANTS, until};
 use sluice::local_cluster::Signal;
 
+/// Afterwards only the catalog can tell whose those reads were.
+fn until_erased(sandbox: &Sandbox) {
+    until("the withdrawn reads are erased", || {
+        let store = sandbox.ok("data ls cohort")["stores"][0].take();
+        store["former_files"] == 0 && store["files_to_erase"] == 0
+    });
+}
+
 #[test]
 fn changes_name_whom_a_restore_withdraws_again_though_the_last_output_is_removed() {
     let sandbox = Sandbox::with_cluster("--threads 1 --workers 2");
@@ -20,14 +28,33 @@ fn changes_name_whom_a_restore_withdraws_again_though_the_last_output_is_removed
     sandbox.ok("data put later cohort/S1.sam");
 
     wipe_and_restore(&sandbox, "before");
-    let store = || sandbox.ok("data ls cohort")["stores"][0].take();
     until("the withdrawal is made again", || {
         sandbox.ok("data ls cohort")["files"].as_array().unwrap().len() == 2
     });
     sandbox.ok(&format!("data rm job-{first}"));
-    until("the sample is erased", || store()["files_to_erase"] == 0);
+    until_erased(&sandbox);
     sandbox.ok(&night);
     assert_eq!(sandbox.shell("tail -n +3 night/changes.tsv").trim(), "S2\twithdrawn");
+}
+
+#[test]
+fn changes_never_omit_a_sample_whose_reads_a_relabel_has_given_to_a_withdrawn_one() {
+    let sandbox = Sandbox::with_cluster("--threads 1 --workers 2");
+    for sample in ["S1", "S2", "S3"] {
+        write_file(&sandbox, sample, &[sample]);
+    }
+    sandbox.ok("data put cohort cohort/S1.sam cohort/S2.sam cohort/S3.sam");
+    sandbox.ok("data withdraw cohort S3");
+    let night = format!("run {VARIANTS} --deliver changes data:cohort");
+    let first = sandbox.ok(&format!("{night} -o first"))["job"].take();
+    sandbox.shell("printf 'file\\tsample\\nS1.sam\\tS1\\nS2.sam\\tS3\\n' > sheet.tsv");
+    sandbox.ok("data relabel cohort --sample-sheet sheet.tsv");
+    sandbox.ok(&format!("data rm job-{first}"));
+    until_erased(&sandbox);
+
+    let told =
+        sandbox.shell(&format!("sluice {night} -o second 2>&1 && cat second/changes.tsv; true"));
+    assert!(told.contains("give --since none"), "{told}");
 }
 
 #[test]

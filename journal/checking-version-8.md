@@ -1,0 +1,47 @@
+# Checking the mechanisms of version 8
+
+An independent check put stacked sums, the index of calls, filters, shared storage, writing ahead, late holders, handovers and sweeps into [the load](../checker/README.md), and judged the
+record against C16, C17, D20, L23, O17, Q11, Q12 and T11 beside [the older promises](../checker/PROMISES.md). The machine had 32 cores and a load of 100 to 480. The seeds were 4101 to 4118.
+
+## The runs
+
+The optimized programs of 81ac85db:
+
+| Run | Faults | What it met | Verdict |
+|---|---|---|---|
+| The mornings, on mixed hardware | 62 | 51 commits, 82 look-ups | held |
+| Two mornings with all of `--also` but `sweeps` | 342 | 8 stacked versions, 98 look-ups with filters, 118 within a worker's pause, 9 recounts of shared files beside a killed rack, 17 handovers, 16 old sums that were made again | held |
+| The mornings with `filters sweeps` | 111 | 87 look-ups with filters, 27 layers of the index, 376 turns, 10 changes after a killed client | one needless refusal |
+| Three checks with `sweeps` | 559 | 3,793 turns; the recounted peak never passed the 3 slots, or an uplink's one | held; one run met no cancellation, which it was to |
+| Six checks with `handovers`, `writing-ahead`, the owners' stories or waves | 1,019 | 80 deliveries that wrote ahead, 19 handovers; 3 such clients killed and 4 such jobs cancelled in the two aimed runs | held, after a repair of the check's reader |
+| The years | 230 | 1,171 commits, 2,980 look-ups, 6 restores | one wrong list of changes, needless refusals, and 3 minutes that prove nothing |
+
+Programs of b22aaa46 at a low optimization, in which old versions keep their sums:
+
+| Run | Faults | What it met | Verdict |
+|---|---|---|---|
+| The mornings with `filters sweeps`, on the seed that had failed | 109 | 71 look-ups with filters, 319 turns, 18 changes after a killed client | held |
+| The nights | 134 | 149 commits, 11 changes after a killed client | three needless refusals |
+| The mornings with all of `--also` but `sweeps` | 195 | 5 stacked versions, 69 look-ups with filters, 6 recounts, 9 handovers | a name outlasted its erasure |
+
+With both wrong lists fixed, the nights and the mornings held for 60 s each, with 137 faults and 178 commits. With only the first fixed, the chapters `restore` and `two-restores` had 3 restores and 115 commits, and raised the last alarm below.
+
+## What was found
+
+| What | Cause | State |
+|---|---|---|
+| Changes omitted a withdrawn sample, after a backup, a withdrawal, a restore and the removal of the last output. | The withdrawal that the restore repeats withheld the reads before their label was noted, so the member seemed to have had none. | Fixed |
+| Changes omitted a sample whose file a relabel had given to a withdrawn one, if the last output was removed. This was found by trying the other ways to withhold reads. | The same. A file that lacks some of its marks now has no known columns. | Fixed: the night asks for `--since`. |
+| A night asked for `--since` because of removed changes that later ones had replaced, or that a whole output had followed. | The catalog forgot those versions, and still allowed for them. | Fixed |
+| A night asks for `--since` if a file was dropped between the acceptance of earlier changes and their delivery, and that output is removed. The runs met it after changes with `--regions`, which have a store of their own. A withdrawal in that time does the same without them. | A dropped file's labels are noted only for versions whose delivery has begun. | Open in these programs. It came twice in 149 commits, so it can fail the nights of `make test`. |
+| A sheet gave a file's only read group to a withdrawn sample, and a later withdrawal dropped the file. The name in its header stayed in one blob and three trashed ones. | Not found. Such a file stays in the store as an empty member, so it may be the record of read groups that the known issues have. | Open, seen once |
+| The recount of transfers showed 16 in 3 slots when a job swept. | The check took a sweep's asks for data. | Fixed in the check |
+| The check could not read a piece of a VCF without rows. | It gave tabix no region. | Fixed in the check |
+| In the years, a withdrawal asked for `--confirm` since a sheet had joined reads of a file that had left. | The check does not answer that refusal, which is older, and took the sample for withdrawn. Every further alarm of that run came later, and none named the other cohort. They were not traced one by one. | Open in the check |
+| After a restore, changes counted from before a delivery that had been confirmed just after the backup. They added up. | The judge does not allow for a restore that loses only the confirmation. | Open in the check |
+
+## Not tried
+
+No client can see whether an answer came from the index, or from a second holder, or which worker had hashed a shared file. The counts show only that the occasions arose.
+No sweep broke, and no part that was written ahead had to be made again. Filters met only jobs with genotypes, and no named alleles. Files of alleles, pgen, kinship, `--de-novo`, `--background`, S3, a cohort
+in a folder and a loss of power were left out. None of the new `--also` is in `make test`, and the whole years were not repeated after the fixes.
