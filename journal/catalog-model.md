@@ -78,6 +78,10 @@ So was seed 2404565. After a restore the model doubted all that a relabel had re
 It now doubts only after a relabel that was lost, which also excuses less.
 Of 75,000 seeds after that, 3146684 failed. A user took out a file that a relabel had given to a withdrawn sample. The workers remember that as they would a repeated withdrawal, and the model had not counted it as one.
 
+Of 60,000 seeds after the layers of sums came in, 59873 lost a newer backup's `--samples` version of a withdrawn sample. The restore repeated the withdrawal and spared the sample's lanes, which meant only that its batch went to the trash.
+The erasure of another sample then unlinked that batch there. To keep the batch would have broken that erasure, so the store now keeps such a member itself, like a forgotten one, and each rewrite carries it along.
+A repeated withdrawal or a purge erases it. The same rule covers a file that the backup had dropped and the lost history had added again. No stored type changed.
+
 ## What it excuses, and what it does not reach
 
 Each excuse began as a failing history, and is a limit of the product.

@@ -78,6 +78,15 @@ impl MetaState {
         self.stores.values_mut().for_each(|store| store.spare_for_lost_history(withdrawn));
         let being_read = withdrawn.difference(&self.without_lanes_of_jobs(withdrawn.clone()));
         self.spare_lanes(&being_read);
+        self.keep_spared_members();
+    }
+
+    /// Follows a purge, after which no member is kept for a newer backup.
+    pub(super) fn erase_spared_members(&mut self) {
+        for id in Vec::from_iter(self.stores.keys().copied()) {
+            let lanes = self.without_counted_lanes(self.stores[&id].lanes_kept_for_backups());
+            self.stores.entry(id).and_modify(|store| store.let_go_of_spared_members(&lanes));
+        }
     }
 
     /// Erases the lanes for which that is due.

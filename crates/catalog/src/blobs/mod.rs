@@ -94,6 +94,7 @@ impl MetaState {
             BlobChange::Purge => {
                 self.end_hiding(|_, _| true);
                 self.blobs.older_than_a_loss.clear();
+                self.erase_spared_members();
                 self.blobs.make_room();
             }
         }

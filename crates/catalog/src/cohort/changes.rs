@@ -392,7 +392,7 @@ impl MetaState {
             StoreChange::Abandon(members) => store.abandon_originals(members),
             StoreChange::DropHead => store.set_head(last_job, None),
             StoreChange::Retire(members) => {
-                store.finds.forgotten = store.forgotten().difference(members);
+                store.finds.forgotten = store.finds.forgotten.difference(members);
                 if let Some(entry) = self.datasets.get(&store.dataset).filter(|_| store.is_attached)
                 {
                     let left = store.files.retire(members, &entry.dataset.files);

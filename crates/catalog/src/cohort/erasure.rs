@@ -43,7 +43,7 @@ pub struct Erasures {
     coming: Lanes,
     leaving: Lanes,
     erased: Lanes,
-    /// Those that an output of a lost history may hold. Only a user's withdrawal erases them.
+    /// Those that an output of a lost history may hold. Only a user's withdrawal or a purge erases them.
     spared: Lanes,
     /// Whether a member has left whose lanes are unknown.
     has_erased_anybody: bool,
@@ -70,9 +70,38 @@ impl Store {
 
     /// The unneeded members that no user wants gone, and that a backup may therefore need.
     pub fn in_backups(&self) -> Members {
+        let is_spared = |member: &MemberId| {
+            self.erasures.lanes.contains_key(member) && !self.is_unwanted(*member)
+        };
+        self.unneeded().iter().filter(is_spared).collect()
+    }
+
+    /// Whether a member has a lane that a user wants gone.
+    pub(super) fn is_unwanted(&self, member: MemberId) -> bool {
         let Erasures { lanes, leaving, erased, .. } = &self.erasures;
-        let is_spared = |own: &Lanes| !own.intersects(leaving) && !own.intersects(erased);
-        self.unneeded().iter().filter(|member| lanes.get(member).is_some_and(is_spared)).collect()
+        lanes.get(&member).is_some_and(|own| own.intersects(leaving) || own.intersects(erased))
+    }
+
+    /// Keeps the former members with spared lanes [for a newer backup](Store::forgotten). The trash is no place for
+    /// them, since their batch would be unlinked there with the next erasure of anybody else in it.
+    fn keep_spared_members(&mut self) {
+        let Erasures { lanes, spared, .. } = &self.erasures;
+        let is_spared =
+            |member: &MemberId| lanes.get(member).is_some_and(|own| own.intersects(spared));
+        let kept = self.held.difference(self.current()).iter().filter(is_spared).collect();
+        self.finds.forgotten = self.finds.forgotten.union(&kept);
+    }
+
+    /// The spared lanes for which alone it keeps some members.
+    pub(crate) fn lanes_kept_for_backups(&self) -> Lanes {
+        self.known_lanes_of(&self.forgotten()).intersection(&self.erasures.spared)
+    }
+
+    /// Keeps no spared members any longer, and has these lanes erased. The other forgotten members have no known lanes.
+    pub(crate) fn let_go_of_spared_members(&mut self, lanes: &Lanes) {
+        self.withdraw_lanes(lanes);
+        let is_unknown = |member: &MemberId| !self.erasures.lanes.contains_key(member);
+        self.finds.forgotten = self.finds.forgotten.iter().filter(is_unknown).collect();
     }
 
     /// Whether a batch's blobs have the records of somebody who has left the store.
@@ -317,6 +346,11 @@ impl MetaState {
         // No lane tells when such a member is to be erased. But only a removal or a purge lets it leave early.
         let why = if store.forget_members(&left) { Departure::Removed } else { Departure::Expired };
         self.blobs.leave_store(unused.into_keys(), why);
+    }
+
+    /// Follows the sparing of lanes for a history that is lost.
+    pub(crate) fn keep_spared_members(&mut self) {
+        self.stores.values_mut().for_each(Store::keep_spared_members);
     }
 
     /// Follows a cold start, which an upgrade is too.

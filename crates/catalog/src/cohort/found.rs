@@ -31,6 +31,7 @@ impl MemberKey {
 pub(super) struct Finds {
     marks: BTreeMap<MemberId, u64>,
     carved: BTreeMap<MemberId, [u8; 16]>,
+    /// These, and the [spared](Store::keep_spared_members) ones.
     pub forgotten: Members,
 }
 
@@ -46,8 +47,10 @@ impl Batch {
 
 impl Store {
     /// The members that it keeps only for a newer backup.
-    pub fn forgotten(&self) -> &Members {
-        &self.finds.forgotten
+    pub fn forgotten(&self) -> Members {
+        let all = self.finds.forgotten.intersection(&self.held);
+        let wanted = Members::from_iter(all.iter().filter(|member| !self.is_unwanted(*member)));
+        self.without_kept(&wanted).difference(&self.originals())
     }
 
     /// The label for a batch of these members, whom it holds.

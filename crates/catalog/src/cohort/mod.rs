@@ -242,7 +242,8 @@ impl Store {
     pub fn unneeded(&self) -> Members {
         let released = self.released.iter().map(|released| released.members());
         let heads = self.head.iter().map(|head| &head.members);
-        let needed = released.chain(heads).chain([self.forgotten()]);
+        let forgotten = self.forgotten();
+        let needed = released.chain(heads).chain([&forgotten]);
         needed.fold(self.without_kept(&self.held).difference(&self.originals()), |left, needed| {
             left.difference(needed)
         })

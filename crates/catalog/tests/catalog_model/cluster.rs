@@ -370,9 +370,9 @@ impl Home for Cluster {
         self.disks.retain(|_, stored| stored.place == Place::InUse);
         self.commit(Change::Blobs(BlobChange::Purge)).expect("it is never refused");
         let stores = self.meta.stores.values().filter(|store| !store.forgotten().is_empty());
-        for change in Vec::from_iter(
-            stores.map(|store| StoreChange::Retire(store.forgotten().clone()).of(store.id)),
-        ) {
+        for change in
+            Vec::from_iter(stores.map(|store| StoreChange::Retire(store.forgotten()).of(store.id)))
+        {
             self.commit(change).expect("the store exists");
         }
     }

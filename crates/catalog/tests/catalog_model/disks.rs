@@ -150,7 +150,9 @@ impl Cluster {
                 .values()
                 .find(|store| store.parts().any(|part| *part == stored.part))
         {
-            pileups.by_member.retain(|member, _| !store.forgotten().contains(*member));
+            let is_known = |member| store.lanes_of(&Members::from_iter([member])).is_some();
+            let forgotten = store.forgotten();
+            pileups.by_member.retain(|member, _| !forgotten.contains(*member) || is_known(*member));
         }
         bytes.reads()
     }

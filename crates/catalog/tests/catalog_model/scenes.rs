@@ -26,6 +26,39 @@ fn holds(history: &[Step]) {
 // Losses.
 
 #[test]
+fn an_erasure_spares_a_forgotten_subset_of_another_withdrawn_sample() {
+    holds(&[
+        adopt(2, Content::Ann),
+        adopt(3, Content::Bob),
+        NIGHT,
+        BackUp,
+        run(Kind::NightOf(Person::Bob)),
+        Withdraw(Cohort, Person::Bob),
+        RESTORE,
+        Remove(0),
+        Settle,
+        Withdraw(Cohort, Person::Ann),
+    ]);
+}
+
+#[test]
+fn an_erasure_spares_a_forgotten_subset_of_a_file_that_the_backup_had_dropped() {
+    holds(&[
+        adopt(2, Content::Ann),
+        adopt(3, Content::Bob),
+        NIGHT,
+        Drop(Cohort, 1),
+        BackUp,
+        adopt(3, Content::Bob),
+        run(Kind::NightOf(Person::Bob)),
+        RESTORE,
+        Remove(0),
+        Settle,
+        Withdraw(Cohort, Person::Ann),
+    ]);
+}
+
+#[test]
 fn a_removal_after_a_restore_spares_the_sums_under_a_forgotten_version() {
     holds(&[
         Upload(Cohort, FileName(1), Content::AnnAgain),
@@ -594,24 +627,5 @@ fn a_recalled_withdrawal_drops_a_file_that_was_replaced_before_it() {
         BackUp,
         adopt(0, Content::AnnAndBob),
         Withdraw(Cohort, Person::Bob),
-    ]);
-}
-
-// Open bugs.
-
-#[test]
-#[should_panic(expected = "a batch is gone")]
-fn an_erasure_spares_a_forgotten_subset_of_another_withdrawn_sample() {
-    holds(&[
-        adopt(2, Content::Ann),
-        adopt(3, Content::Bob),
-        NIGHT,
-        BackUp,
-        run(Kind::NightOf(Person::Bob)),
-        Withdraw(Cohort, Person::Bob),
-        RESTORE,
-        Remove(0),
-        Settle,
-        Withdraw(Cohort, Person::Ann),
     ]);
 }

@@ -191,8 +191,7 @@ impl Cluster {
         self.propose(Change::Blobs(BlobChange::Purge), None);
         self.purge_unknown_workers();
         let stores = self.meta.stores.values().filter(|store| !store.forgotten().is_empty());
-        let retire =
-            stores.map(|store| StoreChange::Retire(store.forgotten().clone()).of(store.id));
+        let retire = stores.map(|store| StoreChange::Retire(store.forgotten()).of(store.id));
         Vec::from_iter(retire).into_iter().for_each(|change| self.propose(change, None));
     }
 

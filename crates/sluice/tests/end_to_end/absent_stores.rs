@@ -116,12 +116,16 @@ fn a_night_after_a_lost_readmission_outlives_a_removal_under_the_older_backup() 
         until_at_rest(&sandbox, 3);
     };
     remove_under_older();
-    until("her blobs have left", || hers.lines().all(|blob| !sandbox.path(blob).exists()));
+    until("her pileups are kept only for the newer backup", || {
+        let store = store(&sandbox);
+        store.former_files + store.files_to_erase == 0 && store.set_aside_blobs > 0
+    });
     wipe_and_restore(&sandbox, "newer");
     until_at_rest(&sandbox, 3);
     second.reads_back(&sandbox);
     remove_under_older();
     sandbox.ok(&format!("data withdraw cohort {HER} --outputs"));
+    until("her blobs have left", || hers.lines().all(|blob| !sandbox.path(blob).exists()));
     until("her batch is erased", || !files_with(&sandbox, "?", HER).contains("trash"));
 }
 

@@ -115,6 +115,7 @@ impl MetaState {
                 .entry(name.clone())
                 .and_modify(|entry| entry.last_job_before_consent = last_job);
             self.follow_withdrawals(&name);
+            self.keep_spared_members();
         }
     }
 
@@ -129,6 +130,7 @@ impl MetaState {
                 let lanes = entry.withdrawn_lanes_of(&[label].into());
                 self.want_lanes(&lanes);
                 self.spare_lanes(&lanes);
+                self.keep_spared_members();
                 self.change_persons(&dataset, |persons, _, numbering| {
                     persons.note_counted(|_, name| name == label, numbering)
                 });

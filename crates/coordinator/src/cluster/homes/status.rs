@@ -56,13 +56,13 @@ impl StoreSurvey {
         let (files, files_to_erase) = (store.current().len(), store.unneeded().len());
         let returned = cluster.returned_members(store).len();
         let expired = store.expired_members();
-        let counted =
-            store.held().difference(store.forgotten()).difference(&store.resting_originals());
+        let forgotten = store.forgotten();
+        let counted = store.held().difference(&forgotten).difference(&store.resting_originals());
         let counted = counted.difference(&expired);
         let workers = cluster.workers.ids().filter(|_| store.has_erased());
         let set_aside = workers.flat_map(|worker| cluster.set_aside(worker));
         let unknown_trash = if store.has_erased() { cluster.trash_of_lost_histories() } else { 0 };
-        let with_forgotten = store.batches_of(store.forgotten()).flat_map(|batch| &batch.blobs);
+        let with_forgotten = store.batches_of(&forgotten).flat_map(|batch| &batch.blobs);
         let wanted_copies = Copies::kept_on(cluster.store_copies(), machines);
         let fewest = self.of(cluster, store.id).values().map(|(copies, _)| *copies).min();
         StoreStatus {
