@@ -702,6 +702,7 @@ impl MetaState {
             }
         }
         self.settle_stores();
+        self.forget_departed_labels();
         if change.may_free_lanes() {
             self.settle_erasures();
         }

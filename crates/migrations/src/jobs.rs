@@ -30,6 +30,7 @@ pub fn reshape(name: Name, new: &mut Value) -> Result<()> {
             new.set("sketch", &sluice_protocol::ReadSketch::default())?;
             new.set("anchors", &sluice_protocol::Anchors::default())
         }
+        "Handover" => new.set("departed", &std::collections::BTreeMap::<(), ()>::new()),
         "DeliveredVersion" => {
             let none = std::collections::BTreeMap::<(), ()>::new();
             new.set("retired", &none)?;

@@ -14,7 +14,9 @@ use crate::cohort::{MemberKey, Store, cohort_of};
 use crate::{JobRecord, MetaState, hash_of};
 use rustc_hash::FxHashSet;
 use serde::{Deserialize, Serialize};
-use sluice_protocol::{ContentHash, Fact, Input, JobId, JobSpec, Members, NamedBy, Refusal, Since};
+use sluice_protocol::{
+    ContentHash, Fact, FormerMember, Input, JobId, JobSpec, Members, NamedBy, Refusal, Since,
+};
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
@@ -29,6 +31,8 @@ pub struct Handover {
     is_aside: bool,
     /// Only the job that the next changes count from has this, and the later ones that its user may have.
     pub(super) version: Option<Arc<DeliveredVersion>>,
+    /// The labels of its files that have left the data set while it awaits its first delivery.
+    pub(super) departed: BTreeMap<MemberKey, FormerMember>,
 }
 
 impl JobRecord {

@@ -3,6 +3,7 @@
 //!
 //! The ledger has each member's labels. For a member that is erased or lost, the table of persons has them while its
 //! file is in the data set, and they are noted here when it leaves. They go when the next changes are delivered.
+//! A job that awaits its first delivery has no such version yet, so its record holds those labels until then.
 
 use super::deliveries::START_AGAIN;
 use crate::cohort::{MemberKey, Store, StoreId, cohort_of};
@@ -39,6 +40,13 @@ impl DeliveredVersion {
         keys.extend(noted.filter(|(member, _)| members.contains(*member)));
         keys
     }
+}
+
+/// A file that has left the data set of a job that awaits its delivery.
+struct Departure {
+    job: JobId,
+    key: MemberKey,
+    labels: FormerMember,
 }
 
 impl JobRecord {
@@ -153,7 +161,7 @@ impl MetaState {
             remarks: remarks.filter(|remarks| hash_of(remarks) == version.remarks),
             former: BTreeMap::new(),
             retired: BTreeMap::new(),
-            dropped: BTreeMap::new(),
+            dropped: self.jobs.get(&job)?.handover.departed.clone(),
         }))
     }
 
@@ -164,6 +172,77 @@ impl MetaState {
             && !record.spec.program.labels.is_subset
         {
             record.handover.version.get_or_insert(version);
+        }
+    }
+
+    /// Whether a job's version may yet have to be remembered for the first time.
+    fn awaits_delivery(&self, job: JobId, record: &JobRecord) -> bool {
+        let is_untouched = !record.is_delivered && !record.handover.has_begun;
+        record.lineage.is_some()
+            && !record.spec.program.labels.is_subset
+            && (record.end.is_none() || is_untouched && self.version_of(job).is_some())
+    }
+
+    /// The labels of files that leave a data set, for each job that counts them and awaits its delivery.
+    fn departures<'a>(
+        &self,
+        name: &str,
+        files: impl IntoIterator<Item = (&'a MemberKey, &'a &'a DataFile)>,
+    ) -> Vec<Departure> {
+        let Some(entry) = self.datasets.get(name) else { return Vec::new() };
+        let files = FxHashMap::from_iter(files);
+        let mut in_stores = Vec::new();
+        for store in self.stores_of(name) {
+            let members = store.batches().iter().flat_map(|batch| batch.files());
+            let leaving = members.filter(|(_, key)| files.contains_key(key));
+            in_stores.extend(leaving.map(|(member, key)| (store.id, member, *key)));
+        }
+        let mut departures = Vec::new();
+        for (&job, record) in &self.jobs {
+            let is_over_it = record.counted.as_ref().is_some_and(|counted| counted.name == name);
+            if !is_over_it || !self.awaits_delivery(job, record) {
+                continue;
+            }
+            let Some(columns) = record.columns() else { continue };
+            let keys = match self.version_of(job) {
+                Some((store, version)) => in_stores
+                    .iter()
+                    .filter(|(own, member, _)| {
+                        *own == store.id && version.members.contains(*member)
+                    })
+                    .map(|(.., key)| *key)
+                    .collect(),
+                None => Vec::from_iter(
+                    entry.files_for(Some(job)).iter().filter_map(|file| MemberKey::of(file)),
+                ),
+            };
+            // A job's sheet is recorded only when it ends.
+            let is_named = |file: &DataFile| {
+                record.reads.sheet.is_none() || entry.persons().has_settled_names(file)
+            };
+            for key in keys {
+                let file = files.get(&key).filter(|file| is_named(file));
+                let labels = file.and_then(|file| labels_of(entry.persons(), file, columns));
+                departures.extend(labels.map(|labels| Departure { job, key, labels }));
+            }
+        }
+        departures
+    }
+
+    fn note_departures(&mut self, departures: Vec<Departure>) {
+        for Departure { job, key, labels } in departures {
+            if let Some(record) = self.jobs.get_mut(&job) {
+                record.handover.departed.entry(key).or_insert(labels);
+            }
+        }
+    }
+
+    /// Leaves no name in the record of a job whose delivery has begun, or never will.
+    pub(crate) fn forget_departed_labels(&mut self) {
+        let noted = self.jobs.iter().filter(|(_, record)| !record.handover.departed.is_empty());
+        let over = noted.filter(|(job, record)| !self.awaits_delivery(**job, record));
+        for job in Vec::from_iter(over.map(|(job, _)| *job)) {
+            self.jobs.entry(job).and_modify(|record| record.handover.departed.clear());
         }
     }
 
@@ -190,6 +269,7 @@ impl MetaState {
         };
         let files = removed.iter().filter_map(|(_, file)| Some((MemberKey::of(file)?, file)));
         let files = FxHashMap::from_iter(files);
+        let departures = self.departures(name, &files);
         for record in self.jobs.values_mut() {
             let Some(columns) = record.columns() else { continue };
             let Some(version) = &mut record.handover.version else { continue };
@@ -207,6 +287,7 @@ impl MetaState {
                 }
             }
         }
+        self.note_departures(departures);
     }
 
     /// Keeps the labels of the files that a withdrawal takes from a data set, until the next changes are delivered.
@@ -221,6 +302,7 @@ impl MetaState {
         let files = entry.files_named(files).into_values();
         let files =
             BTreeMap::from_iter(files.filter_map(|file| Some((MemberKey::of(file)?, file))));
+        let departures = self.departures(name, &files);
         let mut known = BTreeMap::new();
         for (job, members) in read {
             let Some((store, _)) = self.version_of(*job) else { continue };
@@ -241,5 +323,6 @@ impl MetaState {
                 }
             }
         }
+        self.note_departures(departures);
     }
 }

@@ -41,6 +41,12 @@ impl Persons {
         self.columns_with(file, columns, Presence::Presumed)
     }
 
+    /// Whether a sheet that is recorded later leaves the file's names as they are.
+    pub(crate) fn has_settled_names(&self, file: &DataFile) -> bool {
+        let record = self.place_of(file).map(|place| self.record(place));
+        record.is_some_and(|record| record.certain().all(|lane| lane.is_settled()))
+    }
+
     fn columns_with(
         &self,
         file: &DataFile,

@@ -65,6 +65,29 @@ fn a_night_tells_who_was_dropped_though_the_last_output_is_gone() {
 }
 
 #[test]
+fn a_night_tells_who_left_before_the_delivery_of_an_output_that_is_gone() {
+    // A withdrawal needs the workers, so it cannot be made while they are paused.
+    let (dropping, withdrawal) = ("drop cohort S4.sam", "withdraw cohort S4");
+    for (edit, has_ended) in [(dropping, true), (dropping, false), (withdrawal, true)] {
+        let (sandbox, night) = after_a_night();
+        sandbox.ok("data add cohort cohort/S4.sam");
+        if has_ended {
+            sandbox.ok(&format!("run {night}"));
+            sandbox.ok(&format!("data {edit}"));
+        } else {
+            sandbox.signal("worker", sluice::local_cluster::Signal::STOP);
+            sandbox.ok(&format!("submit {night}"));
+            sandbox.ok(&format!("data {edit}"));
+            sandbox.signal("worker", sluice::local_cluster::Signal::CONT);
+        }
+        assert_eq!(changes(&sandbox, "wait 2"), "job-1 S4 added");
+        sandbox.ok("data rm job-2");
+        until_erased(&sandbox);
+        assert_eq!(changes(&sandbox, &format!("run {night}")), "job-2 S4 withdrawn");
+    }
+}
+
+#[test]
 fn a_night_that_cannot_tell_who_has_left_starts_from_nothing_only_if_asked() {
     let sandbox = three_files();
     sandbox.ok("data put cohort cohort/*.sam");
