@@ -100,9 +100,10 @@ fn a_writer_that_is_paused_at_any_step_holds_nobody_up_and_cannot_bring_a_withdr
     sandbox.ok("cohort add before dora.sam");
     for command in ["add study late.sam --threads 1", "update study --threads 1"] {
         for nth in 1.. {
+            // Without a session of its own, it would get SIGHUP if the shell ended just as one of its processes was stopped.
             sandbox.shell(&format!(
                 "rm -rf study trace status; cp -r before study
-                (strace -f -o trace -e trace=fsync -e inject=fsync:signal=STOP:when={nth} \
+                (setsid --wait strace -f -o trace -e trace=fsync -e inject=fsync:signal=STOP:when={nth} \
                     bash -c 'echo $$ >pid; exec sluice cohort {command}' && echo done || echo failed) >status 2>&1 &"
             ));
             let read = |name: &str| fs::read_to_string(sandbox.path(name)).unwrap_or_default();
