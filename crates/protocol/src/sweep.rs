@@ -62,7 +62,7 @@ pub struct Turn {
     pub peer: PeerId,
     /// What the sender is asked for.
     pub ask: Ask,
-    /// The leader's [signature](Ask::sign).
+    /// The leader's signature.
     pub signature: Ticket,
     /// The [key to a new connection](Turn::ticket_of).
     pub ticket: Ticket,
