@@ -138,6 +138,7 @@ These ten, in this order, explain most of the design. They use today's names and
 - [Expiring, renewing and revoking credentials](credentials.md)
 - [Showing a job without slowing it](dashboard.md)
 - [One function decides the cluster's health](one-health.md)
+- [Against 9f91f8c7, half-way through the redesigns](against-9f91f8c7.md)
 - [Where a job's time went](time-account.md): an account that adds up, in place of rules of thumb
 - [Predicting a job's time](forecast.md): the planner's model, corrected by what earlier jobs measured
 - [Slots for Spark](slots-for-spark.md)
