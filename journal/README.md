@@ -76,6 +76,7 @@ These ten, in this order, explain most of the design. They use today's names and
 - [`--overwrite` keeps the old folder](overwrite-keeps-the-old-folder.md), and [workers keep a trash](trash.md)
 - [A blob says what it holds](blob-labels.md): labels, and the one rule of deletion
 - [The cohort store](cohort-store.md), and [the design of its next format](next-store-format.md)
+- [Mates in a store](mates-in-a-store.md): counting a fragment once without a record for each pair
 - [Layers](store-layers.md): sums that cost what changed, the index of calls, and why old versions keep their sums
 - [A cohort in a folder or on S3](cohort-in-a-folder.md)
 - [Pileups by person](pileups-by-person.md): pooling when they are read, renaming without the files, and the stored format

@@ -143,4 +143,4 @@ Layers, sums that share unchanged windows, the index of calls and the keys of eq
 | `calls` written by the night | Written in idle time |
 | Batches of 256 | Merged batches of 512. A round of files still makes one of up to 1,024. |
 
-`extents`, a second encoding of pileups, gained contigs, mates and units without names are not built. So a renaming still [copies the member](pileups-by-person.md), and a pooled job has a store of its own.
+`extents`, a second encoding of pileups, gained contigs and units without names are not built. [Mates](mates-in-a-store.md) in different files are joined when they are read. So a renaming still [copies the member](pileups-by-person.md), and a pooled job has a store of its own.

@@ -198,11 +198,9 @@ pub struct Key;
 impl Key {
     /// Follows the window if an allele does. It sorts after any name, since UTF-8 never has it.
     const LONG_INDEL: u8 = 0xff;
-    /// Follows the sample if a read's name does. No sample's name has it, so claims sort directly
-    /// after their pileup.
+    /// Follows the window if the hash of a read's name does. No sample's name has it, so claims sort before the pileups.
     const CLAIMS: u8 = 0;
-    /// Follows the sample if the number of a unit does. So a sample's units lie side by side. No
-    /// read's name begins with a zero.
+    /// Follows the sample if the number of a unit does. So a sample's units lie side by side.
     const UNIT: &str = "\0\0";
     const INSERTION: u8 = 0;
     const DELETION: u8 = 1;
@@ -229,18 +227,23 @@ impl Key {
     }
 
     /// Replaces `key` with that of the [claims](crate::count::mates) of a sample's reads of one name.
-    pub fn write_claims(window: Window, sample: &[u8], name: &[u8], key: &mut Vec<u8>) {
-        Key::write(window, None, sample, key);
+    pub fn write_claims(window: Window, name_hash: u128, sample: &[u8], key: &mut Vec<u8>) {
+        key.clear();
+        key.extend(window.key());
         key.push(Key::CLAIMS);
-        key.extend(name);
+        key.extend(name_hash.to_be_bytes());
+        key.extend(sample);
     }
 
-    /// For a key of claims, that of the pileup which they follow.
+    /// Whether the key is one of claims.
     #[inline]
-    pub fn pileup_of_claims(key: &[u8]) -> Option<&[u8]> {
-        let rest = key.get(KEY_BYTES..).filter(|_| Key::is_pileup(key))?;
-        let end = memchr::memchr(Key::CLAIMS, rest)?;
-        (!rest[end..].starts_with(Key::UNIT.as_bytes())).then(|| &key[..KEY_BYTES + end])
+    pub fn is_of_claims(key: &[u8]) -> bool {
+        key.get(KEY_BYTES) == Some(&Key::CLAIMS)
+    }
+
+    /// The sample or the unit in such a key.
+    pub fn unit_of_claims(key: &[u8]) -> Result<&[u8]> {
+        key.get(KEY_BYTES + 1 + size_of::<u128>()..).ok_or_else(undecodable)
     }
 
     /// What stands in a cohort store's keys for one unit of a sample. The first has no number.
@@ -258,7 +261,7 @@ impl Key {
         key.get(KEY_BYTES..).and_then(|it| str::from_utf8(it).ok()).ok_or_else(undecodable)
     }
 
-    /// Whether the key is a pileup's, or that of claims on one.
+    /// Whether a key that is not of claims is a pileup's.
     #[inline]
     pub fn is_pileup(key: &[u8]) -> bool {
         key.get(KEY_BYTES) != Some(&Key::LONG_INDEL)

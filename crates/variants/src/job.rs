@@ -141,7 +141,7 @@ impl Job for Counting {
     }
 
     fn compact(&self, key: &[u8], value: &mut Vec<u8>) -> Result<()> {
-        if Key::pileup_of_claims(key).is_some() {
+        if Key::is_of_claims(key) {
             return mates::compact(value);
         }
         if Key::is_pileup(key) { pileup::compact(value).ok_or_else(undecodable) } else { Ok(()) }
@@ -239,7 +239,7 @@ impl SkewSplitter for Counting {
             .iter()
             .flat_map(|sites| sites.in_window(window))
             .for_each(&mut expect_row);
-        if options.only_sites || Key::pileup_of_claims(key).is_some() {
+        if options.only_sites || Key::is_of_claims(key) {
             return Ok(());
         }
         // Partition bounds are chosen when few samples have been seen. Where errors come within one
@@ -292,7 +292,7 @@ impl SkewSplitter for Counting {
             let own = window.offsets_between(index.checked_sub(1).and_then(bound), bound(index));
             own.start..repeats.as_ref().map_or(own.end, |repeats| repeats.needed_end(own.end))
         };
-        if Key::pileup_of_claims(key).is_some() {
+        if Key::is_of_claims(key) {
             for range in 0..=bounds.len() {
                 let claims = mates::share(value, &offsets(range))?;
                 if !claims.is_empty() {

@@ -143,6 +143,9 @@ fn write_batch(
                     Some(labelling) => value = decode::<FileFacts>(&value)?.to_entry(labelling),
                     None => job.compact(&key, &mut value)?,
                 }
+                if value.is_empty() && summarizer.schema().is_provisional(&key) {
+                    continue;
+                }
                 batch.push(&key, members.get(file).ok_or_else(malformed)?.id, &value)?;
             }
         }

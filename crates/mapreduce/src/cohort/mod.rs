@@ -9,6 +9,7 @@
 //! | `append` | how records keep their file through the shuffle, and become a batch |
 //! | `batch` | the format of a batch's blob |
 //! | `scan` | reading some members of several batches in order, and merging batches |
+//! | `provisional` | settling the records whose effect depends on a label's other files |
 //! | `carve` | copying a member without its withheld units, or under other labels |
 //! | `ledger` | the record about each member |
 //! | `ledger_index` | what a night reads in place of all those records |
@@ -30,6 +31,7 @@ mod ledger;
 mod ledger_index;
 mod local;
 mod misfits;
+mod provisional;
 mod review;
 mod same_reads;
 #[cfg(test)]
@@ -45,6 +47,7 @@ pub use carve::carve;
 pub use index::{Index, IndexLayer, index};
 pub use ledger::FileFacts;
 pub use local::{LocalStore, LocalVersion};
+pub use provisional::Settled;
 pub use review::review;
 pub use scan::merge_batches;
 pub use sluice_protocol::{BatchesRead, Changes, CohortSpec, Labelling, Members, Remarks, Subset};
@@ -53,6 +56,9 @@ pub use version::{Update, Version, summarize};
 use crate::{ContentHash, Failure, Job, PartBytes, PartitionContext, Records, Result, Workspace};
 use std::collections::{BTreeMap, BTreeSet};
 use std::io::Write;
+
+/// Takes a key and its value.
+pub type EmitRecord<'a> = dyn FnMut(&[u8], &[u8]) -> Result<()> + 'a;
 
 /// What must be known of a job's records in order to read them from a store. An output format has
 /// this too, on a worker that no longer has the job.
@@ -69,6 +75,17 @@ pub trait Schema: Sync {
 
     /// As [`Job::combine`].
     fn combine(&self, key: &[u8], value: &mut Vec<u8>, other: &[u8]) -> Result<()>;
+
+    /// Whether what a record adds is known only once it is combined over all of its label's files. Such a record comes
+    /// before the others of its group, and says nothing if its value is empty.
+    fn is_provisional(&self, _key: &[u8]) -> bool {
+        false
+    }
+
+    /// Emits what a provisional record adds to the other records of its group and label.
+    fn settle(&self, _key: &[u8], _value: &[u8], _emit: &mut EmitRecord<'_>) -> Result<()> {
+        Ok(())
+    }
 }
 
 /// What a job can do with a member.

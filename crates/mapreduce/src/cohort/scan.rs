@@ -1,6 +1,7 @@
 //! Reads some members of several batches, as if they were in one.
 
 use super::batch::{BatchWriter, Batches, Cursor};
+use super::provisional::{Record, Settlement};
 use super::{Members, Schema, Subset, summarizer};
 use crate::tasks::write_part;
 use crate::{Job, KeyRange, PartBytes, Records, Result};
@@ -97,13 +98,13 @@ impl PartialEq for Earliest<'_> {
 
 impl Eq for Earliest<'_> {}
 
-/// The records of some labels as a reducer gets them: each key once, combined over all members and units.
+/// The records of some labels as a reducer gets them: each key once, combined over all members and units, and settled.
 pub struct Totals<'a> {
     schema: &'a dyn Schema,
     scan: Scan<'a>,
     except: BTreeSet<Vec<u8>>,
-    key: Vec<u8>,
-    value: Vec<u8>,
+    settlement: Settlement,
+    current: Record,
 }
 
 impl<'a> Totals<'a> {
@@ -116,30 +117,34 @@ impl<'a> Totals<'a> {
     ) -> Result<Self> {
         let scan = Scan::new(schema, batches, labels.members.intersection(members), groups)?;
         let except = labels.except.iter().map(|label| label.as_bytes().into()).collect();
-        Ok(Totals { schema, scan, except, key: Vec::new(), value: Vec::new() })
+        let (settlement, current) = Default::default();
+        Ok(Totals { schema, scan, except, settlement, current })
     }
 }
 
 impl Records for Totals<'_> {
     fn next(&mut self) -> Result<Option<(&[u8], &[u8])>> {
-        let Totals { schema, scan, except, key, value } = self;
-        while let Some((next, _)) = scan.peek() {
-            without_unit(*schema, next)?.clone_into(key);
-            scan.take(|first| {
-                first.clone_into(value);
-                Ok(())
-            })?;
-            while let Some((next, _)) = scan.peek()
-                && next.starts_with(key)
-                && without_unit(*schema, next)? == key
-            {
-                scan.take(|other| schema.combine(key, value, other))?;
+        let Totals { schema, scan, except, settlement, current } = self;
+        let has_more = settlement.next(*schema, current, |(key, value)| {
+            while let Some((next, _)) = scan.peek() {
+                without_unit(*schema, next)?.clone_into(key);
+                scan.take(|first| {
+                    first.clone_into(value);
+                    Ok(())
+                })?;
+                while let Some((next, _)) = scan.peek()
+                    && next.starts_with(key)
+                    && without_unit(*schema, next)? == key
+                {
+                    scan.take(|other| schema.combine(key, value, other))?;
+                }
+                if except.is_empty() || !except.contains(schema.label(key)?) {
+                    return Ok(true);
+                }
             }
-            if except.is_empty() || !except.contains(schema.label(key)?) {
-                return Ok(Some((key, value)));
-            }
-        }
-        Ok(None)
+            Ok(false)
+        })?;
+        Ok(has_more.then_some((&current.0, &current.1)))
     }
 }
 

@@ -34,6 +34,7 @@ use backlog::Backlog;
 use builder::PileupBuilders;
 use fingerprints::Fingerprints;
 use kernel::Kernel;
+use mates::Meeting;
 use order::ReadOrder;
 use sampling::Sampling;
 use sluice_mapreduce::{Emit, Failure, InputSplit, Result};
@@ -92,6 +93,7 @@ pub struct Counter<'a> {
     file: &'a str,
     kernel: Kernel<'a>,
     backlog: Backlog<'a>,
+    mates: Meeting<'a>,
     outcomes: [u64; COUNTERS.len()],
     /// Whether a read without a known group was counted.
     saw_ungrouped: bool,
@@ -132,6 +134,7 @@ impl<'a> Counter<'a> {
             file: split.name,
             kernel,
             backlog: Backlog::new(reference, options.pileup.min_baseq, memory_bytes / 3),
+            mates: Meeting::new(&options.pileup, reference, &header.samples.units, split),
             outcomes: [0; _],
             saw_ungrouped: false,
             saw_unlisted: false,
@@ -300,7 +303,7 @@ impl<'a> Counter<'a> {
         self.fingerprints.add(read, (contig, position), group, false, details)
     }
 
-    /// The positions at which a read counts whatever its mate does, unless those are all.
+    /// The positions at which a read is now known to count, unless those are all.
     #[inline(always)]
     fn share_with_mate(
         &mut self,
@@ -317,9 +320,7 @@ impl<'a> Counter<'a> {
             let problem = "it has no name to find its mate by; leave out --count-mates-once";
             return Err(bad(problem.into()));
         }
-        let sample = &self.header.samples.names[sample as usize];
-        mates::emit(read, place, &halves, (sample, options.min_baseq), self.kernel.builders.out)?;
-        Ok(Some(halves.own))
+        self.mates.add(&mut self.kernel, read, place, sample, &halves)
     }
 
     #[inline(always)]
@@ -370,6 +371,7 @@ impl<'a> Counter<'a> {
         self.backlog.drain(&mut self.kernel)?;
         self.kernel.builders.flush()?;
         let out = self.kernel.builders.out;
+        self.mates.emit_claims(out)?;
         COUNTERS.iter().zip(self.outcomes).for_each(|(counter, reads)| out.count(counter, reads));
         let samples = &self.header.samples;
         // Nothing is known of a file that was not read.

@@ -199,9 +199,7 @@ pub fn with_job_options(
         return cohort;
     };
     // `init` refuses these, and says what to do instead.
-    let is_refused = |id: &str| {
-        ["sample_sheet", "samples", "samples_file", "pooled", "count_mates_once"].contains(&id)
-    };
+    let is_refused = |id: &str| ["sample_sheet", "samples", "samples_file", "pooled"].contains(&id);
     let shown = |option: &clap::Arg| {
         option.clone().hide(option.is_hide_set() || is_refused(option.get_id().as_str()))
     };

@@ -297,12 +297,27 @@ fn recorded_reads_change_hands_only_by_a_relabel_which_needs_no_file() {
 }
 
 #[test]
+fn a_cohort_counts_mates_once_as_one_machine_does() {
+    let sandbox = Sandbox::new();
+    sandbox.cohort(3_000_000);
+    let options = "--reference cohort/reference.fa --count-mates-once";
+    sandbox.ok(&format!("cohort init study {options}"));
+    sandbox.ok("cohort add study cohort");
+    sandbox.ok("cohort update study");
+    sandbox.ok("fetch study -o stored");
+    sandbox.ok(&format!("run variants {options} -o once cohort"));
+    sandbox.ok("run variants --reference cohort/reference.fa -o twice cohort");
+    assert!(sandbox.vcf("stored") == sandbox.vcf("once"));
+    let rows = |name| sandbox.shell(&format!("gzip -dc {name}/variants.vcf.gz | grep -v '^#'"));
+    assert!(rows("once") != rows("twice"));
+}
+
+#[test]
 fn input_that_is_bad_or_can_be_meant_in_two_ways_is_refused_and_changes_nothing() {
     let sandbox = Sandbox::new();
     sandbox.cohort(3_000_000);
     let init = "cohort init study --reference cohort/reference.fa";
     sandbox.fails("cohort init cohort --reference cohort/reference.fa", "is not empty");
-    sandbox.fails(&format!("{init} --count-mates-once"), "needs the reads");
     sandbox.fails(&format!("{init} --samples S001"), "choose some with `sluice fetch`");
     sandbox.fails("cohort add study cohort", "is no cohort");
     assert_eq!(sandbox.ok(init)["is_new"], true);

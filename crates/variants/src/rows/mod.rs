@@ -18,9 +18,10 @@ pub use spill_buffer::SpillBuffer;
 use crate::Variants;
 use crate::output::{Grid, PartWriter};
 use crate::repeats::{Shifter, Strays};
+use crate::summary::Pileups;
+use sluice_mapreduce::cohort::Settled;
 use sluice_mapreduce::{PartitionContext, Records, Result};
 use sluice_pileups::lookahead::Lookahead;
-use sluice_pileups::mates::Paired;
 use sluice_pileups::pileup::{Allele, Lookup, Pileup};
 use sluice_pileups::reference::Reference;
 use sluice_pileups::window::{LazyLetters, LetterReader, Window, undecodable};
@@ -34,10 +35,10 @@ pub fn reduce(
     records: &mut dyn Records,
     out: &mut dyn Write,
 ) -> Result<()> {
-    let mut paired;
+    let mut settled;
     let records: &mut dyn Records = if options.pileup.count_mates_once {
-        paired = Paired::new(&options.pileup, reference, partition, records);
-        &mut paired
+        settled = Settled::new(&Pileups, records)?;
+        &mut settled
     } else {
         records
     };

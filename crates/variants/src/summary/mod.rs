@@ -29,10 +29,13 @@ use crate::calls;
 use crate::job::Counting;
 use crate::output::Style;
 use crate::ploidy::Ploidy;
-use sluice_mapreduce::cohort::{CohortSpec, FileCopy, Fit, Remarks, Schema, Summarizes, Update};
+use sluice_mapreduce::cohort::{
+    CohortSpec, EmitRecord, FileCopy, Fit, Remarks, Schema, Summarizes, Update,
+};
 use sluice_mapreduce::{
     ContentHash, Failure, PartBytes, PartitionContext, Records, Result, Workspace,
 };
+use sluice_pileups::mates;
 use sluice_pileups::pileup::{self, Strands};
 use sluice_pileups::reference::Reference;
 use sluice_pileups::selection::Regions;
@@ -78,28 +81,32 @@ impl Schema for Pileups {
 
     fn unit<'k>(&self, key: &'k [u8]) -> Result<&'k [u8]> {
         match Key::is_pileup(key) {
+            _ if Key::is_of_claims(key) => Key::unit_of_claims(key),
             true => key.get(KEY_BYTES..).ok_or_else(undecodable),
             false => Key::long_indel_sample(key),
         }
     }
 
     fn combine(&self, key: &[u8], value: &mut Vec<u8>, other: &[u8]) -> Result<()> {
-        if Key::pileup_of_claims(key).is_some() {
+        if Key::is_of_claims(key) {
             value.extend_from_slice(other);
             return Ok(());
         }
         let combine = if Key::is_pileup(key) { pileup::combine } else { pileup::combine_strands };
         combine(value, other).ok_or_else(undecodable)
     }
+
+    fn is_provisional(&self, key: &[u8]) -> bool {
+        Key::is_of_claims(key)
+    }
+
+    fn settle(&self, key: &[u8], value: &[u8], emit: &mut EmitRecord<'_>) -> Result<()> {
+        mates::settle(key, value, emit)
+    }
 }
 
 impl Summarizes for Counting {
     fn spec(&self) -> std::result::Result<CohortSpec, String> {
-        if self.options.pileup.count_mates_once {
-            return Err(
-                "--count-mates-once needs the reads themselves, and not only pileups".into()
-            );
-        }
         Ok(CohortSpec {
             key: self.options.store_key(),
             wider_key: self.options.wider_store_key(),

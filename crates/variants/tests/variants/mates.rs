@@ -4,6 +4,7 @@ use crate::awkward::{self, Awkward};
 use crate::bench::{Bench, SMALL_HEADER, assert_same_lines, bench};
 use crate::htsjdk;
 use crate::mpileup::{DEFAULTS, Rules, check};
+use crate::store::{Cohort, Parts, text};
 use rand::{Rng, SeedableRng, rngs::StdRng, seq::IndexedRandom};
 use std::fmt::Write;
 
@@ -195,6 +196,59 @@ fn a_read_gives_up_nothing_that_its_mate_does_not_count() {
         bench.run(&format!("{ONCE} --min-mapq 10 --pooled"), files).unwrap();
         let found = bench.shell("bcftools query -f '%POS [%DP %AD]\n' out/variants.vcf.gz");
         assert_same_lines(found.lines(), expected.lines());
+    }
+}
+
+/// The bytes of all records that some files leave in a store, and that store.
+fn stored(bench: &Bench, options: &str, files: &[&str]) -> (usize, Parts) {
+    let job = &*bench.job(options).unwrap();
+    let mut cohort = Cohort::new(bench, job);
+    for file in files {
+        cohort.put(job, file, std::fs::read_to_string(bench.path(file)).unwrap());
+    }
+    let version = cohort.night(job, [None; 2]);
+    let parts = cohort.store.parts(&version);
+    let summaries: usize = version.summaries.iter().map(Vec::len).sum();
+    (parts.iter().map(Vec::len).sum::<usize>() - summaries, parts)
+}
+
+#[test]
+fn a_store_keeps_nothing_of_the_pairs_that_have_met_and_joins_the_others_when_it_is_read() {
+    let bench = bench!();
+    short_fragments(&bench);
+    let options = format!("{ONCE} --pooled");
+    let expected = bench.run(&options, &["s.bam"]).unwrap().vcf;
+    bench.shell(
+        "samtools view -h -o sorted.sam s.bam; samtools view -h -f READ1 -o 1.sam -U 2.sam s.bam
+         (samtools view -H s.bam; samtools view s.bam | sort -k 2,2n) > apart.sam",
+    );
+    let (twice, _) = stored(&bench, "--pooled", &["sorted.sam"]);
+    for files in [&["sorted.sam"][..], &["apart.sam"], &["1.sam", "2.sam"]] {
+        let (bytes, parts) = stored(&bench, &options, files);
+        assert_same_lines(text("vcf", &parts).lines(), expected.lines());
+        // Without errors or poor bases, where the reads end is most of a pileup. A pair's name would take ten times that.
+        assert!(files.len() > 1 || bytes < 2 * twice, "{files:?}: {bytes} bytes for {twice}");
+    }
+}
+
+/// Runs that are merged into one file may both have a pair of this name.
+#[test]
+fn pairs_whose_mate_fields_agree_take_nothing_from_their_namesakes() {
+    let mut bench = bench!();
+    bench.write("ref.fa", format!(">c\n{}\n", "A".repeat(40)));
+    let read = |flags: u16, start: u32, mate: u32| {
+        format!("r\t{flags}\tc\t{start}\t60\t10M\t=\t{mate}\t20\tCCCCCCCCCC\t*\n")
+    };
+    let reads = [read(99, 1, 11), read(99, 6, 16), read(147, 11, 1), read(147, 16, 6)];
+    let lone = read(99, 12, 12).replace("\t99\t", "\t163\t").replace("\t20\t", "\t2\t");
+    bench.write("s.sam", format!("@SQ\tSN:c\tLN:40\n{}{lone}", reads.concat()));
+    let expected = bench.run("--min-alt-reads 1", &["s.sam"]).unwrap().vcf;
+    for split_bytes in [None, Some(40), Some(90)] {
+        bench.split_bytes = split_bytes;
+        let rows = |vcf: &str| {
+            Vec::from_iter(vcf.lines().filter(|line| !line.starts_with('#')).map(String::from))
+        };
+        assert_eq!(rows(&bench.run(ONCE, &["s.sam"]).unwrap().vcf), rows(&expected));
     }
 }
 

@@ -1,7 +1,7 @@
 //! A version of a cohort store gives what a job over its files does, whatever nights have led to it.
 
 use crate::awkward::Awkward;
-use crate::bench::{Bench, SMALL_HEADER, assert_mentions, assert_same_lines, bench, sam_lines};
+use crate::bench::{Bench, SMALL_HEADER, assert_same_lines, bench, sam_lines};
 use rand::{Rng, SeedableRng, rngs::StdRng, seq::IteratorRandom};
 use sluice_mapreduce::cohort::{CohortSpec, LocalStore, LocalVersion, Members, Version};
 use sluice_mapreduce::{
@@ -572,12 +572,10 @@ fn the_keys_tell_which_jobs_share_a_store_and_its_sums() {
             usual
         );
     }
-    for options in ["--min-baseq 14", "--pooled", "--regions one"] {
+    for options in ["--min-baseq 14", "--pooled", "--regions one", "--count-mates-once"] {
         assert!(of(options).key != of("").key && of(options).grid == of("").grid, "{options}");
         assert_eq!(of(options).is_worth_filling, !options.contains("regions"));
     }
-    let reason = spec(&*bench.job("--count-mates-once").unwrap()).unwrap_err();
-    assert_mentions(&reason, &["--count-mates-once"]);
     for (bases, ranges) in [(40_000, 14), (2_000_000, 47)] {
         bench.write("ref.fa", format!(">one\n{}\n", "A".repeat(bases)));
         assert_eq!(of("").grid.len() + 1, ranges);

@@ -31,7 +31,6 @@ struct Persons {
 
 fn check_columns(sandbox: &Sandbox, seed: u64, tally: &Tally) {
     let mut study = Study::begin_in(&[&[Place::Adopted]], sandbox, seed, tally);
-    study.options.count_mates_once = false;
     study.options.regions = None;
     study.options.only_sites = false;
     let mut persons = Persons { sheet: study.first_sheet(), withdrawn: BTreeSet::new() };

@@ -132,7 +132,7 @@ impl Study<'_> {
             let count = self.rng.random_range(1..=3);
             people = people.into_iter().choose_multiple(&mut self.rng, count).into_iter().collect();
             command.extend(people.iter().map(|sample| format!(" --samples '{sample}'")));
-        } else if !self.options.count_mates_once {
+        } else {
             plans.extend(["--deliver changes --since none"; 4]);
         }
         let command = format!("run variants {command} --allow-duplicates");

@@ -289,7 +289,6 @@ impl Study<'_> {
     /// Runs tonight's job on one machine, and on the cluster.
     pub(super) fn count_on_the_store(&mut self, earlier: &[Night]) -> Night {
         let files = self.files();
-        self.options.count_mates_once = false;
         options::update_sheet(&mut self.options.sample_sheet, &files, &mut self.rng);
         let (mut options, contigs) = (self.options.with(self.genotypes), &self.genome.contigs);
         rules::remove_refused(contigs, &files, &mut options);
