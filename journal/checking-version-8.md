@@ -34,7 +34,7 @@ With both wrong lists fixed, the nights and the mornings held for 60 s each, wit
 | Changes omitted a sample whose file a relabel had given to a withdrawn one, if the last output was removed. This was found by trying the other ways to withhold reads. | The same. A file that lacks some of its marks now has no known columns. | Fixed: the night asks for `--since`. |
 | A night asked for `--since` because of removed changes that later ones had replaced, or that a whole output had followed. | The catalog forgot those versions, and still allowed for them. | Fixed |
 | A night asks for `--since` if a file was dropped between the acceptance of earlier changes and their delivery, and that output is removed. The runs met it after changes with `--regions`, which have a store of their own. A withdrawal in that time does the same without them. | A dropped file's labels are noted only for versions whose delivery has begun. | Fixed: the job's record holds those labels until its delivery begins. It came twice in 149 commits. The night still asks if the file left while the job ran whose sheet was the first to name it. |
-| A sheet gave a file's only read group to a withdrawn sample, and a later withdrawal dropped the file. The name in its header stayed in one blob and three trashed ones. | Two outputs that had the file as an empty member were still kept, and so was [its record of read groups](bugs/withheld-files-header-stays-in-the-trash.md). | Open, as part of that known issue |
+| A sheet gave a file's only read group to a withdrawn sample, and a later withdrawal dropped the file. The name in its header stayed in one blob and three trashed ones. | Two outputs that had the file as an empty member were still kept, and so was [its record of read groups](bugs/withheld-files-header-stays-in-the-trash.md). | Fixed: such a record has only hashes. |
 | The recount of transfers showed 16 in 3 slots when a job swept. | The check took a sweep's asks for data. | Fixed in the check |
 | The check could not read a piece of a VCF without rows. | It gave tabix no region. | Fixed in the check |
 | In the years, a withdrawal asked for `--confirm` since a sheet had joined reads of a file that had left. | The check does not answer that refusal, which is older, and took the sample for withdrawn. Every further alarm of that run came later, and none named the other cohort. They were not traced one by one. | Open in the check |

@@ -30,7 +30,7 @@ Keeping the name under a key that lies in the same folder would pass a search, a
 A member is erased if it has a withdrawn lane, or a withdrawn name in its header. The second case gives up versions that have only another person's reads under that name.
 
 The first tests called their read groups `g0` and `g1`, and so missed a leak: a real group's id often begins with its sample's name, and the note of a shared file kept it.
-A folder's notes now leave the withheld groups out. A cluster's still have them, since its jobs may bring sheets that name them.
+The folder's first fix left the withheld groups out of its notes. A cluster cannot, since its jobs may bring sheets that name them, so [both homes now keep hashes](bugs/withheld-files-header-stays-in-the-trash.md#the-record-itself).
 
 ### Files that come after a withdrawal
 
@@ -93,4 +93,4 @@ The night grows with the register, which has 21 MB at 100,000 files and is read 
 ## What an export will need
 
 `data export` and `data import` are not built. Each pack's index has its layers' hashes as a cluster knows them, members have the cluster's keys and identities, and a cohort has a random id.
-The register has the catalog's own table of persons. A cluster's notes would have to lose their withheld read groups on the way.
+The register has the catalog's own table of persons.

@@ -31,8 +31,6 @@ class Output:
     columns: Sheet
     is_subset: bool
     since: int | None
-    # The files of the data set when it was made, even those whose reads were all withheld.
-    files: frozenset[str] = frozenset()
     state: State = State.KEPT
 
 
@@ -93,9 +91,7 @@ class Ledger:
             case "add":
                 self.add(act)
             case "night":
-                self.outputs[act.jobs[0]] = Output(
-                    self.columns(act), bool(act.samples), act.since, frozenset(self.files)
-                )
+                self.outputs[act.jobs[0]] = Output(self.columns(act), bool(act.samples), act.since)
                 self.record(
                     {group: name for group, name in (act.sheet or {}).items() if file_of(group) not in self.named}
                 )

@@ -240,13 +240,11 @@ class Registry:
         self.remove_outputs_of_the_withdrawn()
         # A store keeps its last job's sheet. The sheet of a subset, and changes, may name those whose reads they lack.
         self.night(self.sheet(), flags=["--deliver=changes"], since=0)
+        for job in ledger.jobs(State.KEPT):
+            if ledger.outputs[job].is_subset or ledger.outputs[job].since:
+                self.remove(job)
         staying = set(map(file_of, ledger.lanes.keys() - ledger.withheld))
         gone = {group for group in ledger.withheld if file_of(group) not in staying}
-        for job in ledger.jobs(State.KEPT):
-            output = ledger.outputs[job]
-            # A file's record goes with the last output that has the file, though all of its reads were withheld from that.
-            if output.is_subset or output.since or output.files & set(map(file_of, gone)):
-                self.remove(job)
         names = {
             one
             for one, groups in self.called.items()

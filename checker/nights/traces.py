@@ -10,8 +10,8 @@ from .clients import SAMPLE_NAME
 
 # How long the workers may take to delete what the status no longer shows.
 DELETION_S = 45
-# The id of a read group, and then its sample or her pseudonym, as in a file's header.
-READ_GROUP = re.compile(rb"g(donor-\d+-z).(?:\1|\x01withdrawn \d)", re.DOTALL)
+# The id of a read group, and then its sample, as in a file's header.
+READ_GROUP = re.compile(rb"g(donor-\d+-z).\1", re.DOTALL)
 BGZF_MAGIC = b"\x1f\x8b\x08\x04"
 
 

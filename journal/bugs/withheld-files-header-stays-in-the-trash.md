@@ -12,7 +12,21 @@ The next withdrawal dropped the file and erased the withdrawn lane, which no bat
 **The judge was wrong as well.** It expected that night to count the withdrawn sample, since it recorded a sheet only after it had worked out the columns. It also expected any withdrawal to drop such a file, where only one that names its sample does.
 Both rules are still exact, and each has a forged record for the new case. The registrar now plays this scene in every round.
 
-**Left.** While an output is kept that was made with that file in the data set, the store keeps the file's record. An independent run found that. It is the [known issue](../../docs/reference/known-issues.md#withdrawals-and-rights) about the IDs of read groups,
-and the guide says that a file's pileups go with the last output that has the file. So the registrar removes such outputs before it searches the disks, as it does subsets. It then still demands that no trace is left.
-
 **Test.** `a_withdrawal_erases_the_header_of_a_file_that_was_only_ever_withheld`.
+
+## The record itself
+
+That fix erased the member once no output had it. But an output that has only an empty member does not hold the sample, so no withdrawal removes it, and the name stayed for as long as it did.
+A shared file's record kept the IDs of its withheld read groups for good. For a while the check removed such outputs before its search, and so saw neither.
+
+| Option | Why it lost or won |
+|---|---|
+| Leave the withheld groups out of the note, as the folder did. | A sheet that still names one would find the member unfit, and ask for a file that may be archived. It also leaves the file's name. |
+| Give a wholly withheld file no member. | Every count of lacking files, and every readmission, would need a third state. |
+| Have the leader send the names with each review. | That goes over all files every night. |
+| **Store hashes, which a job resolves by its own sheet.** | Chosen. A job needs such a text only to compare it with its sheet, and then it has the text. The record's format stays as it is. |
+
+So the rule of both homes is that a store keeps only hashes of whatever tells of reads that it withholds (`mapreduce/src/pseudonyms.rs`). Whoever guesses a name can still test the guess, as with the catalog's own hashes.
+Records that version 7 wrote stay as they are until their files are read again.
+
+**Tests.** `an_erasure_leaves_no_id_of_a_withdrawn_read_group_of_a_shared_file`, `a_store_keeps_neither_the_name_nor_the_header_of_a_late_file`, and the registrar's search, which keeps those outputs again.

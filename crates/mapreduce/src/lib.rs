@@ -33,6 +33,7 @@ mod output;
 mod packing;
 mod partitioner;
 mod paths;
+pub mod pseudonyms;
 mod registry;
 mod run;
 mod sample;

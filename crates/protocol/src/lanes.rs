@@ -149,14 +149,13 @@ pub struct FileRule(pub Vec<(FilePart, Whose)>);
 impl FileRule {
     /// Whose the read group with this `ID` and this `SM` is, or the reads of no group that the header lists.
     pub fn whose(&self, id: Option<&[u8]>, sample: &[u8]) -> Whose {
-        self.whose_by_hash(id, hash_of_bytes(sample))
+        self.whose_by_hash(id.map(FilePart::group), hash_of_bytes(sample))
     }
 
-    /// The same, given the [`name_hash`](crate::name_hash) of the `SM`.
-    pub fn whose_by_hash(&self, id: Option<&[u8]>, sample: u64) -> Whose {
+    /// The same, given the group's part and the [`name_hash`](crate::name_hash) of the `SM`.
+    pub fn whose_by_hash(&self, group: Option<FilePart>, sample: u64) -> Whose {
         let of = |part: FilePart| self.0.iter().find(|(other, _)| *other == part);
-        let listed =
-            id.and_then(|id| of(FilePart::group(id)).or_else(|| of(FilePart::Sample(sample))));
+        let listed = group.and_then(|group| of(group).or_else(|| of(FilePart::Sample(sample))));
         listed.or_else(|| of(FilePart::Rest)).map_or(Whose::Unrecorded, |(_, whose)| *whose)
     }
 }

@@ -4,6 +4,7 @@
 //! on, each value begins with the number of its file in the job.
 
 use super::batch::{BatchWriter, StoredMember};
+use super::file_names::name_to_store;
 use super::trailer::{decode, encode};
 use super::{FileFacts, malformed, summarizer};
 use crate::block::{put_varint, take_varint};
@@ -139,14 +140,19 @@ fn write_batch(
             let labelling =
                 (key.is_empty() && !by_file.is_empty()).then(|| summarizer.labelling_key());
             for (file, mut value) in std::mem::take(&mut by_file) {
+                let member = members.get(file).ok_or_else(malformed)?;
                 match labelling {
-                    Some(labelling) => value = decode::<FileFacts>(&value)?.to_entry(labelling),
+                    Some(labelling) => {
+                        let mut facts: FileFacts = decode(&value)?;
+                        facts.name = name_to_store(&facts.name, !member.labels.is_empty());
+                        value = facts.to_entry(labelling);
+                    }
                     None => job.compact(&key, &mut value)?,
                 }
                 if value.is_empty() && summarizer.schema().is_provisional(&key) {
                     continue;
                 }
-                batch.push(&key, members.get(file).ok_or_else(malformed)?.id, &value)?;
+                batch.push(&key, member.id, &value)?;
             }
         }
         let Some((next, tagged)) = record else { break };

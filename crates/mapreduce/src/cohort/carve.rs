@@ -7,6 +7,7 @@
 //! none, and no job accepts it, so the next night reads the file.
 
 use super::batch::{BatchWriter, Batches, StoredMember};
+use super::file_names::{FileNames, name_to_store};
 use super::ledger::{Entry, for_each_record};
 use super::scan::Scan;
 use super::{FileCopy, FileFacts, Schema, Summarizes, malformed, summarizer};
@@ -26,6 +27,7 @@ pub fn carve(
     out: &mut dyn Write,
 ) -> Result<Option<Review>> {
     catching_panics(|| {
+        let names = FileNames::of(job);
         let job = summarizer(job)?;
         let batches = Batches::pop(&mut batches.into())?;
         let label = order.label.as_ref().map(|label| (range, label));
@@ -33,7 +35,9 @@ pub fn carve(
             Some(kept) => {
                 copy_records(job.schema(), &batches, order, kept, label, out).map(|()| None)
             }
-            None => copy_ledger(job, &batches, order, label, out).map(Review::Carved).map(Some),
+            None => {
+                copy_ledger(job, &names, &batches, order, label, out).map(Review::Carved).map(Some)
+            }
         }
     })
 }
@@ -44,6 +48,7 @@ fn stored<'a>(id: MemberId, identity: u64, kept: &'a KeptUnits) -> StoredMember<
 
 fn copy_ledger(
     job: &dyn Summarizes,
+    names: &FileNames<'_>,
     ledger: &Batches<'_>,
     order: &CopyOrder,
     label: Option<(Partition, &BatchLabel)>,
@@ -63,7 +68,7 @@ fn copy_ledger(
     let mut entries = Vec::new();
     for ((original, record), file_key) in originals.iter().zip(&records).zip(&order.files) {
         let entry = Entry::parse(record)?;
-        let copy = job.copy(entry.name, &entry.notes()?, &original.labels);
+        let copy = job.copy(&names.reveal(entry.name), &entry.notes()?, &original.labels);
         let copy = copy.unwrap_or(FileCopy { notes: [Vec::new()].into(), ..FileCopy::default() });
         identities.push(copy.labelling.identity(file_key));
         entries.push(entry_of(&entry, &copy)?);
@@ -82,8 +87,8 @@ fn copy_ledger(
 }
 
 fn entry_of(original: &Entry<'_>, copy: &FileCopy) -> Result<Vec<u8>> {
-    let mut facts =
-        FileFacts { name: original.name.into(), notes: copy.notes.clone(), ..FileFacts::default() };
+    let name = name_to_store(original.name, !copy.labelling.labels.is_empty());
+    let mut facts = FileFacts { name, notes: copy.notes.clone(), ..FileFacts::default() };
     let mut reads = original.reads()?;
     if copy.is_whole {
         for (counter, count) in original.counters()? {

@@ -1,6 +1,7 @@
 //! Says whether a job can make a version of some members. It looks only at those that no earlier review has [judged](Judged).
 
 use super::batch::Batches;
+use super::file_names::FileNames;
 use super::ledger_index::LedgerIndex;
 use super::misfits::{Misfits, find_misfits};
 use super::same_reads::Comparison;
@@ -24,7 +25,7 @@ pub fn judge_members(
         true => members.difference(&judged.fit),
         false => members.clone(),
     };
-    let Misfits { unfit, renamed, mixed } = find_misfits(summarizer, batches, index, &unfitted)?;
+    let Misfits { unfit, renamed, mixed } = find_misfits(job, batches, index, &unfitted)?;
     if !unfit.is_empty() || !renamed.is_empty() {
         return Ok(ControlFlow::Break(Review::Relabelled { unfit, renamed }));
     }
@@ -63,15 +64,17 @@ pub fn judge_cautions(
     let mut marks = BTreeSet::new();
     let mut groups = NamedGroups::default();
     if !cautions.paths.is_empty() || !cautions.marks.is_empty() {
+        let names = FileNames::of(job);
         index.facts(&order.members, |_, entry| {
-            files.push(entry.name.to_owned());
+            let name = names.reveal(entry.name);
             if !cautions.marks.is_empty() {
                 marks.extend(entry.marks()?);
                 if let Some((job, note)) = job.reusable().zip(entry.notes()?.first()) {
-                    let named = job.named_by_group(entry.name, note);
-                    groups.add(entry.name, &named).map_err(Failure::Fatal)?;
+                    let named = job.named_by_group(&name, note);
+                    groups.add(&name, &named).map_err(Failure::Fatal)?;
                 }
             }
+            files.push(name.into_owned());
             Ok(())
         })?;
     }

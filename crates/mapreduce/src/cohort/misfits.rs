@@ -1,9 +1,10 @@
 //! Finds the members that a job cannot read as they are.
 
 use super::batch::Batches;
+use super::file_names::FileNames;
 use super::ledger_index::LedgerIndex;
-use super::{Fit, Members, Summarizes, malformed};
-use crate::Result;
+use super::{Fit, Members, malformed, summarizer};
+use crate::{Job, Result};
 
 /// Some members, by their [`Fit`].
 pub struct Misfits {
@@ -14,11 +15,13 @@ pub struct Misfits {
 
 /// Those among these members.
 pub fn find_misfits(
-    job: &dyn Summarizes,
+    job: &dyn Job,
     batches: &Batches<'_>,
     index: &LedgerIndex<'_>,
     members: &Members,
 ) -> Result<Misfits> {
+    let names = FileNames::of(job);
+    let job = summarizer(job)?;
     let key = job.labelling_key();
     let stored = batches.members(members)?;
     let mut unfit = Vec::new();
@@ -28,7 +31,7 @@ pub fn find_misfits(
         if !entry.was_labelled_by(key) {
             let place = stored.binary_search_by_key(&member, |own| own.id);
             let labels = &stored[place.map_err(|_| malformed())?].labels;
-            match job.fit(entry.name, &entry.notes()?, labels) {
+            match job.fit(&names.reveal(entry.name), &entry.notes()?, labels) {
                 Fit::AsItIs => {}
                 Fit::Mixed => mixed.push(member),
                 Fit::Renamed => renamed.push(member),

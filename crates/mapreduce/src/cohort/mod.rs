@@ -12,6 +12,7 @@
 //! | `provisional` | settling the records whose effect depends on a label's other files |
 //! | `carve` | copying a member without its withheld units, or under other labels |
 //! | `ledger` | the record about each member |
+//! | `file_names` | what that keeps of a file's name |
 //! | `ledger_index` | what a night reads in place of all those records |
 //! | `suspects`, `same_reads` | finding the members that new ones must be compared with, and comparing them |
 //! | `misfits` | finding the members that a job cannot read as they are |
@@ -25,6 +26,7 @@ mod append;
 mod batch;
 mod carve;
 pub mod changes;
+mod file_names;
 mod index;
 mod judgement;
 mod ledger;

@@ -14,7 +14,7 @@ use std::hash::Hash;
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct LaneUse {
-    /// The sample that its reads count for. A withheld lane has a [pseudonym](super::pseudonym).
+    /// The sample that its reads count for. A withheld lane has a [pseudonym](sluice_mapreduce::pseudonyms::pseudonym).
     pub sample: String,
     /// What tells its unit from the sample's first.
     pub unit: Option<u32>,

@@ -2,28 +2,8 @@
 //! To that job they are as if the file lacked them.
 
 use super::{Group, ReadGroup};
+use sluice_mapreduce::pseudonyms::hash_behind;
 use sluice_mapreduce::{FileRule, LabelRules, Whose};
-
-const PSEUDONYM_PREFIX: &str = "\u{1}withdrawn ";
-
-/// What a [note](crate::note) has in place of a withdrawn sample's name. It is left out wherever that name would be.
-pub fn pseudonym(name: &str) -> String {
-    pseudonym_of_hash(name_hash(name))
-}
-
-pub fn pseudonym_of_hash(hash: u64) -> String {
-    format!("{PSEUDONYM_PREFIX}{hash}")
-}
-
-pub fn is_pseudonym(name: &str) -> bool {
-    name.starts_with(PSEUDONYM_PREFIX)
-}
-
-/// The hash of a name, or of the one that a pseudonym stands for.
-fn name_hash(name: &str) -> u64 {
-    let hidden = name.strip_prefix(PSEUDONYM_PREFIX).and_then(|hash| hash.parse().ok());
-    hidden.unwrap_or_else(|| sluice_mapreduce::name_hash(name))
-}
 
 /// What a job has been told of whose one file's reads are.
 #[derive(Clone, Copy)]
@@ -36,7 +16,7 @@ impl<'a> Owners<'a> {
     pub fn of(rules: &'a LabelRules, path: &str) -> Owners<'a> {
         let rule = match rules.files.is_empty() {
             true => None,
-            false => rules.files.get(&sluice_mapreduce::name_hash(path)),
+            false => rules.files.get(&hash_behind(path)),
         };
         Owners { rules, rule }
     }
@@ -50,11 +30,11 @@ impl<'a> Owners<'a> {
     pub fn whose(self, group: Option<&ReadGroup>) -> Whose {
         let Some(rule) = self.rule else { return Whose::Unrecorded };
         let sample = group.map(|group| String::from_utf8_lossy(&group.sample)).unwrap_or_default();
-        rule.whose_by_hash(group.map(|group| &group.id[..]), name_hash(&sample))
+        rule.whose_by_hash(group.map(ReadGroup::part), hash_behind(&sample))
     }
 
     pub fn is_withdrawn(self, name: &str) -> bool {
-        !self.rules.withdrawn.is_empty() && self.rules.withdrawn.contains(&name_hash(name))
+        !self.rules.withdrawn.is_empty() && self.rules.withdrawn.contains(&hash_behind(name))
     }
 
     /// Whether the reads of a lane must not be counted. One of which nothing is recorded goes by its `name`.

@@ -24,7 +24,7 @@ pub(crate) use header::Header;
 pub use header::HeaderCache;
 pub use index_chunks::{IndexChunks, ProvedFiles};
 pub(crate) use lane_map::{LaneMap, LaneUse};
-pub(crate) use left_out::{Owners, is_pseudonym, pseudonym, pseudonym_of_hash};
+pub(crate) use left_out::Owners;
 pub(crate) use samples::{Group, ReadGroup, Samples, group_of_lane, named_by_group, own_sample};
 
 use crate::bgzf;

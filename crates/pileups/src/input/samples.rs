@@ -2,12 +2,13 @@
 
 use super::group_index::GroupIndex;
 use super::lane_map::{LaneMap, LaneUse};
-use super::left_out::{LeftOut, Owners, pseudonym};
+use super::left_out::{LeftOut, Owners};
 use crate::options::MapOptions;
-use crate::selection::SampleSheet;
+use crate::selection::{SampleSheet, checksum};
 use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
-use sluice_mapreduce::Whose;
+use sluice_mapreduce::pseudonyms::pseudonym;
+use sluice_mapreduce::{FilePart, Whose};
 use std::collections::BTreeMap;
 use std::path::Path;
 
@@ -37,7 +38,39 @@ fn stem(path: &str) -> &str {
     Path::new(path).file_stem().and_then(|stem| stem.to_str()).unwrap_or(path)
 }
 
+/// Begins an `ID` that stands for another. A header cannot have it, since tabs divide its fields.
+const MASK: &[u8] = b"\t";
+
 impl ReadGroup {
+    /// Its lane in the catalog.
+    pub fn part(&self) -> FilePart {
+        self.hidden().map_or_else(|| FilePart::group(&self.id), |(part, _)| part)
+    }
+
+    /// The hash by which a job [learns](crate::note::marks) that some file has it.
+    pub fn mark(&self) -> u64 {
+        self.hidden().map_or_else(|| checksum(&self.id), |(_, mark)| mark)
+    }
+
+    /// Keeps only those two hashes of its `ID`.
+    pub fn mask_id(&mut self) {
+        let hashes = postcard::to_stdvec(&(self.part(), self.mark())).expect("a vector can grow");
+        self.id = [MASK, &hashes].concat();
+    }
+
+    /// Undoes that, if the `ID` is among these.
+    pub fn reveal_id<'a>(&mut self, mut known: impl Iterator<Item = &'a [u8]>) {
+        if let Some((part, mark)) = self.hidden()
+            && let Some(id) = known.find(|id| checksum(id) == mark && FilePart::group(id) == part)
+        {
+            self.id = id.into();
+        }
+    }
+
+    fn hidden(&self) -> Option<(FilePart, u64)> {
+        postcard::from_bytes(self.id.strip_prefix(MASK)?).ok()
+    }
+
     /// Its sample in the file at `path`, if no option names another.
     fn own_sample<'a>(&'a self, path: &'a str) -> &'a str {
         str::from_utf8(&self.sample)

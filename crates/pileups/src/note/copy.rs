@@ -3,10 +3,11 @@
 //! A unit is taken whole or not at all. So its lanes can be given to another sample, or left out, only together.
 
 use super::Note;
-use crate::input::{LaneMap, LaneUse, Owners, group_of_lane, is_pseudonym, own_sample, pseudonym};
+use crate::input::{LaneMap, LaneUse, Owners, group_of_lane, own_sample};
 use crate::options::MapOptions;
 use sluice_mapreduce::Whose;
 use sluice_mapreduce::cohort::{FileCopy, Fit};
+use sluice_mapreduce::pseudonyms::{is_pseudonym, pseudonym};
 use std::collections::{BTreeMap, BTreeSet};
 
 /// The notes of all splits of one file, as one.

@@ -4,10 +4,11 @@
 //! samples may be pseudonyms. Each way is tried, and the hash proves which it was.
 
 use super::Head;
-use crate::input::{LaneMap, Owners, group_of_lane, own_sample, pseudonym, pseudonym_of_hash};
+use crate::input::{LaneMap, Owners, group_of_lane, own_sample};
 use crate::options::MapOptions;
 use crate::selection::hash;
 use sluice_mapreduce::ContentHash;
+use sluice_mapreduce::pseudonyms::{pseudonym, pseudonym_of_hash};
 
 pub(super) fn recover(
     head: &Head,

@@ -6,10 +6,11 @@
 
 mod copy;
 mod hashed;
+mod withheld;
 
-use crate::input::{Header, LaneMap, Owners, ReadGroup, named_by_group, pseudonym};
+use crate::input::{Header, LaneMap, ReadGroup, named_by_group};
 use crate::options::MapOptions;
-use crate::selection::{SampleSheet, checksum, hash};
+use crate::selection::{SampleSheet, hash};
 use serde::{Deserialize, Serialize};
 use sluice_mapreduce::ContentHash;
 use std::collections::BTreeMap;
@@ -32,6 +33,15 @@ struct Head {
     /// What the map skipped by an index. That moves its record boundaries, so its run joins up only
     /// with those that skipped exactly the same, even if another has all of its reads.
     index_chunks: Option<u64>,
+}
+
+impl Head {
+    /// Reads the start of a note, and returns the rest of it too.
+    fn read<'a>(options: &MapOptions<'_>, file: &str, note: &'a [u8]) -> Option<(Head, &'a [u8])> {
+        let (mut head, rest) = postcard::take_from_bytes::<Head>(note).ok()?;
+        head.reveal(options, file);
+        Some((head, rest))
+    }
 }
 
 #[derive(Clone)]
@@ -63,36 +73,14 @@ impl Note {
 
     /// Its bytes, which do not have the name of anybody who is withdrawn.
     fn encode(mut self, options: &MapOptions<'_>, file: &str) -> Vec<u8> {
-        let owners = Owners::of(&options.choice.rules, file);
-        if options.choice.is_in_a_folder {
-            self.forget_withheld_groups(options, owners);
-        }
-        for (group, lane) in self.head.read_groups.iter_mut().zip(self.lanes.groups()) {
-            let own = String::from_utf8_lossy(&group.sample);
-            let is_withheld = owners.withholds(Some(group), &lane.sample);
-            if !own.is_empty() && (is_withheld || owners.is_withdrawn(&own)) {
-                group.sample = pseudonym(&own).into();
-            }
-        }
+        self.mask(options, file);
         self.head.hash_of_names = ContentHash::default();
         postcard::to_stdvec(&(&self.head, &self.lanes)).expect("a vector can grow")
     }
 
-    /// Makes it the note of a file that never had those groups, whose ids often begin with their sample's name.
-    fn forget_withheld_groups(&mut self, options: &MapOptions<'_>, owners: Owners<'_>) {
-        let groups = std::mem::take(&mut self.head.read_groups);
-        for (group, lane) in groups.into_iter().zip(self.lanes.lanes.split_off(1)) {
-            if lane.is_counted || !owners.withholds(Some(&group), &lane.sample) {
-                self.head.read_groups.push(group);
-                self.lanes.lanes.push(lane);
-            }
-        }
-        self.head.marks = hash(&marks(options, &self.head.read_groups));
-    }
-
     /// Reads a note of a file. Those who know the `labels` that its maps gave can read more of the old ones.
     fn read(options: &MapOptions<'_>, file: &str, bytes: &[u8], labels: &[&str]) -> Option<Note> {
-        let (head, rest) = postcard::take_from_bytes::<Head>(bytes).ok()?;
+        let (head, rest) = Head::read(options, file, bytes)?;
         let lanes: LaneMap = match rest {
             [] => hashed::recover(&head, options, file, labels)?,
             _ => postcard::from_bytes(rest).ok()?,
@@ -120,10 +108,10 @@ impl Note {
 /// not name are marked too unless there are very many, since the run may be kept for another sheet.
 pub fn marks(options: &MapOptions<'_>, groups: &[ReadGroup]) -> Vec<u64> {
     let sheet = options.sheet;
-    let is_due = |id: &&[u8]| {
-        groups.len() <= MAX_MARKED_GROUPS || sheet.is_some_and(|it| it.names_group(id))
+    let is_due = |group: &&ReadGroup| {
+        groups.len() <= MAX_MARKED_GROUPS || sheet.is_some_and(|it| it.names_group(&group.id))
     };
-    groups.iter().map(|group| &group.id[..]).filter(is_due).map(|id| checksum(&id)).collect()
+    groups.iter().filter(is_due).map(ReadGroup::mark).collect()
 }
 
 impl MapOptions<'_> {
@@ -137,7 +125,7 @@ impl MapOptions<'_> {
 
     /// See [`sluice_mapreduce::Reusable::named_by_group`].
     pub fn named_by_group(&self, file: &str, note: &[u8]) -> BTreeMap<String, String> {
-        let head = postcard::from_bytes::<Head>(note).ok();
-        head.map(|head| named_by_group(self, file, &head.read_groups)).unwrap_or_default()
+        let head = Head::read(self, file, note);
+        head.map(|(head, _)| named_by_group(self, file, &head.read_groups)).unwrap_or_default()
     }
 }

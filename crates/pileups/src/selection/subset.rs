@@ -31,8 +31,7 @@ pub struct SampleChoice {
     #[serde(skip)]
     pub rules: Arc<LabelRules>,
 
-    /// Whether the job is a cohort's in a folder. Its sheet need not name every file, and its notes leave out the read
-    /// groups that are withheld. On a cluster a later sheet may still name those.
+    /// Whether the job is a cohort's in a folder. Its sheet need not name every file.
     #[arg(skip)]
     #[serde(skip)]
     pub is_in_a_folder: bool,

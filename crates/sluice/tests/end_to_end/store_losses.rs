@@ -244,14 +244,14 @@ fn a_withdrawal_erases_the_header_of_a_file_that_was_only_ever_withheld() {
     add(&sandbox, "Misspelt");
     sandbox.write("sheet", format!("{sheet}Misspelt.sam,g,Bea\n"));
     let late = sandbox.ok(&run)["job"].take();
-    assert!(!files_with(&sandbox, "?", "Misspelt.sam").is_empty());
+    assert_eq!(store(&sandbox).files, 2, "the late file has a member");
 
     let withdrawal = sandbox.ok("data withdraw cohort Bea --outputs");
     assert_eq!(withdrawal["dropped_files"], serde_json::json!(["Misspelt.sam"]));
     sandbox.write("sheet", sheet);
     sandbox.ok(&run);
-    sandbox.ok(&format!("data rm job-{late}"));
     until("the file's header is erased", || files_with(&sandbox, "?", "Misspelt").is_empty());
+    sandbox.ok(&format!("fetch {late} -o kept"));
 }
 
 #[test]
@@ -586,9 +586,7 @@ fn relatives_keep_their_pileups_in_a_store_that_knows_her_by_another_name() {
     assert!(sandbox.vcf("recount") == sandbox.vcf("carved"));
 }
 
-/// See docs/reference/known-issues.md.
 #[test]
-#[should_panic = "the id of the read group stays"]
 fn an_erasure_leaves_no_id_of_a_withdrawn_read_group_of_a_shared_file() {
     let sandbox = Sandbox::with_cluster("--threads 1 --schedulers 1");
     let groups = format!("@RG\tID:{HER}.0\tSM:{HER}\n@RG\tID:1\tSM:Bea\n");
@@ -602,10 +600,50 @@ fn an_erasure_leaves_no_id_of_a_withdrawn_read_group_of_a_shared_file() {
         let store = store(&sandbox);
         (store.files, store.files_to_erase, store.summary_to_erase) == (2, 0, false)
     });
-    until("the name has gone but for that id", || {
-        files_with(&sandbox, "?", &format!("'{HER}[^.]'")).is_empty()
+    until("the name has gone", || files_with(&sandbox, "?", HER).is_empty());
+
+    // A sheet may still name that read group, with its file or without, and no file is read for that.
+    sandbox.shell("rm cohort/*.sam");
+    for file in ["family.sam", ""] {
+        let lines = format!("Ada.sam,,Ada\nfamily.sam,1,Bea\n{file},{HER}.0,{HER}\n");
+        sandbox.write("sheet", format!("file,read_group,sample\n{lines}"));
+        let night = format!("run {VARIANTS} --deliver changes --sample-sheet sheet data:cohort");
+        assert_eq!(crate::samples::columns(&sandbox, &sandbox.ok(&night)), "Ada Bea");
+    }
+}
+
+#[test]
+fn a_store_keeps_neither_the_name_nor_the_header_of_a_late_file() {
+    let sandbox = Sandbox::with_cluster("--threads 1 --schedulers 1");
+    adopt(&sandbox, &["Ada", HER]);
+    stored_night(&sandbox);
+    sandbox.ok(&format!("data withdraw cohort {HER} --outputs"));
+    stored_night(&sandbox);
+    let late = [format!("{HER}.sam"), format!("{HER}/second-lane.sam")];
+    for (file, lane) in late.iter().zip(1..) {
+        let groups = format!("@RG\tID:{HER}.{lane}\tSM:{HER}\n");
+        let tag = format!("\tRG:Z:{HER}.{lane}");
+        write_reads(&sandbox, &format!("cohort/{file}"), &groups, &[(100 + lane, "C", &tag)]);
+        sandbox.shell(&format!("sluice data add cohort --adopt $PWD/cohort {file}"));
+    }
+    let vcf = stored_night(&sandbox);
+    assert_eq!(store(&sandbox).files, 3);
+    sandbox.shell("sluice data rm job-2 && mkdir archived && mv cohort/*.sam cohort/*/ archived");
+
+    // The sheet is held against the members, which have no files and no names.
+    let lines = format!("Ada.sam,,Ada\n{HER}.sam,,{HER}\nsecond-lane.sam,{HER}.2,{HER}\n");
+    sandbox.write("sheet", format!("file,read_group,sample\n{lines}"));
+    let night = format!("run {VARIANTS} --deliver changes --sample-sheet sheet data:cohort");
+    assert_eq!(crate::samples::columns(&sandbox, &sandbox.ok(&night)), "Ada");
+    assert!(stored_night(&sandbox) == vcf);
+
+    // The output of the late files' night is still kept.
+    sandbox.shell("mv archived/* cohort");
+    sandbox.ok(&format!("data withdraw cohort {HER} --outputs"));
+    until("the names have gone", || {
+        [HER, "second-lane"].iter().all(|name| files_with(&sandbox, "?", name).is_empty())
     });
-    assert_eq!(files_with(&sandbox, "?", HER), "", "the id of the read group stays");
+    sandbox.ok("fetch 3 -o kept");
 }
 
 #[test]
