@@ -30,6 +30,8 @@ pub struct Settings {
     pub keep_outputs: Option<Duration>,
     /// Whether callers prove who they are. If not, all are operators, and none can be revoked.
     pub has_credentials: bool,
+    /// The most files of which one batch is made. Only the simulator lowers it, so that small nights have several rounds.
+    pub round_files: usize,
 }
 
 impl Default for Settings {
@@ -45,6 +47,7 @@ impl Default for Settings {
             input_timeout: Duration::from_secs(1800),
             keep_outputs: None,
             has_credentials: false,
+            round_files: crate::tuning::MAX_BATCH_MEMBERS,
         }
     }
 }

@@ -178,6 +178,7 @@ impl Config {
             input_timeout: self.input_timeout.unwrap_or(usual.input_timeout),
             keep_outputs: self.keep_outputs.or(usual.keep_outputs),
             has_credentials: self.security.credential.is_some(),
+            round_files: usual.round_files,
         }
     }
 }

@@ -326,11 +326,23 @@ fn any_worker_reads_a_cohort_on_shared_storage_and_a_rewritten_file_is_noticed()
         "a list was sent",
         "a list was updated",
         "a file was mapped as it was hashed",
+        "a night took an adoption's shuffle over",
         "kept run was reused",
         "summaries were brought up to date",
         "rack wiped",
     ];
     check_seeds(Variation::SharedCohort, 1_000, &rare);
+}
+
+#[test]
+fn a_night_is_right_with_several_rounds_under_way() {
+    let rare = [
+        "a round was committed before an earlier one",
+        "a night took an adoption's shuffle over",
+        "members were relabelled",
+        "rack wiped",
+    ];
+    check_seeds(Variation::Rounds, 1_000, &rare);
 }
 
 #[test]

@@ -32,6 +32,20 @@ impl Cluster {
         self.table.open(Flow::Job(job), &spec.user, spec.priority);
     }
 
+    /// A step has passed to another sponsor, whose priority may differ.
+    pub fn update_spec_of(&mut self, job: JobId, spec: &Arc<JobSpec>) {
+        self.open_jobs.insert(job, spec.clone());
+    }
+
+    /// Has the transfers of these jobs, which have one user and one priority, go in their order.
+    pub fn rank_flows(&mut self, jobs: impl Iterator<Item = JobId>) {
+        for (place, job) in (0..).zip(jobs) {
+            let priority = self.open_jobs[&job].priority;
+            let lowest = priority.min(sluice_slots::IDLE_PRIORITY + 1);
+            self.table.set_priority(Flow::Job(job), priority.saturating_sub(place).max(lowest));
+        }
+    }
+
     /// The jobs that run, among which are the steps on cohort stores that the catalog does not list.
     pub fn open_jobs(&self) -> &BTreeMap<JobId, Arc<JobSpec>> {
         &self.open_jobs

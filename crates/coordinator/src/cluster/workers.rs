@@ -392,13 +392,20 @@ impl Cluster {
         (bytes, threads): (u64, u32),
         took: Duration,
         reading: Duration,
+        is_on_shared_storage: bool,
     ) {
         // The time of a tiny split is all overhead.
         if bytes < 16 << 10 {
             return;
         }
-        // Its threads wait for the one disk side by side.
-        self.note_reads(worker, Reads { bytes, waited: reading / self.workers[worker].threads });
+        // A worker's share of a busy file server says nothing of its own disk.
+        if !is_on_shared_storage {
+            // Its threads wait for the one disk side by side.
+            self.note_reads(
+                worker,
+                Reads { bytes, waited: reading / self.workers[worker].threads },
+            );
+        }
         let worker = &mut self.workers[worker];
         // About four splits of each thread are remembered.
         let keep = 1.0 - 0.25 * f64::from(threads) / f64::from(worker.threads);

@@ -103,6 +103,14 @@ impl JobCore {
         self.goal.sponsor().unwrap_or(self.id)
     }
 
+    /// Under which its log lines go.
+    pub fn span(&self) -> tracing::Span {
+        match self.goal.is_background() || self.goal.is_ahead() {
+            false => tracing::info_span!(parent: None, "job", job = self.users_job().0),
+            true => tracing::info_span!(parent: None, "upkeep"),
+        }
+    }
+
     pub fn kind(&self) -> &str {
         &self.program.kind
     }

@@ -58,8 +58,10 @@ pub(super) enum Work {
     /// Some members are copied. The order has a label if that is to erase somebody, and none if it is to rename.
     Carve(Box<CopyOrder>),
     Index(Box<NewIndex>),
-    /// Some files are only mapped, for the sake of their kept runs.
-    MapAhead,
+    /// Some files are mapped for the sake of their kept runs, and perhaps shuffled, for a night to take the step over.
+    MapAhead {
+        shuffles: bool,
+    },
 }
 
 pub(super) struct NewIndex {
@@ -92,6 +94,7 @@ pub(super) struct Append {
     /// What the files were to become when the input was last complete, and a hash of that.
     members: Arc<Vec<Member>>,
     digest: u64,
+    pub was_mapped_ahead: bool,
 }
 
 pub(super) struct NewSummaries {
@@ -133,9 +136,19 @@ impl Goal {
             .is_some_and(|step| !matches!(step.sponsor, Sponsor::Night { .. } | Sponsor::Adoption))
     }
 
+    /// Whether it maps an adoption's files, which the catalog may not have yet.
+    pub fn is_ahead(&self) -> bool {
+        self.step().is_some_and(|step| matches!(step.work, Work::MapAhead { .. }))
+    }
+
     /// Whether its runs stay where they were mapped.
     pub fn only_maps(&self) -> bool {
-        self.step().is_some_and(|step| matches!(step.work, Work::MapAhead))
+        self.step().is_some_and(|step| matches!(step.work, Work::MapAhead { shuffles: false }))
+    }
+
+    /// Whether it appends files that were read before its night began.
+    pub fn was_mapped_ahead(&self) -> bool {
+        matches!(self.step(), Some(Step { work: Work::Append(append), .. }) if append.was_mapped_ahead)
     }
 
     /// Whether it should rather fail than wait for the store.
@@ -145,7 +158,24 @@ impl Goal {
     }
 
     pub fn has_input(&self) -> bool {
-        self.step().is_none_or(|step| matches!(step.work, Work::Append(_) | Work::MapAhead))
+        self.step().is_none_or(|step| matches!(step.work, Work::Append(_) | Work::MapAhead { .. }))
+    }
+
+    /// The files of which it makes a batch.
+    pub fn new_files(&self) -> &[MemberKey] {
+        match self.step() {
+            Some(Step { work: Work::Append(append), .. }) => &append.files,
+            _ => &[],
+        }
+    }
+
+    /// Another step of its night has ended.
+    pub fn set_report_so_far(&mut self, report: &JobReport) {
+        if let Goal::Store(step) = self
+            && let Sponsor::Night { so_far, .. } = &mut step.sponsor
+        {
+            JobReport::clone_from(so_far, report);
+        }
     }
 
     pub fn version(&self) -> Option<&NewSummaries> {
@@ -160,7 +190,7 @@ impl Goal {
     pub fn blobs_to_read(&self, meta: &MetaState, range: Partition) -> Vec<BasePart> {
         let Some(step) = self.step() else { return Vec::new() };
         match &step.work {
-            Work::Append(_) | Work::MapAhead => Vec::new(),
+            Work::Append(_) | Work::MapAhead { .. } => Vec::new(),
             Work::Merge { lost, .. } if lost.contains_key(&range) => Vec::new(),
             Work::Merge { members, .. } => step.blobs_of(meta, members, range),
             Work::Carve(order) => step.blobs_of(meta, &order.members, range),
@@ -179,7 +209,7 @@ impl Goal {
 
     /// Whether all is known that a partition's reduce must be told, once the input is complete.
     pub fn is_ready(&self, range: Partition) -> bool {
-        range == LEDGER || self.accepts_parts()
+        !self.is_ahead() && (range == LEDGER || self.accepts_parts())
     }
 
     /// Whether a part may count. If the review was lost on its way, the ledger's part is made again.
@@ -230,7 +260,7 @@ impl Goal {
     /// What the reduce of a partition that [is ready](Goal::is_ready) does, if not the usual.
     pub fn task(&self, meta: &MetaState, range: Partition) -> Option<Box<CohortTask>> {
         let (step, read) = match &self.step()?.work {
-            Work::MapAhead => return None,
+            Work::MapAhead { .. } => return None,
             Work::Append(append) => {
                 (CohortStep::Append(append.members.clone()), Members::default())
             }
@@ -279,12 +309,12 @@ impl Goal {
 }
 
 impl Step {
-    /// Whether it gives members to files for a job's sake. A store has one such step at a time.
+    /// Whether it gives members to files for a job's sake. Only one job has such steps on a store at a time.
     pub fn appends(&self) -> bool {
         match &self.work {
             Work::Append(_) => true,
             Work::Carve(order) => order.label.is_none(),
-            Work::Version(_) | Work::Merge { .. } | Work::Index(_) | Work::MapAhead => false,
+            Work::Version(_) | Work::Merge { .. } | Work::Index(_) | Work::MapAhead { .. } => false,
         }
     }
 
@@ -296,7 +326,7 @@ impl Step {
     pub fn commit(&self, output: VerifiedOutput, input: &MapStage) -> StoreChange {
         let blobs = output.into_blobs();
         match &self.work {
-            Work::MapAhead => unreachable!("it has no parts"),
+            Work::MapAhead { .. } => unreachable!("it has no parts"),
             Work::Append(Append { first, files, units, .. }) => {
                 let units = (*first..).zip(units);
                 let units =
@@ -359,7 +389,7 @@ impl Step {
 
 impl Append {
     pub fn new(first: MemberId, files: Vec<MemberKey>, units: Vec<Option<Units>>) -> Append {
-        Append { first, files, units, members: Arc::default(), digest: 0 }
+        Append { first, files, units, members: Arc::default(), digest: 0, was_mapped_ahead: false }
     }
 }
 

@@ -69,6 +69,11 @@ fn night(options: &Options, scratch: &Path, growth: &Growth, samples: usize) -> 
     let count = |output: &Path| client.run_for_changes(job, delivers.then_some(output));
 
     let (first, first_cost) = Cost::of(lab, options, || count(&first))?;
+    let logs = options.logs.as_ref().map(|logs| logs.join(samples.to_string()));
+    if let Some(logs) = logs.as_ref().map(|logs| logs.join("first")) {
+        fs::create_dir_all(&logs)?;
+        client.save_report(first.job, &logs)?;
+    }
     lay_out(lab, &growth.added())?;
     let (status, cost) = Cost::of_and_after(
         lab,
@@ -84,9 +89,10 @@ fn night(options: &Options, scratch: &Path, growth: &Growth, samples: usize) -> 
 
     let truth = growth.truth(samples)?;
     let delivered = if delivers { check_changes(growth, &truth, &changes) } else { Ok(()) };
-    if let Some(logs) = options.logs.as_ref().map(|logs| logs.join(samples.to_string())) {
-        fs::create_dir_all(&logs)?;
+    if let Some(logs) = logs {
+        client.save_report(status.job, &logs)?;
         lab.save_logs(&logs);
+        fs::write(logs.join("transfers.json"), serde_json::to_vec(&lab.transfers()?)?)?;
     }
     Ok(Figures::default().with(json!({
         "correct": is_right(delivered.and_then(|()| check(&truth, &whole))),

@@ -12,7 +12,9 @@ use crate::client::{Client, spec};
 use crate::stages::{MAP_SPEED, REDUCE_SPEED};
 use crate::world::{Node, OPERATOR, World, ms};
 use crate::{Cores, NightlyJob, NightlyResult};
-use sluice_coordinator::cohort::{MemberKey, NewVersion, Placement, StoreChange, StoreId, Version};
+use sluice_coordinator::cohort::{
+    Index, MemberKey, NewVersion, Placement, StoreChange, StoreId, Version,
+};
 use sluice_coordinator::{Change, Ending};
 use sluice_plan::{Load, Mapper, Switch};
 use sluice_protocol::{
@@ -42,6 +44,8 @@ const LEDGER_BYTES: f64 = 12_000.0;
 const KEY_BYTES: f64 = 1500.0;
 /// What it writes for each member.
 pub(crate) const LABEL_BYTES: f64 = 30.0;
+/// The size of an index of calls, as a share of the pileups that it is made of.
+pub(crate) const INDEX_SHARE: f64 = 73.0 / 2000.0;
 /// So many old samples get a further lane, and so many others are withdrawn.
 const TOUCHED_SAMPLES: usize = 5;
 
@@ -243,7 +247,7 @@ impl World {
         }
     }
 
-    /// Leaves the catalog and the disks as a first job over these files would, once it is delivered.
+    /// Leaves the catalog and the disks as a first job over these files would, once it is delivered and indexed.
     fn lay_store(&mut self, files: &[DataFile], workers: usize, ranges: u32, summary_bytes: f64) {
         let (job, spec) = (JobId(1), Arc::new(night("first", ranges)));
         let homes =
@@ -294,6 +298,11 @@ impl World {
                 blank: Members::default(),
                 blobs,
             });
+            let members = Members::from(first..first + batch.len() as u32);
+            let blobs =
+                lay(Held::Index(members.clone()), LEDGER_BYTES, count * PILEUP_BYTES * INDEX_SHARE);
+            let index = Index { covers: members.clone(), members, floor: 3, blobs };
+            changes.push(StoreChange::Index { dropped: Vec::new(), added: Some(index.into()) });
         }
         let members = Members::from(0..files.len() as u32);
         let summary =

@@ -17,7 +17,7 @@ use sluice_coordinator::cohort::{Store, StoreChange, Version};
 use sluice_coordinator::{Change, Ending};
 use sluice_protocol::{
     BasePart, Baseline, BlobId, CohortStep, CohortUse, FromLeader, JobId, Member, MemberId,
-    Members, Partition, ReviewOrder,
+    Members, Partition, ReviewOrder, Source,
 };
 use std::collections::{BTreeMap, BTreeSet};
 use std::rc::Rc;
@@ -49,6 +49,9 @@ pub(crate) struct Stores {
     pub folder: SharedFolder,
     pub is_on_shared_storage: bool,
     pub(super) storage_speed: Option<f64>,
+    /// The steps that have mapped a file as it was hashed, and the one whose batch was committed last.
+    began_ahead: BTreeSet<JobId>,
+    last_appender: Option<JobId>,
     last_batch: Rc<Records>,
     pub(super) last_summary: Option<MadeSummary>,
 }
@@ -124,7 +127,10 @@ impl World {
         };
         match order {
             FromLeader::Map(job, task) => {
-                note_file(*job, task.split.file, &task.name, task.file_bytes)
+                note_file(*job, task.split.file, &task.name, task.file_bytes);
+                if matches!(task.source, Source::Unproved(_)) {
+                    stores.began_ahead.insert(*job);
+                }
             }
             FromLeader::FindKept(job, queries) => {
                 let files = queries.iter().map(|query| &query.file);
@@ -235,6 +241,12 @@ impl World {
         self.check_output(job, &blobs);
         self.check_confirmed(blobs.into_iter());
         self.marks.note("a batch was appended");
+        if self.checker.stores.began_ahead.contains(&job) {
+            self.marks.note("a night took an adoption's shuffle over");
+        }
+        if self.checker.stores.last_appender.replace(job) > Some(job) {
+            self.marks.note("a round was committed before an earlier one");
+        }
     }
 
     /// A night that has chosen to count from these labels must tell of each that has left since its user's last changes.

@@ -10,7 +10,7 @@ mod shared_folder;
 mod tasks;
 
 pub use biobank::Biobank;
-pub(crate) use biobank::LABEL_BYTES;
+pub(crate) use biobank::{INDEX_SHARE, LABEL_BYTES};
 pub(crate) use check::Stores;
 pub(crate) use shared_folder::FOLDER;
 

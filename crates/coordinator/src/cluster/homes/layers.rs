@@ -38,6 +38,7 @@ impl Cluster {
                 ranges,
                 loads,
                 next_member,
+                rounds_began: None,
             },
         );
         for (range, placement) in (0..).zip(&known.placements) {

@@ -72,6 +72,8 @@ struct StoreState {
     /// How many ranges each worker is a home of, once the moves are over.
     loads: Vec<u32>,
     next_member: MemberId,
+    /// Since when a night has been appending without a pause, and how many layers there were then.
+    rounds_began: Option<(Time, usize)>,
 }
 
 #[derive(Clone, Default)]

@@ -82,6 +82,11 @@ impl Cluster {
     ) -> Turn {
         let Some(&to) = self.homes.shipments.waiting.get(&id) else { return Turn::Over };
         let is_free = |from| !load.is_busy(urgency, End::Sender, from);
+        if urgency.can_wait() && self.lacks_only_rounds(id, to) {
+            self.homes.shipments.waiting.remove(&id);
+            self.homes.postponed.insert(id);
+            return Turn::Over;
+        }
         if load.is_busy(urgency, End::Receiver, to)
             || urgency.can_wait() && !self.is_roomy(to)
             || !self.has_sender(id, to, is_free)

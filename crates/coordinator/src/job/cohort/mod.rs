@@ -11,7 +11,7 @@
 //! | [`stamps`] | which of the files that it does not read have been touched |
 //! | [`rewritten`] | whether the files that it does not read are still those that the store has |
 //! | [`staying`] | whether it can leave a store that has failed it |
-//! | [`ahead`] | how long an adoption's files are mapped before their night |
+//! | [`ahead`] | how long an adoption's files are mapped before their night, and whether that takes them over |
 //! | [`upkeep`] | the next step that nobody waits for: filling, moving the head, merging and erasing |
 //! | [`merging`] | which batches are merged |
 //! | [`indexing`] | which layer of the index is made |
@@ -19,10 +19,10 @@
 //! | [`steps`] | what each step is begun with |
 //!
 //! Only a step's commit is replicated, and the catalog checks that when it is applied. A new leader has the
-//! workers drop the steps of the old one, and goes on from the store as it is. That costs one round of
+//! workers drop the steps of the old one, and goes on from the store as it is. That costs a few rounds of
 //! files at most, whose runs the workers have usually kept.
 //!
-//! A store has one append at a time, so that no file is shuffled twice.
+//! Only one job appends to a store at a time, so that no file is shuffled twice.
 
 mod ahead;
 pub(super) mod choice;
@@ -143,6 +143,10 @@ impl Cohorts {
             match night.advance(cluster, running) {
                 Next::Wait => return,
                 Next::Run(step) => _ = running.insert(step.core.id, *step),
+                Next::TakeOver(id, files) => {
+                    let step = running.get_mut(&id).expect("the night has just found it");
+                    night.take_over(cluster, step, files);
+                }
                 Next::Displace(id) => {
                     running.remove(&id).into_iter().for_each(|fill| fill.close(cluster))
                 }
@@ -152,6 +156,10 @@ impl Cohorts {
                 }
             }
         }
+        if let Some(round) = night.next_round(cluster, running) {
+            running.insert(round.core.id, round);
+        }
+        cluster.rank_flows(steps_of(running, job).map(|step| step.core.id));
     }
 
     fn conclude(&mut self, cluster: &mut Cluster, running: &mut Running, id: JobId) {
@@ -196,7 +204,7 @@ impl Cohorts {
         let Some(step) = running.remove(&id) else { return };
         self.is_due = true;
         match step.core.goal.night().and_then(|night| self.nights.get_mut(&night)) {
-            Some(night) => night.end_step(cluster, step),
+            Some(night) => night.end_step(cluster, step, running),
             None => step.close(cluster),
         }
     }
@@ -237,17 +245,33 @@ impl Cohorts {
         self.close(cluster, running, id);
     }
 
-    /// A user's job has ended. If it was a night, returns the step that ends with it.
-    pub fn end(&mut self, running: &mut Running, job: JobId) -> Option<RunningJob> {
+    /// A user's job has ended. If it was a night, returns the step that ends with it, and closes any others.
+    pub fn end(
+        &mut self,
+        cluster: &mut Cluster,
+        running: &mut Running,
+        job: JobId,
+    ) -> Option<RunningJob> {
         self.nights.remove(&job)?;
-        let id = step_of(running, job)?.core.id;
-        self.committing.iter().all(|(other, _)| *other != id).then(|| running.remove(&id))?
+        let ends = |id: &JobId, step: &mut RunningJob| {
+            step.core.goal.night() == Some(job)
+                && self.committing.iter().all(|(other, _)| other != id)
+        };
+        let mut steps = running.extract_if(.., ends).map(|(_, step)| step);
+        let first = steps.next();
+        steps.for_each(|step| step.close(cluster));
+        first
     }
 }
 
-/// The step that a night is at.
+/// The step that a night is at. It has the night's trace.
 pub(super) fn step_of(running: &Running, night: JobId) -> Option<&RunningJob> {
-    running.values().find(|job| job.core.goal.night() == Some(night))
+    steps_of(running, night).next()
+}
+
+/// That one, and then the rounds that have begun beside it.
+fn steps_of(running: &Running, night: JobId) -> impl Iterator<Item = &RunningJob> + Clone {
+    running.values().filter(move |job| job.core.goal.night() == Some(night))
 }
 
 /// The chosen steps, among those whose end has yet to be proposed.

@@ -7,19 +7,21 @@
 //! ```
 //!
 //! Each step is chosen from the catalog as it then is, so it does not matter which job or which leader has
-//! done the ones before. The user sees one job, whose report adds the steps up.
+//! done the ones before. A round may begin [beside](Night::next_round) earlier ones. The user sees one job, whose report adds the steps up.
 
 use super::rewritten::RewriteCheck;
 use super::stamps::StampChecks;
 use super::staying::FileSearch;
 use super::steps::{self, Order};
-use super::{Running, append_to, choice};
+use super::{Running, ahead, append_to, choice, steps_of};
 use crate::cluster::Cluster;
 use crate::job::goal::{Sponsor, Step, Work};
 use crate::job::report::trace::Trace;
 use crate::job::{RunningJob, report};
-use crate::tuning::{MAX_BATCH_MEMBERS, MAX_TRIES, MAX_UPKEEP_DELAY};
-use rustc_hash::FxHashMap;
+use crate::tuning::{
+    MAX_BATCH_MEMBERS, MAX_ROUNDS_AT_ONCE, MAX_TRIES, MAX_UPKEEP_DELAY, ROOM_FOR_ROUNDS,
+};
+use rustc_hash::{FxHashMap, FxHashSet};
 use sluice_catalog::FileKeys;
 use sluice_catalog::cohort::{
     Coverage, MemberKey, NewVersion, Store, StoreChange, StoreId, Version,
@@ -55,6 +57,8 @@ pub(super) struct Night {
     remade: Members,
     /// Whether that has failed, so that it waits for their holders after all.
     awaits_holders: bool,
+    /// Whether some files were left for later when its last round began.
+    has_more_rounds: bool,
     /// Begun with its first step, and awaited before its version.
     stamps: Option<StampChecks>,
     rewritten: RewriteCheck,
@@ -95,6 +99,8 @@ enum State {
 pub(super) enum Next {
     Wait,
     Run(Box<RunningJob>),
+    /// [Take over](Night::take_over) this step, which has mapped and shuffled these files.
+    TakeOver(JobId, Vec<DataFile>),
     /// Stop this append, for which nobody waits.
     Displace(JobId),
     /// Go on as an ordinary job, for this reason.
@@ -120,6 +126,7 @@ impl Night {
             doubted: Members::default(),
             remade: Members::default(),
             awaits_holders: false,
+            has_more_rounds: false,
             stamps: None,
             rewritten: RewriteCheck::default(),
             has_archived_files: false,
@@ -312,6 +319,7 @@ impl Night {
         };
 
         let id = store.id;
+        self.has_more_rounds = false;
         self.stamps.get_or_insert_with(|| StampChecks::new(entry));
         let mut step = if coverage.lacking.is_empty() {
             let is_edited = entry.retired_files().next().is_some();
@@ -368,16 +376,72 @@ impl Night {
             return Ok(Next::Wait);
         } else if let Some(files) = self.to_rename(cluster, store, &coverage) {
             self.order(id).rename(cluster, files)
+        } else if let Some((step, files)) =
+            ahead::step_for(cluster, running, &self.order(id), &coverage.lacking)
+        {
+            self.has_more_rounds = files.len() < coverage.lacking.len();
+            self.check_stamps(cluster);
+            return Ok(Next::TakeOver(step, files));
         } else {
-            let files = steps::round(&coverage.lacking);
+            let files = steps::round(cluster, &coverage.lacking);
             let members = Members::from_iter(files.iter().filter_map(|file| store.member_of(file)));
             self.remade = members.difference(&self.stale);
+            self.has_more_rounds = self.remade.is_empty() && files.len() < coverage.lacking.len();
             self.order(id).append(cluster, files)
         };
         self.check_stamps(cluster);
         step.core.queued_for = self.elapsed(cluster);
         step.core.trace = std::mem::take(&mut self.trace);
         Ok(Next::Run(Box::new(steps::launch(cluster, step))))
+    }
+
+    /// Makes its own append of the step that has mapped these files for their adoption.
+    pub fn take_over(
+        &mut self,
+        cluster: &mut Cluster,
+        step: &mut RunningJob,
+        files: Vec<DataFile>,
+    ) {
+        step.core.started = cluster.now();
+        step.core.queued_for = self.elapsed(cluster);
+        // Its clock has begun earlier, so only its counts are of use.
+        let earlier = std::mem::replace(&mut step.core.trace, std::mem::take(&mut self.trace));
+        step.core.trace.add_counts(earlier);
+        let store = step.core.goal.step().expect("it was found among the steps").store;
+        self.order(store).take_over(cluster, step, files);
+    }
+
+    /// A further round of files, once those of its running ones are mapped. It takes only files that can be had in
+    /// no other way. All else, and any obstacle, is left to [`Night::advance`].
+    pub fn next_round(&mut self, cluster: &mut Cluster, running: &Running) -> Option<RunningJob> {
+        let rounds = steps_of(running, self.job);
+        let records = rounds.clone().map(|round| round.stages.shuffle_bytes());
+        let free =
+            || cluster.workers().schedulable(cluster.now()).map(|(_, worker)| worker.free_bytes);
+        let is_due = self.has_more_rounds
+            && rounds.clone().count() < MAX_ROUNDS_AT_ONCE
+            && rounds.clone().all(|round| round.stages.map.is_complete())
+            && records.fold(0, u64::saturating_add)
+                <= free().fold(0, u64::saturating_add) / ROOM_FOR_ROUNDS
+            && self.must_wait(cluster, running).is_ok_and(|waits| !waits);
+        if !is_due {
+            return None;
+        }
+        self.has_more_rounds = false;
+        let store = cluster.meta().store_for(&self.spec)?;
+        let mut lacking =
+            choice::coverage(cluster, Some(self.job), &self.spec, &self.stale).ok()?.lacking;
+        let taken = FxHashSet::from_iter(rounds.flat_map(|round| round.core.goal.new_files()));
+        let useless = self.useless();
+        lacking.retain(|file| {
+            MemberKey::of(file).is_some_and(|key| !taken.contains(&key))
+                && store.member_of(file).is_none_or(|member| useless.contains(member))
+        });
+        let files = Some(steps::round(cluster, &lacking)).filter(|files| !files.is_empty())?;
+        self.has_more_rounds = files.len() < lacking.len();
+        let mut round = self.order(store.id).append(cluster, files);
+        round.core.queued_for = self.elapsed(cluster);
+        Some(steps::launch(cluster, round))
     }
 
     /// The next batch of lacking files whose members it can copy, if there are any.
@@ -539,6 +603,10 @@ impl Night {
     }
 
     fn end(&mut self, cluster: &mut Cluster, step: Option<&RunningJob>, ending: Ending) {
+        // Several rounds may fail at once.
+        if matches!(self.state, State::Ending) {
+            return;
+        }
         let mut report =
             Box::new(JobReport { remaining_s: None, ..self.progress(cluster, step).1 });
         step.inspect(|step| self.take_leave_of(cluster, step));
@@ -593,16 +661,35 @@ impl Night {
     }
 
     /// Closes a step that is not its last.
-    pub fn end_step(&mut self, cluster: &mut Cluster, step: RunningJob) {
+    pub fn end_step(&mut self, cluster: &mut Cluster, step: RunningJob, running: &mut Running) {
         self.take_leave_of(cluster, &step);
         self.remade = Members::default();
         self.so_far = report::report(&step, cluster);
-        self.read_files +=
-            step.view(cluster).input.file_count() as u32 - step.stages.map.kept().reused_files();
+        self.read_files += step.view(cluster).input.file_count() as u32 - step.reused(cluster).0;
         step.close(cluster);
-        self.trace = step.core.trace;
-        self.trace.waves.clear();
-        self.trace.ledger.begin_another_round();
+        let mut trace = step.core.trace;
+        let is_own = |other: &&mut RunningJob| other.core.goal.night() == Some(self.job);
+        let mut others = Vec::from_iter(running.values_mut().filter(is_own));
+        match others.first_mut() {
+            Some(earlier) if earlier.core.id < step.core.id => earlier.core.trace.absorb(trace),
+            next => {
+                trace.waves.clear();
+                trace.ledger.begin_another_round();
+                match next {
+                    Some(next) => {
+                        trace.continue_with(std::mem::take(&mut next.core.trace));
+                        next.core.trace = trace;
+                    }
+                    None => self.trace = trace,
+                }
+            }
+        }
+        if !others.is_empty()
+            && let Ok(coverage) = choice::coverage(cluster, Some(self.job), &self.spec, &self.stale)
+        {
+            self.count(&coverage);
+        }
+        others.into_iter().for_each(|round| round.core.goal.set_report_so_far(&self.so_far));
     }
 
     /// What it waits for, and its report.

@@ -6,13 +6,14 @@ use crate::cluster::kept::Keeping;
 use crate::job::RunningJob;
 use crate::job::goal::{Append, Goal, NewIndex, NewSummaries, Sponsor, Step, Work};
 use crate::job::policy::sites;
-use crate::tuning::{MAX_BATCH_MEMBERS, MAX_ROUND_BYTES};
+use crate::tuning::MAX_ROUND_BYTES;
 use sluice_catalog::cohort::{
     Batch, BatchId, Layer, MemberKey, Source, Store, StoreId, Units, Version,
 };
 use sluice_protocol::{
     BasePart, Baseline, BatchLabel, CohortUse, CopyOrder, DataFile, JobId, JobPlan, JobSpec,
-    LEDGER, LabelRules, MemberId, Members, Partition, Program, Refusal, Reuse, ReviewOrder,
+    LEDGER, LabelRules, MemberId, Members, NamedBy, Partition, Program, Refusal, Reuse,
+    ReviewOrder, name_hash,
 };
 use sluice_slots::{Flow, IDLE_PRIORITY};
 use std::collections::BTreeMap;
@@ -33,37 +34,97 @@ pub(super) struct Order<'a> {
 }
 
 /// The first of these files, as many as make one batch.
-pub(super) fn round(lacking: &[&DataFile]) -> Vec<DataFile> {
+pub(super) fn round(cluster: &Cluster, lacking: &[&DataFile]) -> Vec<DataFile> {
     // Rounds of one size leave no small last batch to be merged.
-    let most = lacking.len().div_ceil(lacking.len().div_ceil(MAX_BATCH_MEMBERS).max(1));
+    let rounds = lacking.len().div_ceil(cluster.settings().round_files);
+    let most = lacking.len().div_ceil(rounds.max(1));
     let mut bytes = 0u64;
     let fits = |file: &&&DataFile| {
         let before = bytes;
         bytes = bytes.saturating_add(file.bytes);
         before < MAX_ROUND_BYTES
     };
-    // A member stands for the file's hash, so only copies that are proved to have it are read.
-    let proved = |file: &&DataFile| DataFile { unproved: Default::default(), ..(*file).clone() };
-    lacking.iter().take(most).take_while(fits).map(proved).collect()
+    lacking.iter().take(most).take_while(fits).copied().map(proved).collect()
+}
+
+/// A member stands for the file's hash, so only copies that are proved to have it are read.
+pub(super) fn proved(file: &DataFile) -> DataFile {
+    DataFile { unproved: Default::default(), ..file.clone() }
 }
 
 impl Order<'_> {
     /// Makes a batch of these files, each of which has a hash.
     pub fn append(self, cluster: &mut Cluster, files: Vec<DataFile>) -> RunningJob {
+        let begin = self.prepare_append(cluster, &files);
+        self.build(cluster, files, |cluster, flow, _| Work::Append(begin(cluster, flow)))
+    }
+
+    /// What gives members to these files, once the step has its flow.
+    fn prepare_append(
+        &self,
+        cluster: &Cluster,
+        files: &[DataFile],
+    ) -> impl FnOnce(&mut Cluster, Flow) -> Append + use<> {
         let keys = Vec::from_iter(files.iter().filter_map(MemberKey::of));
         let (meta, rules) = (cluster.meta(), self.rules(cluster));
         let sheet = self.night().and_then(|night| meta.unrecorded_sheet(night));
         let units = files.iter().map(|file| Units::of_job(file, &rules, sheet)).collect();
+        let store = self.store;
         let source = Source::Files(self.night());
-        self.build(cluster, files, |cluster, flow, store| {
+        move |cluster, flow| {
             let first = cluster.begin_append(flow, store, &keys, source).start;
-            Work::Append(Append::new(first, keys, units))
-        })
+            Append::new(first, keys, units)
+        }
     }
 
-    /// Maps these files as an append would.
+    /// Maps these files as an append would, and shuffles them too if a night is likely to take the step over.
     pub fn map_ahead(self, cluster: &mut Cluster, files: Vec<DataFile>) -> RunningJob {
-        self.build(cluster, files, |_, _, _| Work::MapAhead)
+        // A sheet that names new files is another than the last night's.
+        let shuffles = files.len() <= cluster.settings().round_files
+            && !matches!(self.spec.program.labels.names, NamedBy::Sheet(_));
+        self.build(cluster, files, |_, _, _| Work::MapAhead { shuffles })
+    }
+
+    /// Whether a step that has mapped these files ahead has made what this order's append would. Options that are not in
+    /// the store's key may differ, as they may for any member.
+    pub fn can_take_over(
+        &self,
+        cluster: &Cluster,
+        ahead: &RunningJob,
+        files: &[&DataFile],
+    ) -> bool {
+        let (ours, theirs) = (self.spec, &*ahead.core.spec);
+        let (rules, their_rules) = (self.rules(cluster), &theirs.program.labels);
+        let is_plain = |file: &&DataFile| {
+            let name = name_hash(&file.name);
+            file.labels.withdrawn.is_empty()
+                && !rules.files.contains_key(&name)
+                && !their_rules.files.contains_key(&name)
+        };
+        ours.reuse == Reuse::All
+            && ours.user == theirs.user
+            && ours.refuses_equal_inputs == theirs.refuses_equal_inputs
+            && ours.program.revision == theirs.program.revision
+            && ours.program.folders == theirs.program.folders
+            && theirs.copies == cluster.store_copies()
+            && rules.names == their_rules.names
+            && rules.withdrawn == their_rules.withdrawn
+            && files.iter().all(is_plain)
+    }
+
+    /// Turns such a step into the append of its `files`, which have got their hashes.
+    pub fn take_over(self, cluster: &mut Cluster, job: &mut RunningJob, files: Vec<DataFile>) {
+        let mut append = self.prepare_append(cluster, &files)(cluster, job.core.flow());
+        append.was_mapped_ahead = true;
+        let Order { store, spec, sponsor } = self;
+        job.core.goal = Goal::Store(Box::new(Step { store, sponsor, work: Work::Append(append) }));
+        Arc::make_mut(&mut job.core.spec).priority = spec.priority;
+        cluster.update_spec_of(job.core.id, &job.core.spec);
+        job.span = job.core.span();
+        job.handle(cluster, |stages, cx| {
+            (0..).zip(files).for_each(|(file, data)| stages.map.update_file(cx, file, data));
+            stages.list.iter_mut().for_each(|stage| stage.reopen_wave_of(LEDGER));
+        });
     }
 
     fn night(&self) -> Option<JobId> {
@@ -330,7 +391,7 @@ pub(super) fn lost_members_of(cluster: &Cluster, store: &Store, baseline: &Basel
 pub(super) fn is_outdated(cluster: &Cluster, step: &Step, job: &RunningJob) -> bool {
     let Some(store) = cluster.meta().stores.get(&step.store) else { return true };
     match &step.work {
-        Work::Append(_) | Work::MapAhead => !store.is_attached(),
+        Work::Append(_) | Work::MapAhead { .. } => !store.is_attached(),
         Work::Carve(order) if step.appends() => {
             let readable = store.held().difference(&cluster.lost_members(store));
             !store.is_attached() || !order.members.difference(&readable).is_empty()

@@ -195,7 +195,7 @@ impl Upkeep {
         self.look_at = Time(0);
         let what = match (&step.work, &step.sponsor) {
             (Work::Append(_) | Work::Carve(_), _) => "a cohort store has taken in a batch",
-            (Work::MapAhead, _) => return,
+            (Work::MapAhead { .. }, _) => return,
             (Work::Merge { .. }, _) => "a cohort store has rewritten some batches",
             (Work::Index(_), _) => "a cohort store has added to its index",
             (Work::Version(_), Sponsor::Fill(job)) => {
@@ -220,7 +220,7 @@ impl Upkeep {
         if !std::mem::replace(&mut self.has_inherited_fills, true) {
             cluster.meta().fills().for_each(|(job, spec)| _ = self.wish_fill(cluster, *job, spec));
         }
-        if has_nights || running.values().any(|job| !job.core.goal.is_background()) {
+        if has_nights || running.values().any(RunningJob::is_awaited) {
             self.last_busy = now;
         }
         let is_idle = now - self.last_busy >= IDLE_BEFORE_UPKEEP;
@@ -432,7 +432,7 @@ impl Upkeep {
             choice::check_appending(cluster, spec, store, &coverage)?;
         }
         let (store, Coverage { members, lacking, .. }) = (store.map(|store| store.id), coverage);
-        let files = steps::round(&lacking);
+        let files = steps::round(cluster, &lacking);
         let Some(store) = store.filter(|_| fill.is_opened) else {
             let store = store.unwrap_or_else(|| StoreId(cluster.fresh_id()));
             cluster.propose(StoreChange::Open(fill.spec.clone()).of(store), None);

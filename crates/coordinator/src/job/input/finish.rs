@@ -53,6 +53,7 @@ impl MapStage {
                 (split.bytes(), threads),
                 mapped.took,
                 mapped.reading,
+                cx.job.goal.is_ahead() || self.locality.file(split.file).on_shared_storage,
             );
         }
         cx.job.trace.mapped(worker, split.bytes());

@@ -116,7 +116,7 @@ impl Fixture {
     /// Has a worker's speed measured at 1 MB a second, over so many seconds.
     fn time(&mut self, worker: NodeId, seconds: u64) {
         let took = Duration::from_secs(seconds);
-        self.cluster.time_split(worker, KIND, (seconds * MB, 1), took, Duration::ZERO);
+        self.cluster.time_split(worker, KIND, (seconds * MB, 1), took, Duration::ZERO, false);
     }
 
     /// Gives every worker an unflushed run of this size, and the job its plan.
@@ -219,7 +219,14 @@ fn splits_start_small_and_grow_only_as_the_speed_is_proven() {
 fn a_split_has_threads_by_its_size_and_at_most_half_of_its_workers() {
     let (mut fixture, large) = (Fixture::new(64_000 * MB, &[1]), NodeId(1));
     fixture.add_worker_with(64, 64 * MB, None, None);
-    fixture.cluster.time_split(large, KIND, (64 * MB, 32), Duration::from_secs(64), Duration::ZERO);
+    fixture.cluster.time_split(
+        large,
+        KIND,
+        (64 * MB, 32),
+        Duration::from_secs(64),
+        Duration::ZERO,
+        false,
+    );
     fixture.plan_at(0, 64_000 * MB);
     let view = &fixture.view();
     assert_eq!(split_size::for_worker(view, large), 32 * 4 * MB);

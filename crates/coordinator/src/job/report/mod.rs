@@ -156,7 +156,8 @@ pub(super) fn report(job: &RunningJob, cluster: &Cluster) -> JobReport {
     if job.core.waves() > 1 {
         load.shuffle_bytes += std::mem::take(&mut load.output_bytes);
     }
-    load.input_bytes = (load.input_bytes - stages.map.kept().reused_bytes() as f64).max(1.0);
+    let (reused_files, reused_bytes) = job.reused(cluster);
+    load.input_bytes = (load.input_bytes - reused_bytes as f64).max(1.0);
     let (bound_s, bounds) =
         (is_measured && !job.core.is_inherited).then(|| bounds(&view, load)).flatten().unzip();
     let busiest = trace.links.busiest(cluster.topology(), 0.0);
@@ -186,8 +187,8 @@ pub(super) fn report(job: &RunningJob, cluster: &Cluster) -> JobReport {
         map_outputs: stages.map.output_count() as u64,
         sick_workers: sick_workers(job, cluster),
         remapped_bytes: view.input.remapped_bytes(),
-        reused_bytes: stages.map.kept().reused_bytes(),
-        reused_files: stages.map.kept().reused_files(),
+        reused_bytes,
+        reused_files,
         transfers: trace.transfers.clone(),
         bytes: trace.bytes.clone(),
         base: job.core.base.as_ref().map(|base| BaseReport {

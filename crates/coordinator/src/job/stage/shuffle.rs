@@ -66,7 +66,8 @@ impl Stage {
         cx.reconcile_in(Duration::ZERO);
     }
 
-    fn reopen_wave_of(&mut self, partition: Partition) {
+    /// Has a partition's wave looked at again, as if it had yet to be complete.
+    pub fn reopen_wave_of(&mut self, partition: Partition) {
         let wave = self.plan.wave_of(partition);
         if std::mem::take(&mut self.waves[wave as usize].is_complete) {
             self.changes.waves.push(wave);

@@ -20,6 +20,13 @@ impl LinkBytes {
         }
     }
 
+    pub fn absorb(&mut self, other: LinkBytes) {
+        self.all += other.all;
+        for (link, bytes) in other.by_link {
+            *self.by_link.entry(link).or_default() += bytes;
+        }
+    }
+
     /// The link that needs longest for its bytes, and how long it will need when the job has sent
     /// `final_bytes` in all.
     pub fn busiest(&self, topology: &Topology, final_bytes: f64) -> Option<(Link, f64)> {

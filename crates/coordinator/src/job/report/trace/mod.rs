@@ -87,6 +87,47 @@ impl Trace {
         Trace { ledger, is_inherited, ..Trace::default() }
     }
 
+    /// Adds the work and the faults of a step that has run beside this trace's.
+    pub fn absorb(&mut self, mut other: Trace) {
+        for (worker, theirs) in (0..).zip(std::mem::take(&mut other.tracks)) {
+            let ours = entry(&mut self.tracks, worker);
+            ours.took_part |= theirs.took_part;
+            ours.mapped_bytes += theirs.mapped_bytes;
+            ours.map.absorb(theirs.map);
+            ours.send.absorb(theirs.send);
+            ours.receive.absorb(theirs.receive);
+            ours.reduce.absorb(theirs.reduce);
+        }
+        let carried = std::mem::take(&mut other.carried);
+        self.carried.iter_mut().zip(carried).for_each(|(ours, theirs)| ours.absorb(theirs));
+        self.fault_count += other.fault_count;
+        self.faults.append(&mut other.faults);
+        self.faults.sort_by(|one, next| one.at_s.total_cmp(&next.at_s));
+        self.faults.truncate(MAX_FAULTS);
+        self.add_counts(other);
+    }
+
+    /// Adds only the transfers of another trace, without their times.
+    pub fn add_counts(&mut self, other: Trace) {
+        self.grid.absorb(&other.grid);
+        self.links.absorb(other.links);
+        let counts = [(&mut self.transfers, other.transfers), (&mut self.bytes, other.bytes)];
+        for (ours, theirs) in counts {
+            theirs
+                .into_iter()
+                .for_each(|(purpose, more)| *ours.entry(purpose).or_default() += more);
+        }
+    }
+
+    /// Goes on with a step that has run beside this trace's last one, and has had a trace of its own until now.
+    pub fn continue_with(&mut self, mut step: Trace) {
+        self.partitions = std::mem::take(&mut step.partitions);
+        self.waves = std::mem::take(&mut step.waves);
+        self.mapped_s = step.mapped_s;
+        self.shuffled_s = step.shuffled_s;
+        self.absorb(step);
+    }
+
     fn track(&mut self, worker: NodeId) -> &mut Track {
         let track = entry(&mut self.tracks, worker.0);
         track.took_part = true;

@@ -38,6 +38,15 @@ impl Series {
         }
     }
 
+    pub fn absorb(&mut self, other: Series) {
+        for (index, seconds) in other.seconds.iter().enumerate().filter(|(_, busy)| **busy > 0.0) {
+            // No edge of a bucket lies within a narrower one, so its middle stands for it.
+            let middle_s = (index as f64 + 0.5) * other.bucket_s;
+            self.reach(middle_s.max(other.bucket_s * (BUCKETS / 2) as f64));
+            self.seconds[(middle_s / self.bucket_s) as usize] += seconds;
+        }
+    }
+
     /// The mean weight in each bucket until `end_s`, which is no earlier than anything that was
     /// added.
     pub fn means(mut self, end_s: f64) -> impl Iterator<Item = f32> {
@@ -114,6 +123,15 @@ impl Grid {
         let column = self.receivers.line(to, || rows.iter_mut().for_each(fold_row));
         rows[row].resize(MATRIX_SIDE, 0);
         rows[row][column] += bytes;
+    }
+
+    /// The bytes of a line that has several workers are given to its first.
+    pub fn absorb(&mut self, other: &Grid) {
+        for (senders, row) in other.senders.lines().zip(&other.rows) {
+            for (receivers, bytes) in other.receivers.lines().zip(row) {
+                self.add(senders[0], receivers[0], *bytes);
+            }
+        }
     }
 
     pub fn bytes(&self) -> Vec<Vec<u64>> {
