@@ -246,7 +246,11 @@ impl Registry {
 
     /// Adds each job's [`JobFactory::look_up_options`] to a command.
     pub fn look_up_options(&self, fetch: Command) -> Command {
-        self.entries.iter().fold(fetch, |fetch, entry| (entry.look_up_options)(fetch))
+        // clap takes the comment on a job's struct of options for the command's own.
+        let about = [fetch.get_about(), fetch.get_long_about()].map(|text| text.cloned());
+        let [short, long] = about.map(clap::builder::Resettable::from);
+        let fetch = self.entries.iter().fold(fetch, |fetch, entry| (entry.look_up_options)(fetch));
+        fetch.about(short).long_about(long)
     }
 
     /// The question that those options ask, if any, after the kind of job that can answer it.
