@@ -253,6 +253,12 @@ impl<W: Write> Writer<W> {
         Ok(writer)
     }
 
+    /// The same, at the fastest level that compresses at all.
+    pub fn hastily(self) -> Self {
+        let level = CompressionLvl::new(1).expect("that is a level");
+        Self { compressor: Compressor::new(level), ..self }
+    }
+
     pub fn write(&mut self, record: &[u8]) -> io::Result<()> {
         for piece in record.chunks(BLOCK_BYTES) {
             if self.pending.len() + piece.len() > BLOCK_BYTES {

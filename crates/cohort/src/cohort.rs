@@ -1,17 +1,17 @@
 //! A cohort: many people sequenced near 30× on one small genome, whose length follows from the size
 //! asked for.
 
-use crate::bam::Header;
+use crate::bam::{Header, Writer};
 use crate::genome::Genome;
 use crate::genotypes;
 use crate::lanes::{self, LaneWriter, Order};
 use crate::library::{READ_BASES, place};
 use crate::pileup::Pileup;
-use crate::sequencer::Sequencer;
+use crate::sequencer::{Read, Sequencer};
 use crate::truth::Truth;
 use crate::{Platform, Population, Shape, list, nanopore, stream};
 use anyhow::{Context, Result, ensure};
-use rand::{Rng, seq::index};
+use rand::{Rng, rngs::SmallRng, seq::index};
 use rand_distr::LogNormal;
 use rayon::prelude::*;
 use std::fs::File;
@@ -180,15 +180,7 @@ impl Study {
 
     pub fn sequence(&self, folder: &Path, name: String, lanes: &[Order]) -> Result<Sample> {
         let sample = name.as_str();
-        let rng = &mut stream(self.shape.seed, sample);
-        let coverage = rng.sample(LogNormal::from_mean_cv(MEAN_COVERAGE, COVERAGE_SPREAD)?);
-        let header = Header::new(
-            &self.genome.lengths(),
-            &self.dictionary,
-            sample,
-            lanes.len(),
-            rng.random(),
-        );
+        let (coverage, header, mut rng) = self.prepare(sample, lanes.len())?;
         let writer = |(lane, &order): (usize, &Order)| {
             let name = match lanes.len() {
                 1 => sample.to_owned(),
@@ -197,8 +189,44 @@ impl Study {
             LaneWriter::new(folder.join(name), &header, order, &self.shape)
         };
         let mut writers: Vec<_> = lanes.iter().enumerate().map(writer).collect();
-        let (mut sequencer, mut pileup) =
-            (Sequencer::new(self.shape.platform), Pileup::new(&self.genome));
+        let mut pileup = Pileup::new(&self.genome);
+        let genotypes =
+            self.read((sample, coverage, &header), &mut rng, |contig, read, record| {
+                pileup.add(read, contig, &self.genome.contigs[contig].bases);
+                let cluster = read.placement.cluster;
+                writers[header.lane_of(cluster) % lanes.len()].add(cluster, record)
+            })?;
+        let files: Vec<_> =
+            writers.into_iter().map(LaneWriter::finish).collect::<Result<_, _>>()?;
+        Ok(Sample { name, files: files.concat(), pileup, genotypes })
+    }
+
+    /// Writes the same reads into one file, which is compressed little, and does not count them.
+    pub fn sequence_in_haste(&self, folder: &Path, sample: &str) -> Result<PathBuf> {
+        let (coverage, header, mut rng) = self.prepare(sample, 1)?;
+        let path = folder.join(format!("{sample}.bam"));
+        let mut file = Writer::new(File::create(&path)?, &header.bytes("coordinate"))?.hastily();
+        self.read((sample, coverage, &header), &mut rng, |_, _, record| file.write(record))?;
+        Ok(file.finish().map(|()| path)?)
+    }
+
+    /// A sample's coverage, its header, and the source of all else that is random about it.
+    fn prepare(&self, sample: &str, lanes: usize) -> Result<(f64, Header, SmallRng)> {
+        let mut rng = stream(self.shape.seed, sample);
+        let coverage = rng.sample(LogNormal::from_mean_cv(MEAN_COVERAGE, COVERAGE_SPREAD)?);
+        let header =
+            Header::new(&self.genome.lengths(), &self.dictionary, sample, lanes, rng.random());
+        Ok((coverage, header, rng))
+    }
+
+    /// Lets `take` have each read, with its contig and its record. Returns the sample's lines of `genotypes.tsv`.
+    fn read(
+        &self,
+        (sample, coverage, header): (&str, f64, &Header),
+        rng: &mut SmallRng,
+        mut take: impl FnMut(usize, &Read, &[u8]) -> std::io::Result<()>,
+    ) -> Result<String> {
+        let mut sequencer = Sequencer::new(self.shape.platform);
         let (mut record, mut genotypes) = (Vec::new(), String::new());
         for (number, contig) in self.genome.contigs.iter().enumerate() {
             let first = contig.haplotype(rng);
@@ -212,14 +240,10 @@ impl Study {
             for placement in placements {
                 let haplotype = [&first, &second][usize::from(placement.haplotype)];
                 let read = sequencer.sequence(contig, haplotype, placement, rng);
-                pileup.add(read, number, &contig.bases);
                 header.encode(read, (number, 0), &contig.bases, &mut record);
-                let cluster = placement.cluster;
-                writers[header.lane_of(cluster) % lanes.len()].add(cluster, &record)?;
+                take(number, read, &record)?;
             }
         }
-        let files: Vec<_> =
-            writers.into_iter().map(LaneWriter::finish).collect::<Result<_, _>>()?;
-        Ok(Sample { name, files: files.concat(), pileup, genotypes })
+        Ok(genotypes)
     }
 }

@@ -2,7 +2,6 @@
 
 use crate::cohort::{REFERENCE, Study};
 use crate::genome::WINDOW;
-use crate::lanes::Order;
 use crate::{Population, Shape};
 use anyhow::Result;
 use rayon::prelude::*;
@@ -36,13 +35,16 @@ impl Enrolment {
         self.folder.join(REFERENCE)
     }
 
-    /// Writes a BAM file for each of these samples.
-    pub fn sequence(&self, numbers: Range<usize>) -> Result<Vec<PathBuf>> {
-        let sequence = |number: usize| {
-            let name = format!("S{:06}", number + 1);
-            let file = self.folder.join(format!("{name}.bam"));
-            self.study.sequence(&self.folder, name, &[Order::Sorted]).map(|_| file)
-        };
+    /// The name of the sample of this number, which counts from 0.
+    pub fn name_of(number: usize) -> String {
+        format!("S{:06}", number + 1)
+    }
+
+    /// Writes a BAM file for each of these samples into a new folder.
+    pub fn sequence(&self, folder: &Path, numbers: Range<usize>) -> Result<Vec<PathBuf>> {
+        std::fs::create_dir_all(folder)?;
+        let sequence =
+            |number: usize| self.study.sequence_in_haste(folder, &Enrolment::name_of(number));
         numbers.into_par_iter().map(sequence).collect()
     }
 

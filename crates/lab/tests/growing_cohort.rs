@@ -48,7 +48,7 @@ fn a_night_and_its_questions_are_right_beside_a_worker_that_no_client_reaches() 
 
 #[test]
 fn rare_carriers_are_those_of_bcftools_in_cohorts_whose_reads_are_gone() {
-    let flags = "--workers 4 --samples 2100 --genome-size 3kB --genes 2 --look-ups 40 --untimed";
+    let flags = "--workers 4 --samples 2100 --genome-size 3kB --genes 2 --look-ups 40";
     let mut lab = Command::new(env!("CARGO_BIN_EXE_sluice-lab"));
     lab.args(["bench", "questions", "--json", "--timeout=5m"]).args(flags.split(' '));
     let figures: Value = serde_json::from_str(&printed_by(&mut lab)).unwrap();

@@ -23,6 +23,7 @@ mod human;
 mod kernel;
 mod kinds;
 mod look_ups;
+mod loopback;
 mod mixed_ports;
 mod night;
 mod nightly;
@@ -73,7 +74,12 @@ impl Figures {
         ensure!(self.0.get("correct") == Some(&Value::Bool(true)), "an answer was wrong");
         let is_local = matches!(
             options.name,
-            Name::Kernel | Name::Cram | Name::Human | Name::FastPort | Name::Folder
+            Name::Kernel
+                | Name::Cram
+                | Name::Human
+                | Name::FastPort
+                | Name::Folder
+                | Name::Questions
         );
         if !is_local && options.policy.keeps_to_slots() {
             self.require_slots("peak_transfers", "slots")?;
@@ -94,7 +100,6 @@ impl Figures {
                     | Name::AgeingCohort
                     | Name::LookUps
                     | Name::Failures
-                    | Name::Questions
                     | Name::Genomes
             ) || self.number("wall_s")? >= self.number("bound_s")?,
             "the job beat its lower bound, so the bound or the lab's limits are wrong"

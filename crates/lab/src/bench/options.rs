@@ -63,7 +63,7 @@ pub enum Name {
     /// 50 analysts' look-ups in the large one of those cohorts, while nights run, and against bcftools.
     LookUps,
     /// The rare carriers in a gene of 100,000 samples, and in 200 genes of 1,000 exomes, beside bcftools, plink2
-    /// and DuckDB: the cluster of `growing-cohort`.
+    /// and DuckDB: 4 workers of 8 threads, on loopback.
     Questions,
     /// What each of many failures costs a night, and eight questions a second beside it: 12 workers in 3 racks.
     Failures,

@@ -3,143 +3,257 @@
 //! One cohort has very many samples of one gene. Another has a hundredth as many exomes, of which 200 genes are asked
 //! about. Each is sequenced and stored a batch at a time. Then its questions arrive at random, as in `look-ups`, and
 //! afterwards each is timed alone and put to the [`rivals`](super::rivals).
+//!
+//! The cluster that is meant has large machines and ports of 25 Gbit/s, where the lab's switch carries 500 Mbit/s in all.
+//! So this one is on loopback, and has few workers of many threads. `look-ups` has the switch and its meter.
 
-use super::questions::Question;
+use super::questions::{Question, printed_by};
 use super::rivals::{Asked, Rivals};
-use super::{ANALYSTS, Morning, RATE};
-use crate::Lab;
-use crate::bench::client::Client;
-use crate::bench::cost::Cost;
-use crate::bench::growing_cohort::{lay_out, start};
-use crate::bench::trial::INPUT;
+use super::{ANALYSTS, RATE, at_random, joined};
+use crate::bench::loopback::Loopback;
 use crate::bench::{Figures, Options, is_right, percentile};
+use crate::program;
 use anyhow::{Context, Result};
 use rand::seq::IndexedRandom;
 use rand::{SeedableRng, rngs::StdRng};
 use serde_json::{Map, Value, json};
 use sluice_cohort::Enrolment;
-use sluice_protocol::JobId;
 use std::collections::BTreeMap;
 use std::fs;
 use std::path::{Path, PathBuf};
+use std::process::Command;
+use std::thread::scope;
 use std::time::Instant;
+
+const WORKERS: u32 = 4;
+const MACHINES: &str = "--schedulers 3 --threads 8 --memory 8GiB --port-rate 25Gbit";
+const DATA_SET: &str = "cohort";
+const SOURCE: &str = "data:cohort";
 
 const EXONS_PER_GENE: usize = 8;
 /// The exomes' reference has so many bases for each gene that is asked about, which gives a few more genes than that.
 const BASES_PER_GENE: usize = 66_000;
-/// A night stores about so many bases of its samples' references together, which are 3 GB of genomes' reads.
-const BASES_PER_BATCH: usize = 200_000_000;
+/// A night stores about so many bases of its samples' references together, which are 8 GB of genomes' reads.
+const BASES_PER_BATCH: usize = 410_000_000;
 const MIN_EXOMES: usize = 20;
 const ALLELES: usize = 4;
+/// So many samples' relatives are sought.
+const NEWCOMERS: usize = 100;
 
 pub fn run(options: &Options, scratch: &Path) -> Result<Figures> {
     let samples = options.samples.unwrap_or(100_000);
     let bases = options.genome_size.unwrap_or(40_000) as usize;
     let exomes = (samples / 100).max(MIN_EXOMES);
-    let wide =
-        measure(options, scratch, bases, samples, None).context("in the cohort of one gene")?;
-    let narrow =
-        measure(options, scratch, options.genes * BASES_PER_GENE, exomes, Some(options.genes))
-            .context("in the exomes")?;
-    let worse = |name| anyhow::Ok(wide.number(name)?.max(narrow.number(name)?) as u64);
+    let kept = std::path::absolute(options.cohorts.as_deref().unwrap_or(scratch))?;
+    let wide = Cohort::begin(options, &kept, (bases, samples), None)?;
+    let genes = Some(options.genes);
+    let narrow = Cohort::begin(options, &kept, (options.genes * BASES_PER_GENE, exomes), genes)?;
+
+    let began = Instant::now();
+    wide.store()?;
+    // The rivals' files take long, and few of the cores.
+    scope(|threads| {
+        let rivals = threads.spawn(|| wide.prepare_rivals());
+        narrow.store().and_then(|()| narrow.prepare_rivals()).and(joined(rivals))
+    })?;
+    let set_up_s = began.elapsed().as_secs_f64();
+
+    let wide = wide.measure().context("in the cohort of one gene")?;
+    let narrow = narrow.measure().context("in the exomes")?;
     let both = json!({
         "correct": wide.0["correct"] == true && narrow.0["correct"] == true,
         "samples": samples, "exomes": exomes, "genes": options.genes,
-        "peak_transfers": worse("peak_transfers")?, "crashes": worse("crashes")?,
+        "look_ups": options.look_ups, "tls": true, "set_up_s": set_up_s,
     });
     Ok(wide.with(narrow.0.into()).with(both))
 }
 
-/// The figures of a cohort on a reference of so many bases. With `genes`, it is one of exomes.
-fn measure(
-    options: &Options,
-    scratch: &Path,
+/// One of the two. Its folder has its cluster and the rivals' files, and serves later runs too.
+struct Cohort<'a> {
+    options: &'a Options,
+    folder: PathBuf,
+    people: Enrolment,
     bases: usize,
     samples: usize,
+    /// How many are asked about, if it is one of exomes.
     genes: Option<usize>,
-) -> Result<Figures> {
-    let folder = tempfile::tempdir_in(scratch)?;
-    let scratch = folder.path();
-    let cohort =
-        Enrolment::begin(&scratch.join("reads"), bases, samples, genes.is_some(), options.seed)?;
-    let sequenced = if genes.is_some() { bases / 5 } else { bases };
-    let batches = (samples * sequenced).div_ceil(BASES_PER_BATCH).max(2).min(samples);
-    let (lab, job) = store(options, scratch, &cohort, samples, batches)?;
-    let client = Client { lab: &lab, timeout: options.timeout, loud: false };
-    client.await_copies(job)?;
-    let morning = Morning { client, scratch };
-    [format!("data:{INPUT}"), format!("job-{job}")]
-        .iter()
-        .try_for_each(|what| morning.share(what))?;
-    (0..ANALYSTS).try_for_each(|analyst| morning.admit(analyst))?;
-
-    let rivals = Rivals::prepare(client, job, scratch)?;
-    let rng = &mut StdRng::seed_from_u64(options.seed);
-    let asked = draw(&cohort, genes, &rivals, scratch, rng)?;
-    let questions = Vec::from_iter(asked.iter().map(Asked::question));
-    let mut under_load = BTreeMap::<_, Vec<_>>::new();
-    for (number, seconds) in
-        morning.round_by_question(&questions, (options.look_ups as usize, RATE), rng)?
-    {
-        under_load.entry(questions[number].kind).or_default().push(seconds);
-    }
-    let mut figures = Map::new();
-    for (kind, times) in under_load {
-        figures.insert(format!("{kind}_p50_s"), percentile(50, times.clone()).into());
-        figures.insert(format!("{kind}_p95_s"), percentile(95, times).into());
-    }
-    let compared = compare(&morning, &rivals, &asked, &questions);
-    figures.extend(compared.iter().flatten().map(|(name, value)| (name.clone(), value.clone())));
-    if let Some(logs) = options.logs.as_ref().map(|logs| logs.join(samples.to_string())) {
-        fs::create_dir_all(&logs)?;
-        lab.save_logs(&logs);
-    }
-    Ok(Figures::default().with(figures.into()).with(json!({
-        "correct": is_right(compared.map(drop)), "look_ups": options.look_ups,
-        "peak_transfers": lab.meter()?.peak_transfers, "slots": lab.shape().slots,
-        "tls": lab.shape().tls, "crashes": lab.exits()?.len(),
-    })))
 }
 
-/// Starts a cluster, and counts the cohort on it. Returns the last night's job.
-fn store(
-    options: &Options,
-    scratch: &Path,
-    cohort: &Enrolment,
-    samples: usize,
-    batches: usize,
-) -> Result<(Lab, JobId)> {
-    let batch = |number: usize| {
-        cohort.sequence(samples * number / batches..samples * (number + 1) / batches)
-    };
-    let mut files = batch(0)?;
-    let (lab, mut job) = start(options, scratch, &cohort.reference(), &files)?;
-    job.extend(["--genotypes", "--deliver=changes"].map(String::from));
-    let client = Client { lab: &lab, timeout: options.timeout, loud: true };
-    let mut last = client.run_for_changes(&job, None)?.job;
-    for number in 1..batches {
-        archive(&lab, &files)?;
-        files = batch(number)?;
-        lay_out(&lab, &files)?;
-        client.edit(INPUT, INPUT, &files, &[])?;
-        let earlier = std::mem::replace(&mut last, client.run_for_changes(&job, None)?.job);
-        client.remove_output(earlier)?;
+impl<'a> Cohort<'a> {
+    fn begin(
+        options: &'a Options,
+        kept: &Path,
+        (bases, samples): (usize, usize),
+        genes: Option<usize>,
+    ) -> Result<Cohort<'a>> {
+        let folder = kept.join(format!("questions-{samples}-{bases}-{}", options.seed));
+        if folder.exists() && !folder.join("stored").exists() {
+            fs::remove_dir_all(&folder)?;
+        }
+        let people = Enrolment::begin(&folder, bases, samples, genes.is_some(), options.seed)?;
+        Ok(Cohort { options, folder, people, bases, samples, genes })
     }
-    archive(&lab, &files)?;
-    // The index of calls is made in idle time, and this returns once the cluster has come to rest.
-    Cost::of(&lab, options, || client.await_store(INPUT))?;
-    Ok((lab, last))
+
+    fn cluster(&self) -> Result<Loopback> {
+        let sluice = self
+            .options
+            .sluice
+            .as_ref()
+            .map_or_else(|| program("sluice"), |own| Ok(own.canonicalize()?));
+        let machines = format!("{MACHINES} --workers {}", self.options.workers.unwrap_or(WORKERS));
+        Loopback::up(sluice?, &self.folder.join("cluster"), &machines)
+    }
+
+    /// Counts it, while the next night's samples are sequenced, and lets the analysts in.
+    fn store(&self) -> Result<()> {
+        let Cohort { options, folder, samples, .. } = self;
+        if folder.join("stored").exists() {
+            return Ok(());
+        }
+        let sequenced = if self.genes.is_some() { self.bases / 5 } else { self.bases };
+        let nights = (samples * sequenced).div_ceil(BASES_PER_BATCH).max(2).min(*samples);
+        let reads = |night: usize| folder.join(format!("reads-{night}"));
+        let sequence = |night: usize| {
+            let [first, end] = [night, night + 1].map(|night| samples * night.min(nights) / nights);
+            self.people.sequence(&reads(night), first..end)
+        };
+        let cluster = sequence(0).and_then(|_| self.cluster())?;
+        let mut job = [vec!["run".into()], options.variants(&self.people.reference())].concat();
+        job.extend(["--genotypes", "--deliver=changes", SOURCE].map(String::from));
+        let (began, mut last) = (Instant::now(), None);
+        for night in 0..nights {
+            let adopt: &[_] =
+                if night == 0 { &["adopt", DATA_SET] } else { &["add", DATA_SET, "--adopt"] };
+            let counted = scope(|threads| {
+                let next = threads.spawn(|| sequence(night + 1));
+                printed_by(
+                    cluster.sluice().arg("data").args(adopt).arg(reads(night)).arg("--shared"),
+                )?;
+                let counted = cluster.ask(&job)?;
+                joined(next).map(|_| counted)
+            })?;
+            if let Some(earlier) = last.replace(format!("job-{}", counted["job"])) {
+                cluster.ask(["data", "rm", &earlier])?;
+            }
+            fs::remove_dir_all(reads(night))?;
+            eprintln!("night {} of {nights} is stored, after {:.0?}", night + 1, began.elapsed());
+        }
+        for what in last.as_deref().into_iter().chain([SOURCE]) {
+            cluster.ask(["share", what, "group:everyone"])?;
+        }
+        for analyst in 0..ANALYSTS {
+            let user = format!("--user=analyst-{analyst}");
+            printed_by(
+                cluster.sluice().args(["credentials", "issue", &user]).arg(cluster.credentials()),
+            )?;
+        }
+        // The index of calls is made in idle time.
+        cluster.await_rest(options.timeout)?;
+        eprintln!("the cluster is at rest, after {:.0?}", began.elapsed());
+        Ok(fs::write(folder.join("stored"), "")?)
+    }
+
+    fn prepare_rivals(&self) -> Result<()> {
+        let fetch = |files: &[(&str, PathBuf)]| {
+            let cluster = self.cluster()?;
+            files.iter().try_for_each(|(options, folder)| {
+                let mut fetch = cluster.sluice();
+                fetch.args(["fetch", SOURCE, "-o"]).arg(folder).args(options.split(' '));
+                printed_by(&mut fetch).map(drop)
+            })
+        };
+        Rivals::in_folder(&self.folder)?.prepare(fetch)
+    }
+
+    fn measure(&self) -> Result<Figures> {
+        let (options, rivals) = (self.options, Rivals::in_folder(&self.folder)?);
+        let rng = &mut StdRng::seed_from_u64(options.seed);
+        let asked = draw(&self.people, self.genes, &rivals, &self.folder, rng)?;
+        let questions = Vec::from_iter(asked.iter().map(Asked::question));
+        let cluster = &self.cluster()?;
+        cluster.await_rest(options.timeout)?;
+        let time = |analyst, question: &Question, due| {
+            question.time(due, || printed_by(fetch_as(cluster, analyst).args(&question.options)))
+        };
+
+        let mut under_load = BTreeMap::<_, Vec<_>>::new();
+        for (number, seconds) in
+            at_random(&questions, (options.look_ups as usize, RATE), rng, &time)?
+        {
+            under_load.entry(questions[number].kind).or_default().push(seconds);
+        }
+        let mut figures = Map::new();
+        for (kind, times) in under_load {
+            for percent in [50, 95, 99] {
+                figures.insert(
+                    format!("{kind}_p{percent}_s"),
+                    percentile(percent, times.clone()).into(),
+                );
+            }
+        }
+        let (mut alone, mut of_kinds) = (Vec::new(), BTreeMap::<_, Vec<_>>::new());
+        for (analyst, question) in questions.iter().enumerate() {
+            let before = cluster.cpu_s()?;
+            let times = (0..5).map(|_| time(analyst, question, Instant::now()));
+            alone.push(percentile(50, times.collect::<Result<Vec<_>>>()?));
+            let mut note = |name, figure| {
+                of_kinds.entry(format!("{}_{name}", question.kind)).or_default().push(figure)
+            };
+            note("s", alone[analyst]);
+            note("cpu_s", (cluster.cpu_s()? - before) / 5.0);
+        }
+        let compared = compare(&rivals, &asked, &questions, &alone, &mut of_kinds);
+        figures.extend(of_kinds.into_iter().map(|(name, all)| (name, percentile(50, all).into())));
+        figures.extend(self.time_the_rest(cluster)?);
+        Ok(Figures::default().with(figures.into()).with(json!({ "correct": is_right(compared) })))
+    }
+
+    /// The questions that go over all of it, once each. The tests check their answers.
+    fn time_the_rest(&self, cluster: &Loopback) -> Result<Map<String, Value>> {
+        let pgen = self.folder.join("timed-pgen");
+        let newcomers =
+            (self.samples.saturating_sub(NEWCOMERS)..self.samples).map(Enrolment::name_of);
+        let questions = match self.genes {
+            None => vec![
+                (
+                    "pgen",
+                    vec![
+                        "--format=pgen".into(),
+                        "--overwrite".into(),
+                        format!("-o{}", pgen.display()),
+                    ],
+                ),
+                ("coverage", vec!["--coverage".into()]),
+            ],
+            // Fewer genes have too few markers.
+            Some(100..) => vec![(
+                "relatives",
+                vec![
+                    "--kinship".into(),
+                    format!("--samples={}", Vec::from_iter(newcomers).join(",")),
+                ],
+            )],
+            Some(_) => Vec::new(),
+        };
+        let mut figures = Map::new();
+        for (analyst, (kind, options)) in (0..ANALYSTS).rev().zip(questions) {
+            let (before, began) = (cluster.cpu_s()?, Instant::now());
+            printed_by(fetch_as(cluster, analyst).args(options))?;
+            figures.insert(format!("{kind}_s"), began.elapsed().as_secs_f64().into());
+            figures.insert(format!("{kind}_cpu_s"), (cluster.cpu_s()? - before).into());
+        }
+        Ok(figures)
+    }
 }
 
-/// Deletes some files, with their names on the workers.
-fn archive(lab: &Lab, files: &[PathBuf]) -> Result<()> {
-    for file in files {
-        let name = file.file_name().context("a file has no name")?;
-        let links =
-            lab.shape().worker_nodes().map(|worker| lab.input_dir(worker).join(INPUT).join(name));
-        links.filter(|link| link.exists()).chain([file.clone()]).try_for_each(fs::remove_file)?;
-    }
-    Ok(())
+/// The command by which an analyst asks, from a machine of their own.
+fn fetch_as(cluster: &Loopback, analyst: usize) -> Command {
+    let credential = cluster.credentials().join(format!("client-analyst-{analyst}.pem"));
+    let mut fetch = cluster.sluice();
+    fetch
+        .args(["fetch", SOURCE, &format!("--machine=desk-{analyst}"), "--credential"])
+        .arg(credential);
+    fetch
 }
 
 /// The questions, the most frequent first.
@@ -183,24 +297,22 @@ fn draw(
     Ok(asked)
 }
 
-/// Checks all answers. Gives each kind's median time alone, and that of each rival.
+/// Checks all answers, which took so long alone. Adds each rival's time to some figures.
 fn compare(
-    morning: &Morning<'_>,
     rivals: &Rivals,
     asked: &[Asked],
     questions: &[Question],
-) -> Result<Map<String, Value>> {
-    let mut times = BTreeMap::<_, Vec<_>>::new();
-    for (analyst, (asked, question)) in asked.iter().zip(questions).enumerate() {
-        let alone = (0..3).map(|_| morning.time(analyst, question, Instant::now()));
-        let ours = percentile(50, alone.collect::<Result<Vec<_>>>()?);
+    alone: &[f64],
+    figures: &mut BTreeMap<String, Vec<f64>>,
+) -> Result<()> {
+    rivals.ask_bcftools(asked)?;
+    for ((asked, question), ours) in asked.iter().zip(questions).zip(alone) {
         let kind = question.kind;
-        times.entry(format!("{kind}_s")).or_default().push(ours);
         let checked = question.only_answer().and_then(|answer| rivals.check(asked, &answer));
         for (rival, theirs) in checked.with_context(|| question.options.join(" "))? {
-            times.entry(format!("{kind}_{rival}_s")).or_default().push(theirs);
-            times.entry(format!("{kind}_times_{rival}")).or_default().push(theirs / ours);
+            figures.entry(format!("{kind}_{rival}_s")).or_default().push(theirs);
+            figures.entry(format!("{kind}_times_{rival}")).or_default().push(theirs / ours);
         }
     }
-    Ok(times.into_iter().map(|(name, all)| (name, percentile(50, all).into())).collect())
+    Ok(())
 }

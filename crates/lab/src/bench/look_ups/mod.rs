@@ -109,6 +109,28 @@ pub fn run(options: &Options, scratch: &Path) -> Result<Figures> {
     })))
 }
 
+/// Lets analysts `time` so many look-ups at this rate. The n-th question is asked 1/n as often as the first. Returns
+/// each time with the place of its question.
+fn at_random(
+    questions: &[Question],
+    (count, rate): (usize, f64),
+    rng: &mut StdRng,
+    time: &(dyn Fn(usize, &Question, Instant) -> Result<f64> + Sync),
+) -> Result<Vec<(usize, f64)>> {
+    let favour = WeightedIndex::new((1..=questions.len()).map(|rank| 1.0 / rank as f64))?;
+    let mut due = Instant::now();
+    scope(|threads| {
+        let arrive = |_| {
+            due += Duration::from_secs_f64(-(1.0 - rng.random::<f64>()).ln() / rate);
+            sleep(due.saturating_duration_since(Instant::now()));
+            let analyst = rng.random_range(0..ANALYSTS);
+            let number = favour.sample(rng);
+            threads.spawn(move || Ok((number, time(analyst, &questions[number], due)?)))
+        };
+        Vec::from_iter((0..count).map(arrive)).into_iter().map(joined).collect()
+    })
+}
+
 /// Does some `work` while so many threads keep repeating a `chore`. Says how often that was done.
 fn repeating<T>(
     threads: usize,
@@ -164,45 +186,19 @@ impl<'a> Morning<'a> {
 
     /// Asks a question, and returns the seconds since it was `due`.
     pub fn time(&self, analyst: usize, question: &Question, due: Instant) -> Result<f64> {
-        let answer = self.ask(analyst, &question.options)?;
-        let seconds = due.elapsed().as_secs_f64();
-        if seconds > 1.0 {
-            eprintln!("{seconds:.2} s for {}", question.options.join(" "));
-        }
-        question.note(answer);
-        Ok(seconds)
+        question.time(due, || self.ask(analyst, &question.options))
     }
 
-    /// Times so many look-ups at this rate. The n-th question is asked 1/n as often as the first.
+    /// Times so many look-ups at this rate.
     fn round(
         &self,
         questions: &[Question],
         load: (usize, f64),
         rng: &mut StdRng,
     ) -> Result<Vec<f64>> {
-        let times = self.round_by_question(questions, load, rng)?;
+        let time = |analyst, question: &_, due| self.time(analyst, question, due);
+        let times = at_random(questions, load, rng, &time)?;
         Ok(times.into_iter().map(|(_, seconds)| seconds).collect())
-    }
-
-    /// The same, each time with the place of its question.
-    fn round_by_question(
-        &self,
-        questions: &[Question],
-        (count, rate): (usize, f64),
-        rng: &mut StdRng,
-    ) -> Result<Vec<(usize, f64)>> {
-        let favour = WeightedIndex::new((1..=questions.len()).map(|rank| 1.0 / rank as f64))?;
-        let mut due = Instant::now();
-        scope(|threads| {
-            let arrive = |_| {
-                due += Duration::from_secs_f64(-(1.0 - rng.random::<f64>()).ln() / rate);
-                sleep(due.saturating_duration_since(Instant::now()));
-                let analyst = rng.random_range(0..ANALYSTS);
-                let number = favour.sample(rng);
-                threads.spawn(move || Ok((number, self.time(analyst, &questions[number], due)?)))
-            };
-            Vec::from_iter((0..count).map(arrive)).into_iter().map(joined).collect()
-        })
     }
 
     /// The worker that does most for this question.

@@ -47,8 +47,15 @@ impl Question {
         Ok(String::from_utf8(answers.pop_first().unwrap_or_default())?)
     }
 
-    pub fn note(&self, answer: Vec<u8>) {
+    /// Lets `ask` get an answer, which is kept. Returns the seconds since that was `due`.
+    pub fn time(&self, due: Instant, ask: impl FnOnce() -> Result<Vec<u8>>) -> Result<f64> {
+        let answer = ask()?;
+        let seconds = due.elapsed().as_secs_f64();
+        if seconds > 1.0 {
+            eprintln!("{seconds:.2} s for {}", self.options.join(" "));
+        }
         self.answers.lock().expect("no thread panics").insert(without_preamble(answer));
+        Ok(seconds)
     }
 }
 
