@@ -192,6 +192,19 @@ fn without_a_store_a_genotype_is_missing_just_if_unseen_reads_could_change_it() 
 }
 
 #[test]
+fn without_a_store_no_carrier_or_frequency_lacks_an_uncalled_sample_in_silence() {
+    let sandbox = with_reads_all_over_a_repeat();
+    // `few` is a carrier by the reads that are seen, and unseen ones could make it homozygous.
+    sandbox.write("few.sam", deleting("few", 0, &[(5, "10M"), (5, LEFT)]));
+    sandbox.ok(&format!("run {VARIANTS} --genotypes left.sam few.sam"));
+    let said = sandbox.shell("sluice fetch 1 --alleles c:4:GT:G --carriers 2>&1");
+    assert!(said.contains("./.\t0\t2\t2\t1\n") && said.contains("genotypes are missing"), "{said}");
+    sandbox.fails("fetch 1 --alleles c:4:GT:G --carriers --min-gq 5 -o none", "which have no row");
+    assert_eq!(carriers(&sandbox, "1 --alleles c:4:GT:G --min-gq 5 --samples left"), "4\tleft\n");
+    assert_eq!(carriers(&sandbox, "1 --alleles c:4:GT:G --min-depth 15"), "4\tleft\n");
+}
+
+#[test]
 fn without_a_store_no_heterozygous_sample_is_left_out_of_the_carriers() {
     let sandbox = Sandbox::with_cluster("--threads 1 --schedulers 1 --workers 2");
     // The deletion has two spellings. `thin` is heterozygous with and without its reads for the second.

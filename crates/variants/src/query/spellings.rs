@@ -13,7 +13,7 @@ use super::names::SampleNames;
 use super::partial::IfPartial;
 use super::{Query, Question};
 use crate::Variants;
-use crate::output::{Caller, Info, Row};
+use crate::output::{CallFilter, Caller, Info, Row};
 use crate::repeats::Shifter;
 use rustc_hash::{FxHashMap, FxHashSet};
 use serde::{Deserialize, Serialize};
@@ -79,7 +79,7 @@ struct Found {
     shares: FxHashMap<AlleleKey, u64>,
     /// Whether unseen reads have cost any sample its genotype.
     has_doubts: bool,
-    /// An indel for which they could make a sample a carrier that is not listed, and not `0/0`.
+    /// An indel for which they could make a sample a carrier that passes the filter, is not listed, and is not `0/0`.
     lacks_carriers: Option<NamedAllele>,
 }
 
@@ -115,16 +115,17 @@ pub(super) fn find(
             .collect(),
     };
     let has_calls = options.genotypes
-        && (query.question != Question::Sites && query.question != Question::Carriers
+        && (query.question != Question::Sites
             || query.frequencies.is_some()
             || query.filters.bounds.are_given()
             || query.has_own_sums);
     let everyone = &SampleNames::default();
     let samples = if query.amends_cohort() { everyone } else { &query.samples };
+    let filter = &query.filters.calls;
     let wants_cells = has_calls || query.question == Question::Carriers;
     let mut found = Found::default();
     if wants_cells {
-        found = add_up(holders, reach, &options, samples, &indels)?;
+        found = add_up(holders, reach, (&options, filter), samples, &indels)?;
     } else {
         warn_of_strays(holders, reach, &indels, &keys)?;
     }
@@ -134,7 +135,7 @@ pub(super) fn find(
     if (found.has_doubts || lacks_carriers)
         && if_partial == IfPartial::Refuse
         && awaits_a_store
-        && let Ok(exact) = add_up(holders, Reach::Records, &options, samples, &indels)
+        && let Ok(exact) = add_up(holders, Reach::Records, (&options, filter), samples, &indels)
     {
         found = exact;
         reach = Reach::Records;
@@ -151,7 +152,7 @@ pub(super) fn find(
         // `INFO` is of the whole cohort.
         let shown = with_reads(holders, reach, &askable(&indels, reach))?;
         indels.retain(|indel| indel.others.iter().any(|other| shown.contains(&other.allele.key())));
-        found.shares = add_up(holders, reach, &options, everyone, &indels)?.shares;
+        found.shares = add_up(holders, reach, (&options, filter), everyone, &indels)?.shares;
     }
     if let Some(indel) = found.lacks_carriers.filter(|_| query.question == Question::Carriers) {
         let lack = format!(
@@ -236,7 +237,7 @@ fn warn_of_strays(
 fn add_up(
     holders: &mut dyn Holders,
     reach: Reach,
-    options: &Variants,
+    (options, filter): (&Variants, &CallFilter),
     samples: &SampleNames,
     indels: &[Indel<'_>],
 ) -> Result<Found> {
@@ -280,7 +281,7 @@ fn add_up(
         let cells = match is_second {
             true => vec![Elsewhere::Uncalled(0); row.counts.len()],
             false => found.judge(
-                options,
+                (options, filter),
                 asked,
                 row,
                 strays.get(&key).map_or(&[], Vec::as_slice),
@@ -313,7 +314,7 @@ impl Found {
     /// What each sample of a row has elsewhere, given its `strays`, if any has some, and so many `unseen` reads at most.
     fn judge(
         &mut self,
-        options: &Variants,
+        (options, filter): (&Variants, &CallFilter),
         asked: &NamedAllele,
         row: &Row<'_>,
         strays: &[Elsewhere],
@@ -328,13 +329,21 @@ impl Found {
             let ploidy = row.cells.ploidy_of((row.contig, row.position), sample).unwrap_or(2);
             let is_open = caller.call(&least, ploidy).name != caller.call(&most, ploidy).name;
             self.has_doubts |= is_open;
+            let elsewhere =
+                if is_open { Elsewhere::Uncalled(elsewhere.reads()) } else { elsewhere };
+            let has_line = |counts: &Counts| {
+                options.thresholds.make_a_carrier(counts)
+                    && filter.trusts(counts, caller.call(counts, ploidy).quality)
+            };
+            let possible = least.reads_in_any_spelling().min(most.allele[0])..=most.allele[0];
             if (is_open || caller.count(&most, ploidy).copies > 0)
-                && options.thresholds.make_a_carrier(&most)
-                && !options.thresholds.make_a_carrier(&least)
+                && filter.has_fraction(cell)
+                && !has_line(&Counts { elsewhere, ..*cell })
+                && possible.rev().any(|reads| has_line(&Counts::new(cell.site, [reads, 0])))
             {
                 self.lacks_carriers.get_or_insert_with(|| asked.clone());
             }
-            if is_open { Elsewhere::Uncalled(elsewhere.reads()) } else { elsewhere }
+            elsewhere
         };
         row.counts.iter().enumerate().map(judge).collect()
     }
