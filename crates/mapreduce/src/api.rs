@@ -469,6 +469,12 @@ pub trait ReadAt: Sync {
     fn stamp(&self) -> Option<(u64, i64)> {
         None
     }
+
+    /// If it is several blobs one after another, the offset at which each ends. A reader can then pass over those that
+    /// it does not need, without opening them.
+    fn blob_ends(&self) -> &[u64] {
+        &[]
+    }
 }
 
 /// A file's [`ReadAt::stamp`].

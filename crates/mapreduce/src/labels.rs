@@ -20,7 +20,7 @@ pub enum OutputLabels {
 impl OutputLabels {
     /// Those of a version.
     pub fn of(version: &Version<'_>) -> Result<OutputLabels> {
-        let owned = |(member, labels): (_, Vec<&str>)| {
+        let owned = |(member, labels): (_, smallvec::SmallVec<[&str; 1]>)| {
             (member, labels.into_iter().map(String::from).collect())
         };
         Ok(OutputLabels::ByMember(version.members()?.into_iter().map(owned).collect()))

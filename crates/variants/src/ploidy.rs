@@ -380,6 +380,12 @@ impl Ploidy {
         let by_rules = |contig| Some(self.rules.get(contig)?.iter().rfind(applies)?.ploidy);
         digit(sex).or_else(|| by_rules(contig)).or_else(|| by_rules(ANY)).unwrap_or(2)
     }
+
+    /// The ploidy of all these sexes, if they have one.
+    pub fn shared_at(&self, contig: &str, position: u64, sexes: &[&str]) -> Option<u8> {
+        let mut all = sexes.iter().map(|sex| self.at(contig, position, sex));
+        all.next().filter(|first| all.all(|other| other == *first))
+    }
 }
 
 /// A sex in capitals, and as one letter if it is "male" or "female".

@@ -16,6 +16,7 @@ use crate::block::{put_record, put_varint, take_record, take_varint};
 use crate::{ContentHash, KeyRange, PartBytes, ReadAt, Result, unwritable};
 use serde::{Deserialize, Serialize};
 use sluice_protocol::{BasePart, BatchLabel, LEDGER, LabelledBlob, MemberId, Partition};
+use smallvec::SmallVec;
 use std::collections::VecDeque;
 use std::io::Write;
 use std::ops::Range;
@@ -32,7 +33,7 @@ pub struct StoredMember<'a> {
     pub id: MemberId,
     pub identity: u64,
     #[serde(borrow)]
-    pub labels: Vec<&'a str>,
+    pub labels: SmallVec<[&'a str; 1]>,
 }
 
 /// The chosen labels of some members.
@@ -207,7 +208,8 @@ impl<'a> Batches<'a> {
     pub fn members(&self, wanted: &Members) -> Result<Vec<StoredMember<'_>>> {
         self.check(wanted)?;
         let mut found = Vec::with_capacity(wanted.len());
-        for batch in self.0.iter().filter(|batch| batch.ids.intersects(wanted)) {
+        // The oldest come last, and mostly have the lowest numbers.
+        for batch in self.0.iter().rev().filter(|batch| batch.ids.intersects(wanted)) {
             let (_, members): (Members, Vec<StoredMember<'_>>) = decode(&batch.members)?;
             let wanted = wanted.intersection(&batch.ids);
             found.extend(members.into_iter().filter(|member| wanted.contains(member.id)));

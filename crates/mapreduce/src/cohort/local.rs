@@ -124,6 +124,11 @@ impl LocalStore {
         Ok(Members::from_iter([first]))
     }
 
+    /// For each range, the length of all batches' blobs together.
+    pub fn batch_bytes(&self) -> Vec<usize> {
+        self.ranges.iter().map(Vec::len).collect()
+    }
+
     /// Merges all batches into one, which has only these members.
     pub fn merge(&mut self, job: &dyn Job, members: &Members) -> Result<()> {
         let merge = |blobs: &mut Vec<u8>| {

@@ -108,7 +108,7 @@ impl Ledger {
             facts.accumulators.reads = file.reads();
             facts.accumulators.counters.insert("reads".into(), id.into());
             batch.push(&[], id, &facts.to_entry(ContentHash::default())).unwrap();
-            stored.push(StoredMember { id, identity: 0, labels: Vec::new() });
+            stored.push(StoredMember { id, identity: 0, labels: Default::default() });
             self.files.push((facts.name, facts.accumulators.reads));
         }
         batch.finish(&stored, None).unwrap();

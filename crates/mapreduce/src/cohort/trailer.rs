@@ -12,6 +12,7 @@
 
 use super::malformed;
 use crate::{Failure, PartBytes, ReadAt, Result, unwritable};
+use rayon::iter::{IntoParallelRefIterator, ParallelIterator};
 use serde::{Deserialize, Serialize};
 use std::io::{self, Write};
 use std::ops::Range;
@@ -139,6 +140,22 @@ impl<'a> Section<'a> {
         Ok(layers)
     }
 
+    /// The blobs of a part, or else all of it as one. Each is some whole layers.
+    pub fn blobs_of(part: PartBytes<'a>) -> Vec<Section<'a>> {
+        let ends = part.file.blob_ends().iter().copied().take_while(|end| *end < part.bytes);
+        let mut start = 0;
+        let blob = |end: u64| {
+            let start = std::mem::replace(&mut start, end);
+            Section { file: part.file, start, bytes: end - start }
+        };
+        ends.chain([part.bytes]).map(blob).collect()
+    }
+
+    /// The layers of some blobs, in order.
+    pub fn layers_of(blobs: &[Section<'a>]) -> Result<Vec<Layer<'a>>> {
+        Ok(map_blobs(blobs, |blob| blob.layers())?.into_iter().flatten().collect())
+    }
+
     /// Takes so many bytes off its end.
     pub fn pop_bytes(&mut self, bytes: u64) -> Result<Section<'a>> {
         self.bytes = self.bytes.checked_sub(bytes).ok_or_else(malformed)?;
@@ -166,6 +183,19 @@ impl ReadAt for Section<'_> {
             0 => Ok(0),
             wanted => self.file.read_at(self.start + offset, &mut buffer[..wanted]),
         }
+    }
+}
+
+/// Does the same for each of some blobs, side by side if they are many.
+pub fn map_blobs<'b, B: Sync, T: Send>(
+    blobs: &'b [B],
+    work: impl Fn(&'b B) -> Result<T> + Send + Sync,
+) -> Result<Vec<T>> {
+    /// Fewer are not worth starting the threads.
+    const MIN_SHARED: usize = 8;
+    match blobs.len() < MIN_SHARED {
+        true => blobs.iter().map(work).collect(),
+        false => blobs.par_iter().map(work).collect(),
     }
 }
 

@@ -7,19 +7,22 @@
 //!           any layers of the index
 //! ```
 //!
+//! The batches of a part lie side by side, and are opened only if they are needed.
 //! A summary names members and no batches, so those can be merged under it. It may have only what differs from the
 //! summaries of some earlier versions, which then lie *under* it. It is a stored format.
 
 use super::batch::{Batches, StoredMember, subset_of};
-use super::index::Index;
+use super::index::{Index, read_contents};
 use super::scan::Totals;
 use super::trailer::{BODY, BlobWriter, Joined, Kind, Layer, Section, decode, encode};
 use super::{Changes, Members, Schema, Subset, malformed, summarizer};
 use crate::tasks::{catching_panics, write_part};
 use crate::{Job, KeyRange, PartBytes, PartitionContext, Records, Result};
 use sluice_protocol::{MemberId, SummaryOrder};
+use smallvec::SmallVec;
 use std::collections::{BTreeSet, HashSet};
 use std::io::Write;
+use std::sync::OnceLock;
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 /// A summary and those under it.
@@ -63,27 +66,82 @@ impl<'a> Stack<'a> {
     }
 }
 
+/// Makes a value when it is first needed. That may wait for other threads, which may need it too, so nobody blocks.
+fn once<T>(cell: &OnceLock<Result<T>>, make: impl FnOnce() -> Result<T>) -> Result<&T> {
+    let made = cell.get().unwrap_or_else(|| {
+        let made = make();
+        cell.get_or_init(|| made)
+    });
+    made.as_ref().map_err(Clone::clone)
+}
+
+/// Opens those of a part's blobs that lie before and after its batches. Returns their layers, and the blobs between.
+fn open_around_batches(part: PartBytes<'_>) -> Result<(Vec<Layer<'_>>, Vec<Section<'_>>)> {
+    let has_only_batches = |layers: &[Layer<'_>]| {
+        !layers.is_empty() && layers.iter().all(|layer| layer.kind == Kind::Batch)
+    };
+    let (blobs, mut layers) = (Section::blobs_of(part), Vec::new());
+    let mut rest = &blobs[..];
+    while let Some((first, later)) = rest.split_first() {
+        let own = first.layers()?;
+        if has_only_batches(&own) {
+            break;
+        }
+        layers.extend(own);
+        rest = later;
+    }
+    // A blob that cannot be read is passed over or opened again, and so fails only a reader that needs it.
+    let is_batch = |blob: &Section<'_>| blob.layers().is_ok_and(|own| has_only_batches(&own));
+    let (batches, later) = rest.split_at(rest.partition_point(is_batch));
+    layers.extend(Section::layers_of(later)?);
+    Ok((layers, batches.into()))
+}
+
+/// A part's batches. To open one reads the hashes of all its records, and a look-up that the index answers needs none.
+struct LazyBatches<'a> {
+    /// Those that could not be passed over.
+    opened: Vec<Layer<'a>>,
+    unopened: Vec<Section<'a>>,
+    all: OnceLock<Result<Batches<'a>>>,
+}
+
+/// It hides that cell, which would keep a [`Version`] from being lent for less than its whole lifetime.
+trait OpensBatches: Sync {
+    fn get(&self) -> Result<&Batches<'_>>;
+}
+
+impl OpensBatches for LazyBatches<'_> {
+    fn get(&self) -> Result<&Batches<'_>> {
+        once(&self.all, || {
+            let between = Section::layers_of(&self.unopened)?;
+            Batches::among(self.opened.iter().rev().chain(between.iter().rev()))
+        })
+    }
+}
+
 /// One part of an output that lies in a store.
 pub struct Version<'a> {
     summary: Joined<'a>,
     changes: Section<'a>,
     all: Subset,
     fresh: Option<Subset>,
-    batches: Batches<'a>,
+    batches: Box<dyn OpensBatches + 'a>,
     index: Vec<Layer<'a>>,
+    /// What each of those says of its labels.
+    index_contents: OnceLock<Result<Vec<Vec<u8>>>>,
     earlier: Option<Joined<'a>>,
 }
 
 impl<'a> Version<'a> {
     /// Opens a part, unless it is an ordinary one.
     pub fn open(part: PartBytes<'a>) -> Result<Option<Version<'a>>> {
-        let layers = Section::from(part).layers()?;
+        let (layers, unopened) = open_around_batches(part)?;
         let mut stacks = Stack::among(&layers)?.into_iter();
         let Some(Stack { bodies: summary, members, changes }) = stacks.next() else {
             return Ok(None);
         };
         let earlier = stacks.next().map(|stack| stack.bodies);
-        let batches = Batches::among(layers.iter().rev())?;
+        let (index, opened) = layers.into_iter().partition(|layer| layer.kind == Kind::Index);
         let stored = members.read_all()?;
         let ((members, fresh), rest) =
             postcard::take_from_bytes(&stored).map_err(|_| malformed())?;
@@ -93,8 +151,9 @@ impl<'a> Version<'a> {
             changes,
             all: Subset { members, except },
             fresh,
-            batches,
-            index: layers.into_iter().filter(|layer| layer.kind == Kind::Index).collect(),
+            batches: Box::new(LazyBatches { opened, unopened, all: OnceLock::new() }),
+            index,
+            index_contents: OnceLock::new(),
             earlier,
         }))
     }
@@ -127,7 +186,10 @@ impl<'a> Version<'a> {
 
     /// The names of some of its labels, in ascending order.
     pub fn labels(&self, of: &Subset) -> Result<Vec<&str>> {
-        let members = self.batches.members(&of.members.intersection(&self.all.members))?;
+        if of.members.is_empty() {
+            return Ok(Vec::new());
+        }
+        let members = self.batches.get()?.members(&of.members.intersection(&self.all.members))?;
         let mut labels = Vec::from_iter(members.into_iter().flat_map(|member| member.labels));
         labels.retain(|label| !of.except.contains(*label) && !self.all.except.contains(*label));
         labels.sort();
@@ -136,11 +198,11 @@ impl<'a> Version<'a> {
     }
 
     pub(super) fn stored_members(&self) -> Result<Vec<StoredMember<'_>>> {
-        self.batches.members(&self.all.members)
+        self.batches.get()?.members(&self.all.members)
     }
 
     /// Each of its members, with those of its labels that the member has.
-    pub fn members(&self) -> Result<Vec<(MemberId, Vec<&str>)>> {
+    pub fn members(&self) -> Result<Vec<(MemberId, SmallVec<[&str; 1]>)>> {
         let mut members = self.stored_members()?;
         for member in &mut members {
             member.labels.retain(|label| !self.all.except.contains(*label));
@@ -155,14 +217,17 @@ impl<'a> Version<'a> {
 
     /// Which of its labels those layers have, for a job with this [floor](sluice_protocol::IndexOrder::floor).
     pub fn index(&self, floor: u64) -> Result<Index<'_>> {
-        Index::find(&self.index, &self.stored_members()?, &self.all, floor)
+        let contents = once(&self.index_contents, || read_contents(&self.index))?;
+        Index::find((&self.index, contents), &self.all, floor, |members| {
+            self.batches.get()?.members(members)
+        })
     }
 
     /// Those of its labels that have these names.
     pub fn subset(&self, names: &[&str]) -> Result<Subset> {
         let names = HashSet::<_>::from_iter(names.iter().copied());
         let is_chosen = |label: &str| names.contains(label) && !self.all.except.contains(label);
-        Ok(subset_of(self.batches.members(&self.all.members)?.iter(), is_chosen))
+        Ok(subset_of(self.batches.get()?.members(&self.all.members)?.iter(), is_chosen))
     }
 
     /// The records that some of its labels have in some groups, as a reducer would get them. Many
@@ -173,10 +238,10 @@ impl<'a> Version<'a> {
         of: &Subset,
         groups: &KeyRange,
     ) -> Result<impl Records + use<'s, 'a>> {
-        self.batches.check(&of.members.intersection(&self.all.members))?;
+        self.batches.get()?.check(&of.members.intersection(&self.all.members))?;
         // A look-up's subset comes from its client, and a member may have labels that the version leaves out.
         let of = Subset { members: of.members.clone(), except: &of.except | &self.all.except };
-        Totals::new(schema, &self.batches, (&of, &self.all.members), groups)
+        Totals::new(schema, self.batches.get()?, (&of, &self.all.members), groups)
     }
 }
 

@@ -1,7 +1,7 @@
 //! The bytes of one range's layer of the index of calls. This is a stored format.
 //!
 //! ```text
-//! layer  = each window's near block, each window's far block, directory, the directory's length
+//! layer  = each window's near block, each window's far block, compressed directory, the directory's length
 //! near   = heads, the cells of the rare alleles
 //! far    = the cells of the common alleles, stretches
 //! cells  = for each sample its number and its calls, and then for each its counts
@@ -23,14 +23,35 @@ const CALL_BITS: u32 = 3;
 /// Counts of so few bits take three bytes together: the reference's and the allele's on each strand, and all others.
 const SMALL_BITS: [u32; 5] = [5, 5, 5, 5, 3];
 
-/// A window, as the directory has it. Without heads, it was too large to be indexed.
-#[derive(Serialize, Deserialize)]
+/// A window, as the directory has it. Without heads, it is left to the pileups.
+#[derive(Clone, Copy, Serialize, Deserialize)]
 pub struct Entry {
     pub window: Window,
     pub heads_bytes: u32,
     pub rare_bytes: u32,
     pub common_bytes: u32,
     pub stretches_bytes: u32,
+}
+
+/// Each window is stored as its distance from the last, so that a run of those without heads takes no room.
+pub fn encode_directory(mut entries: Vec<Entry>) -> Vec<u8> {
+    let mut last = 0;
+    for Entry { window: Window { index, .. }, .. } in &mut entries {
+        *index = index.wrapping_sub(std::mem::replace(&mut last, *index));
+    }
+    let plain = postcard::to_stdvec(&entries).expect("a vector can grow");
+    zstd::bulk::compress(&plain, 1).expect("a vector can grow")
+}
+
+pub fn decode_directory(stored: &[u8]) -> Option<Vec<Entry>> {
+    let bytes = zstd::zstd_safe::get_frame_content_size(stored).ok()??;
+    let plain = zstd::bulk::decompress(stored, bytes as usize).ok()?;
+    let (mut entries, mut last) = (postcard::from_bytes::<Vec<Entry>>(&plain).ok()?, 0u32);
+    for Entry { window: Window { index, .. }, .. } in &mut entries {
+        last = last.wrapping_add(*index);
+        *index = last;
+    }
+    Some(entries)
 }
 
 /// What is known of an allele without its cells.

@@ -15,7 +15,7 @@ mod code;
 mod reader;
 mod writer;
 
-pub use reader::CallIndex;
+pub use reader::{CallIndex, Gaps, WindowCalls};
 pub use writer::write;
 
 use crate::options::Thresholds;

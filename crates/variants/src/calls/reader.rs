@@ -1,13 +1,14 @@
 //! Reads some rows of one window from all layers of the index of calls.
 
-use super::code::{Entry, Head, for_each_call, for_each_stretch, take_counts};
+use super::code::{
+    Copies, Entry, Head, decode_directory, for_each_call, for_each_stretch, take_counts,
+};
+use crate::output::AlleleCount;
 use crate::ploidy::Ploidy;
 use crate::summary::{SummedRow, unreadable};
-use rayon::iter::{
-    IntoParallelIterator, IntoParallelRefIterator, IntoParallelRefMutIterator, ParallelIterator,
-};
+use rayon::iter::{IntoParallelIterator, IntoParallelRefIterator, ParallelIterator};
 use rustc_hash::FxHashMap;
-use sluice_mapreduce::cohort::{IndexLayer, Subset, Version};
+use sluice_mapreduce::cohort::{Index, IndexLayer, Version};
 use sluice_mapreduce::{PartBytes, Result};
 use sluice_pileups::pileup::{Allele, Counts};
 use sluice_pileups::window::{WIDTH, Window};
@@ -16,9 +17,11 @@ use std::sync::OnceLock;
 
 /// What the index has of one part of a version.
 pub struct CallIndex<'a> {
+    /// All samples of the version, in ascending order.
+    pub samples: Vec<&'a str>,
     layers: Vec<Layer<'a>>,
-    /// The samples that it lacks.
-    pub rest: Subset,
+    /// The samples that no layer has.
+    rest: Vec<&'a str>,
     ploidy: Option<&'a Ploidy>,
     /// Every sex that a sample may have, in ascending order.
     sexes: Vec<&'a str>,
@@ -41,7 +44,19 @@ pub struct WindowCalls<'i, 'a> {
     /// For each row, the ploidy of each sex.
     ploidies: Vec<Vec<u8>>,
     layers: Vec<LayerWindow<'i, 'a>>,
+    /// For each row, the layers that have cells for it, and the place of its head in each.
+    heads: Vec<Vec<(u32, u32)>>,
 }
+
+/// For each row of a window, a bit for each sample that has any depth there.
+pub struct Covered {
+    words: usize,
+    bits: Vec<u64>,
+}
+
+/// The layers that have left a window to the pileups, by their places.
+#[derive(Clone, Default, PartialEq, Eq, PartialOrd, Ord)]
+pub struct Gaps(Vec<usize>);
 
 struct LayerWindow<'i, 'a> {
     layer: &'i Layer<'a>,
@@ -49,7 +64,7 @@ struct LayerWindow<'i, 'a> {
     heads: Vec<(usize, Head, usize)>,
     near: Vec<u8>,
     /// They are read when they are first needed.
-    common: (Range<u64>, Option<Vec<u8>>),
+    common: (Range<u64>, OnceLock<Result<Vec<u8>>>),
     stretches: Range<u64>,
 }
 
@@ -69,50 +84,73 @@ impl<'a> CallIndex<'a> {
         min_reads: u64,
         ploidy: Option<&'a Ploidy>,
     ) -> Result<Self> {
-        let index = version.index(min_reads)?;
-        let layers = index.layers.into_par_iter().map(Layer::open).collect::<Result<_>>()?;
+        let Index { labels: samples, layers, rest } = version.index(min_reads)?;
+        let layers = layers.into_par_iter().map(Layer::open).collect::<Result<_>>()?;
         let sexes = ploidy.map(Ploidy::sexes).unwrap_or_default();
-        Ok(CallIndex { layers, rest: index.rest, ploidy, sexes })
+        Ok(CallIndex { samples, layers, rest, ploidy, sexes })
     }
 
     pub fn is_empty(&self) -> bool {
         self.layers.is_empty()
     }
 
-    /// Finds some rows of one window of this contig, unless that was too large to be indexed.
+    pub fn gaps_at(&self, window: Window) -> Gaps {
+        let has_gap = |layer: &usize| {
+            self.layers[*layer].entry(window).is_some_and(|(entry, _)| entry.heads_bytes == 0)
+        };
+        Gaps((0..self.layers.len()).filter(has_gap).collect())
+    }
+
+    pub fn has_all_at(&self, window: Window) -> bool {
+        self.rest.is_empty() && self.gaps_at(window).0.is_empty()
+    }
+
+    /// The samples that it lacks in a window with these gaps, in ascending order.
+    pub fn lacking(&self, Gaps(layers): &Gaps) -> Vec<&'a str> {
+        let places =
+            layers.iter().flat_map(|layer| self.layers[*layer].stored.places.iter().flatten());
+        let mut names = Vec::from_iter(places.map(|place| self.samples[*place as usize]));
+        names.extend(&self.rest);
+        names.sort();
+        names
+    }
+
+    /// Finds one or more rows of one window of this contig, for the samples that it does not lack there.
     pub fn window<'i>(
         &'i self,
         contig: &str,
         rows: &'i [&'i SummedRow],
-    ) -> Result<Option<WindowCalls<'i, 'a>>> {
-        let Some(window) = rows.first().map(|row| row.window) else { return Ok(None) };
-        let entries = self.layers.iter().filter_map(|layer| Some((layer, layer.entry(window)?)));
-        let entries = Vec::from_iter(entries);
-        if entries.iter().any(|(_, (entry, _))| entry.heads_bytes == 0) {
-            return Ok(None);
-        }
+    ) -> Result<WindowCalls<'i, 'a>> {
+        let entries =
+            self.layers.iter().filter_map(|layer| Some((layer, layer.entry(rows[0].window)?)));
+        let entries = Vec::from_iter(entries.filter(|(_, (entry, _))| entry.heads_bytes > 0));
         let numbers = FxHashMap::from_iter(rows.iter().map(|row| &row.allele).zip(0..));
         let open = |&(layer, entry): &(&'i Layer<'a>, _)| LayerWindow::open(layer, entry, &numbers);
-        let layers = entries.par_iter().map(open).collect::<Result<_>>()?;
+        let layers = entries.par_iter().map(open).collect::<Result<Vec<_>>>()?;
+        let mut heads = vec![Vec::new(); rows.len()];
+        for (layer, number) in layers.iter().zip(0..) {
+            layer
+                .heads
+                .iter()
+                .zip(0..)
+                .for_each(|((row, ..), place)| heads[*row].push((number, place)));
+        }
         let of_row = |row: &&SummedRow| {
             let at = |sex: &&str| self.ploidy.map(|ploidy| ploidy.at(contig, row.position(), sex));
             self.sexes.iter().filter_map(at).collect()
         };
-        Ok(Some(WindowCalls {
-            index: self,
-            rows,
-            ploidies: rows.iter().map(of_row).collect(),
-            layers,
-        }))
+        let ploidies = rows.iter().map(of_row).collect();
+        Ok(WindowCalls { index: self, rows, ploidies, layers, heads })
     }
 
     fn sexes_in<'l>(&self, layer: &'l Layer<'a>) -> &'l [usize] {
         layer.sexes.get_or_init(|| {
-            let place = |name: &Option<&str>| {
-                let sex = self.ploidy.zip(*name).map_or("", |(ploidy, name)| ploidy.sex_of(name));
+            let place = |sample: &Option<u32>| {
+                let name = sample.map(|place| self.samples[place as usize]);
+                let sex = self.ploidy.zip(name).map_or("", |(ploidy, name)| ploidy.sex_of(name));
                 self.sexes.partition_point(|other| *other < sex)
             };
-            layer.stored.labels.iter().map(place).collect()
+            layer.stored.places.iter().map(place).collect()
         })
     }
 }
@@ -123,7 +161,7 @@ impl<'a> Layer<'a> {
         let end = body.bytes.checked_sub(8).ok_or_else(unreadable)?;
         let length = read(body, end..body.bytes)?.try_into().map_or(0, u64::from_le_bytes);
         let directory = read(body, end.saturating_sub(length)..end)?;
-        let entries: Vec<Entry> = postcard::from_bytes(&directory).map_err(|_| unreadable())?;
+        let entries = decode_directory(&directory).ok_or_else(unreadable)?;
         let near_bytes = |entry: &Entry| u64::from(entry.heads_bytes) + u64::from(entry.rare_bytes);
         let (mut near, mut far) = (0, entries.iter().map(near_bytes).sum());
         let place = |entry: Entry| {
@@ -133,7 +171,7 @@ impl<'a> Layer<'a> {
             (entry, starts)
         };
         let directory = entries.into_iter().map(place).collect();
-        let is_whole = stored.labels.iter().all(Option::is_some);
+        let is_whole = stored.places.iter().all(Option::is_some);
         Ok(Layer { stored, is_whole, directory, sexes: OnceLock::new() })
     }
 
@@ -163,16 +201,16 @@ impl<'i, 'a> LayerWindow<'i, 'a> {
         }
         let common = *far..far + u64::from(entry.common_bytes);
         let stretches = common.end..common.end + u64::from(entry.stretches_bytes);
-        Ok(LayerWindow { layer, heads, near, common: (common, None), stretches })
+        Ok(LayerWindow { layer, heads, near, common: (common, OnceLock::new()), stretches })
     }
 
     /// The calls and the counts of the allele whose head has this place.
-    fn cells(&mut self, place: usize) -> Result<(&[u8], &[u8])> {
-        let (_, head, start) = &self.heads[place];
-        let block = match &mut self.common {
-            _ if head.is_rare() => &self.near,
-            (_, Some(block)) => block,
-            (range, block) => block.insert(read(self.layer.stored.body(), range.clone())?),
+    fn cells(&self, place: usize) -> Result<(&[u8], &[u8])> {
+        let ((_, head, start), (range, common)) = (&self.heads[place], &self.common);
+        let read_common = || read(self.layer.stored.body(), range.clone());
+        let block = match head.is_rare() {
+            true => &self.near,
+            false => common.get_or_init(read_common).as_ref().map_err(Clone::clone)?,
         };
         let cells = block.get(*start..start + head.bytes() as usize).ok_or_else(unreadable)?;
         Ok(cells.split_at(head.calls_bytes as usize))
@@ -181,9 +219,9 @@ impl<'i, 'a> LayerWindow<'i, 'a> {
 
 impl<'a> WindowCalls<'_, 'a> {
     /// What the indexed samples add to each row's `AC`.
-    pub fn copies(&mut self) -> Result<Vec<u32>> {
-        let WindowCalls { index, rows, ploidies, layers } = self;
-        let of_layer = |window: &mut LayerWindow<'_, 'a>| {
+    pub fn copies(&self) -> Result<Vec<u32>> {
+        let WindowCalls { index, rows, ploidies, layers, .. } = self;
+        let of_layer = |window: &LayerWindow<'_, 'a>| {
             let (layer, mut found) = (window.layer, Vec::with_capacity(window.heads.len()));
             for place in 0..window.heads.len() {
                 let (row, Head { copies, .. }, _) = window.heads[place];
@@ -191,7 +229,7 @@ impl<'a> WindowCalls<'_, 'a> {
                 match shared(ploidies) {
                     Some(ploidy) if layer.is_whole => sum = copies.at(ploidy),
                     shared => for_each_call(window.cells(place)?.0, |sample, copies| {
-                        if layer.stored.labels.get(sample)?.is_some() {
+                        if layer.stored.places.get(sample)?.is_some() {
                             sum += copies
                                 .at(shared
                                     .unwrap_or_else(|| ploidies[index.sexes_in(layer)[sample]]));
@@ -206,7 +244,7 @@ impl<'a> WindowCalls<'_, 'a> {
         };
         let mut sums = vec![0; rows.len()];
         if index.ploidy.is_some() {
-            let found = layers.par_iter_mut().map(of_layer).collect::<Result<Vec<_>>>()?;
+            let found = layers.par_iter().map(of_layer).collect::<Result<Vec<_>>>()?;
             found.into_iter().flatten().for_each(|(row, copies)| sums[row] += copies);
         }
         Ok(sums)
@@ -237,7 +275,7 @@ impl<'a> WindowCalls<'_, 'a> {
         for LayerWindow { layer, stretches, .. } in &self.layers {
             let sexes = self.index.sexes_in(layer);
             let add = |sample: usize, Range { start, end }: Range<usize>| {
-                if layer.stored.labels.get(sample)?.is_some() {
+                if layer.stored.places.get(sample)?.is_some() {
                     let steps = &mut steps[sexes[sample]];
                     steps[start] = steps[start].wrapping_add(1);
                     steps[end] = steps[end].wrapping_sub(1);
@@ -254,28 +292,83 @@ impl<'a> WindowCalls<'_, 'a> {
         Ok(steps)
     }
 
-    /// The cells of the wanted rows, each with its row and its sample.
-    pub fn cells(
-        &mut self,
-        is_wanted: &[bool],
-    ) -> Result<impl Iterator<Item = (usize, &'a str, Counts)> + use<'a>> {
-        let of_layer = |window: &mut LayerWindow<'_, 'a>| {
-            let (samples, mut found) = (&window.layer.stored.labels, Vec::new());
-            for place in 0..window.heads.len() {
-                let row = window.heads[place].0;
-                if is_wanted[row] {
-                    let (calls, mut counts) = window.cells(place)?;
-                    let add = |sample: usize, _| {
-                        let counts = take_counts(&mut counts)?;
-                        found.extend(samples.get(sample)?.map(|name| (row, name, counts)));
-                        Some(())
-                    };
-                    for_each_call(calls, add).ok_or_else(unreadable)?;
+    /// Finds who has any depth in each row, given that their offsets do not fall.
+    pub fn covered_samples(&self) -> Result<Covered> {
+        let words = self.index.samples.len().div_ceil(64);
+        let first_row =
+            |offset| self.rows.partition_point(|row| usize::from(row.allele.offset) < offset);
+        let first_rows = Vec::from_iter((0..=WIDTH as usize).map(first_row));
+        // At first a bit says that a sample differs from the row before.
+        let mut bits = vec![0u64; (self.rows.len() + 1) * words];
+        for LayerWindow { layer, stretches, .. } in &self.layers {
+            let add = |sample: usize, Range { start, end }: Range<usize>| {
+                if let Some(place) = layer.stored.places.get(sample)?.map(|place| place as usize) {
+                    for edge in [start, end] {
+                        bits[first_rows[edge] * words + place / 64] ^= 1 << (place % 64);
+                    }
                 }
+                Some(())
+            };
+            for_each_stretch(&read(layer.stored.body(), stretches.clone())?, add)
+                .ok_or_else(unreadable)?;
+        }
+        (words..bits.len()).for_each(|word| bits[word] ^= bits[word - words]);
+        Ok(Covered { words, bits })
+    }
+
+    /// Replaces `dosages` with those of all samples in one row of a job that calls genotypes.
+    pub fn read_dosages(&self, row: usize, covered: &Covered, dosages: &mut [u8]) -> Result<()> {
+        let (index, ploidies) = (self.index, &self.ploidies[row]);
+        dosages.fill(0);
+        for (some, word) in dosages.chunks_mut(64).zip(&covered.bits[row * covered.words..]) {
+            let mut bare = !word & u64::MAX >> (64 - some.len());
+            while bare != 0 {
+                some[bare.trailing_zeros() as usize] = AlleleCount::NO_DOSAGE;
+                bare &= bare - 1;
             }
-            Ok(found)
+        }
+        let of_all = shared(ploidies);
+        let ploidy_of = |layer, sample: usize| {
+            of_all.unwrap_or_else(|| ploidies[index.sexes_in(layer)[sample]])
         };
-        let found = self.layers.par_iter_mut().map(of_layer).collect::<Result<Vec<_>>>()?;
-        Ok(found.into_iter().flatten())
+        for layer in index.layers.iter().filter(|_| ploidies.contains(&0)) {
+            let places = layer.stored.places.iter().enumerate();
+            let lacking = places.filter(|(sample, _)| ploidy_of(layer, *sample) == 0);
+            lacking
+                .flat_map(|(_, place)| place)
+                .for_each(|place| dosages[*place as usize] = AlleleCount::NO_DOSAGE);
+        }
+        for &(layer, head) in &self.heads[row] {
+            let window = &self.layers[layer as usize];
+            let add = |sample: usize, copies: Copies| {
+                if let Some(place) = window.layer.stored.places.get(sample)? {
+                    let ploidy = ploidy_of(window.layer, sample);
+                    let call = AlleleCount { copies: copies.at(ploidy), called: ploidy.into() };
+                    if call.copies > 0 {
+                        dosages[*place as usize] = call.dosage();
+                    }
+                }
+                Some(())
+            };
+            for_each_call(window.cells(head as usize)?.0, add).ok_or_else(unreadable)?;
+        }
+        Ok(())
+    }
+
+    /// Visits the cells of a row, each with its sample's place in [`CallIndex::samples`].
+    pub fn for_each_cell(&self, row: usize, mut visit: impl FnMut(u32, Counts)) -> Result<()> {
+        for &(layer, head) in &self.heads[row] {
+            let window = &self.layers[layer as usize];
+            let (calls, mut counts) = window.cells(head as usize)?;
+            let add = |sample: usize, _| {
+                let counts = take_counts(&mut counts)?;
+                if let Some(place) = window.layer.stored.places.get(sample)? {
+                    visit(*place, counts);
+                }
+                Some(())
+            };
+            for_each_call(calls, add).ok_or_else(unreadable)?;
+        }
+        Ok(())
     }
 }

@@ -1,6 +1,6 @@
 //! Makes a layer of the index of calls, a window at a time.
 
-use super::code::{CellWriter, Copies, Entry, put_stretches};
+use super::code::{CellWriter, Copies, Entry, encode_directory, put_stretches};
 use crate::output::Caller;
 use rustc_hash::FxHashMap;
 use sluice_mapreduce::{Records, Result, Workspace, disk, unwritable};
@@ -16,6 +16,9 @@ use std::ops::Range;
 const MAX_WINDOW_BYTES: usize = 32 << 20;
 /// About the room that a long indel's record takes besides its key, or an allele's cells besides their bytes.
 const ALLELE_BYTES: usize = 128;
+/// Nor is one whose pileups have fewer bytes than this on average, as most of an exome's have. Such a pileup has a few
+/// reads, each of whose errors is a call, so its index would be nearly as large.
+const MIN_MEAN_PILEUP_BYTES: usize = 96;
 
 /// Writes the layer of some samples, whose names ascend.
 pub fn write(
@@ -51,7 +54,7 @@ pub fn write(
     drop(far);
     spool.rewind().map_err(disk(&workspace.folder))?;
     io::copy(&mut spool, out).map_err(unwritable)?;
-    let directory = postcard::to_stdvec(&directory).expect("a vector can grow");
+    let directory = encode_directory(directory);
     out.write_all(&[&directory[..], &(directory.len() as u64).to_le_bytes()].concat())
         .map_err(unwritable)
 }
@@ -66,7 +69,7 @@ struct WindowRecords {
 }
 
 impl WindowRecords {
-    /// Takes them, and returns them unless they are too many.
+    /// Takes them, and returns them if they are to be indexed.
     fn take(window: Window, samples: &[&str], records: &mut Lookahead<'_>) -> Result<Option<Self>> {
         let number = |name: &[u8]| {
             let found = samples.binary_search_by_key(&name, |sample| sample.as_bytes());
@@ -89,7 +92,8 @@ impl WindowRecords {
             }
         }
         held.pileups.sort_unstable_by_key(|(sample, _)| *sample);
-        Ok((bytes <= MAX_WINDOW_BYTES).then_some(held))
+        let fitting = MIN_MEAN_PILEUP_BYTES * held.pileups.len()..=MAX_WINDOW_BYTES;
+        Ok(fitting.contains(&bytes).then_some(held))
     }
 }
 

@@ -37,10 +37,14 @@ pub struct Cells<'a> {
 impl<'a> Cells<'a> {
     pub fn new(style: &'a Style, samples: &[&str]) -> Cells<'a> {
         let each = style.genotypes.iter().flat_map(|it| samples.iter().map(|name| it.sex_of(name)));
-        let mut sexes = Vec::from_iter(each.clone());
-        sexes.sort_unstable();
-        sexes.dedup();
-        let sex_of_sample = each.map(|sex| sexes.partition_point(|other| *other < sex)).collect();
+        let mut sexes = Vec::new();
+        let place_of = |sex| {
+            sexes.iter().position(|known| *known == sex).unwrap_or_else(|| {
+                sexes.push(sex);
+                sexes.len() - 1
+            })
+        };
+        let sex_of_sample = each.map(place_of).collect();
         Cells { style, sexes, sex_of_sample, filter: CallFilter::default() }
     }
 

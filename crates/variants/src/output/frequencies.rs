@@ -13,6 +13,17 @@ pub struct AlleleCount {
 }
 
 impl AlleleCount {
+    /// The [dosage](AlleleCount::dosage) of a missing call.
+    pub const NO_DOSAGE: u8 = 3;
+
+    /// One sample's copies as if it were diploid. So a haploid call counts twice, as plink2 imports it.
+    #[inline]
+    pub fn dosage(self) -> u8 {
+        (2 * self.copies)
+            .checked_div(self.called)
+            .map_or(AlleleCount::NO_DOSAGE, |copies| copies as u8)
+    }
+
     /// `AF`, unless nobody is called.
     pub fn frequency(self) -> Option<f64> {
         (self.called > 0).then(|| f64::from(self.copies) / f64::from(self.called))

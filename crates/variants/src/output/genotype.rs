@@ -141,9 +141,9 @@ impl Caller {
         };
         let evidence = Evidence::of(counts);
         let costs = self.costs(evidence, ploidy);
-        let mut ranking = [0, 1, 2];
-        ranking.sort_by(|a, b| costs[*a].total_cmp(&costs[*b]));
-        let [best, second, _] = ranking;
+        let better = |one: usize, later| if costs[later] < costs[one] { later } else { one };
+        let best = better(better(0, 1), 2);
+        let second = [better(1, 2), better(0, 2), better(0, 1)][best];
         let likelihoods = costs.map(|cost| {
             cost.is_finite().then(|| (cost - costs[best] + 0.5).min(MAX_LIKELIHOOD) as u8)
         });

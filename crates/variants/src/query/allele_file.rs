@@ -3,6 +3,7 @@
 //! An allele is matched as it is spelt, less the letters that its `REF` and `ALT` share. Only those in the question's
 //! regions are held, in 16 bytes each.
 
+use super::assembly::Sample;
 use crate::ploidy::plain_name;
 use crate::sites::{change, for_each_published_row};
 use rustc_hash::FxHashMap;
@@ -97,13 +98,13 @@ impl AlleleFiles {
     /// Reads what they have in some regions, or else everywhere.
     pub fn read(
         &self,
-        holders: &dyn Holders,
-        contigs: &FxHashMap<&str, u32>,
+        holders: &mut dyn Holders,
+        (lengths, contigs): (&[(&str, u64)], &FxHashMap<&str, u32>),
         regions: Option<&Regions>,
     ) -> Result<Option<Listed>> {
         let spellings = contigs.keys().map(|name| (plain_name(name), *name)).collect();
-        let reader = Reader { contigs, spellings, regions };
-        let read = |path: &Option<PathBuf>, copy: &str| {
+        let reader = Reader { contigs, lengths, spellings, regions };
+        let mut read = |path: &Option<PathBuf>, copy: &str| {
             let copy = holders.scratch().join(copy);
             path.as_deref().map(|path| reader.read(path, &copy, holders)).transpose()
         };
@@ -121,6 +122,7 @@ impl AlleleFiles {
 
 struct Reader<'a> {
     contigs: &'a FxHashMap<&'a str, u32>,
+    lengths: &'a [(&'a str, u64)],
     /// Their names by their [plain](plain_name) ones.
     spellings: FxHashMap<String, &'a str>,
     regions: Option<&'a Regions>,
@@ -136,10 +138,15 @@ struct Line {
 }
 
 impl Reader<'_> {
-    fn read(&self, path: &Path, copy: &Path, holders: &dyn Holders) -> Result<Vec<Entry>> {
+    fn read(&self, path: &Path, copy: &Path, holders: &mut dyn Holders) -> Result<Vec<Entry>> {
         let (mut entries, mut lines, mut unknown, mut complex) = (Vec::new(), 0u64, 0, 0);
+        let mut sample = Sample::default();
+        let is_meant = |entry: &Entry| {
+            self.regions.is_none_or(|all| all.contains(entry.contig, entry.position.into()))
+        };
         self.for_each_line(&rereadable(path, copy)?, |line| {
-            entries.extend(line.entries);
+            line.entries.iter().for_each(|entry| sample.offer(*entry));
+            entries.extend(line.entries.into_iter().filter(is_meant));
             lines += 1;
             unknown += u64::from(line.is_on_unknown_contig);
             complex += u64::from(line.is_complex);
@@ -161,6 +168,7 @@ impl Reader<'_> {
                  bcftools norm --atomize"
             ));
         }
+        sample.check(holders, path, self.lengths)?;
         entries.sort_unstable();
         entries.dedup();
         Ok(entries)
@@ -227,10 +235,11 @@ impl Reader<'_> {
                 continue;
             };
             let position = (position - 1).saturating_add(skipped as u32);
-            if self.regions.is_none_or(|regions| regions.contains(number, position.into())) {
-                let code = code_of(old[skipped], &change);
-                line.entries.push(Entry { contig: number, position, code });
-            }
+            line.entries.push(Entry {
+                contig: number,
+                position,
+                code: code_of(old[skipped], &change),
+            });
         }
         Ok(line)
     }

@@ -9,17 +9,17 @@ use super::names::Samples;
 use super::pedigree::Pedigree;
 use super::piece::{Piece, too_old};
 use super::plan::Plan;
-use crate::output::{AlleleCount, Caller, Carrier, Genotype, Row, Style, View};
-use rayon::iter::ParallelIterator;
-use rayon::slice::ParallelSlice;
+use crate::output::{AlleleCount, Caller, Carrier, Genotype, Row, View};
+use crate::ploidy::Ploidy;
+use rayon::iter::{IntoParallelRefIterator, IntoParallelRefMutIterator, ParallelIterator};
 use rustc_hash::{FxHashMap, FxHashSet};
 use serde::{Deserialize, Serialize};
 use sluice_mapreduce::{Failure, Result};
 use sluice_pileups::pileup::Counts;
 use std::io::{self, Write};
 
-/// One thread makes a frame of so many rows' calls.
-const ROWS_PER_FRAME: usize = 128;
+/// One thread makes a frame of about so many lines.
+const LINES_PER_FRAME: usize = 4 << 10;
 
 /// The samples that carriers are set beside, in the user's words.
 #[derive(Clone, Default, Serialize, Deserialize)]
@@ -205,7 +205,7 @@ fn push<'a>(
     let [reference, allele] = [row.reference()?, row.allele()?];
     let [reference, allele] = [&reference, &allele].map(|text| String::from_utf8_lossy(text));
     let place = [Value::Text(row.contig), Value::Integer(row.position)];
-    let before = Frame::encode(place.into_iter().chain([&*reference, &*allele].map(Value::Text)));
+    let before = [place, [&*reference, &*allele].map(Value::Text)].concat();
 
     let of_cohort = row.cohort.filter(|_| plan.shows_cohort);
     let mut after = Vec::new();
@@ -216,17 +216,23 @@ fn push<'a>(
     let name = plan.names.as_ref().map(|names| names.at(row.contig, row.position));
     after.extend(name.map(|name| name.map_or(Value::Missing, Value::Text)));
     after.extend(plan.compared.iter().flat_map(|compared| compared.background_of(row)));
-    let after = Frame::encode(after);
 
-    for Line { sample, counts: Counts { site, allele, .. }, genotype } in lines {
-        let numbers = [site.depth].into_iter().chain(site.reference).chain(*allele);
-        let call = genotype.map(|Genotype { name, quality, .. }| {
-            [Value::Text(name), quality.map_or(Value::Missing, |own| Value::Integer(own.into()))]
-        });
-        frame.push_encoded(&before);
-        frame.push([Value::Text(sample)].into_iter().chain(numbers.map(Value::Integer)));
-        frame.push(call.into_iter().flatten());
-        frame.push_encoded(&after);
+    for (number, Line { sample, counts: Counts { site, allele, .. }, genotype }) in
+        lines.enumerate()
+    {
+        let share = |frame: &mut Frame, values: &[Value<'_>]| match number {
+            0 => frame.push(values.iter().copied()),
+            _ => frame.repeat(values.len()),
+        };
+        share(frame, &before);
+        frame.push([Value::Text(sample)]);
+        let [forward, reverse] = site.reference;
+        frame.push([site.depth, forward, reverse, allele[0], allele[1]].map(Value::Integer));
+        if let Some(Genotype { name, quality, .. }) = genotype {
+            let quality = quality.map_or(Value::Missing, |own| Value::Integer(own.into()));
+            frame.push([Value::Text(name), quality]);
+        }
+        share(frame, &after);
     }
     Ok(())
 }
@@ -276,28 +282,29 @@ pub fn answer(piece: &Piece<'_>, out: &mut dyn Write) -> io::Result<()> {
 }
 
 fn answer_from_calls(piece: &Piece<'_>, view: &View<'_>, out: &mut dyn Write) -> io::Result<()> {
-    let (plan, style) = (piece.plan, view.style());
+    let (plan, table) = (piece.plan, view.style().genotypes.as_ref());
+    let sexes = table.map(Ploidy::sexes).unwrap_or_default();
     let mut columns = None;
     view.for_carriers(&plan.places, |mut rows| {
         if !matches!(plan.samples, Samples::All) && columns.is_none() && !rows.is_empty() {
             columns = Some(FxHashMap::from_iter(piece.columns()?.0.into_iter().zip(0..)));
         }
-        for (_, carriers) in &mut rows {
-            match &columns {
-                None => carriers.sort_unstable_by_key(|carrier| carrier.sample),
-                Some(columns) => {
-                    carriers.retain(|carrier| columns.contains_key(carrier.sample));
-                    carriers.sort_by_cached_key(|carrier| -> u32 { columns[carrier.sample] });
-                }
-            }
+        if let Some(columns) = &columns {
+            rows.par_iter_mut().for_each(|(_, carriers)| {
+                carriers.retain(|carrier| columns.contains_key(carrier.sample));
+                carriers.sort_by_cached_key(|carrier| -> u32 { columns[carrier.sample] });
+            });
         }
+        let mut lines = 0;
+        let shares = Vec::from_iter(rows.split_inclusive(|(_, carriers)| {
+            lines = if lines >= LINES_PER_FRAME { 0 } else { lines } + carriers.len();
+            lines >= LINES_PER_FRAME
+        }));
         // One frame is not worth starting the threads.
-        let frames = match rows.len() <= ROWS_PER_FRAME {
-            true => vec![frame_of_calls(plan, style, &rows)?],
-            false => {
-                let frame = |rows: &[_]| frame_of_calls(plan, style, rows);
-                rows.par_chunks(ROWS_PER_FRAME).map(frame).collect::<io::Result<_>>()?
-            }
+        let frame = |rows: &&[_]| frame_of_calls(plan, (table, &sexes), rows);
+        let frames: Vec<_> = match shares.len() {
+            ..=1 => shares.iter().map(frame).collect::<io::Result<_>>()?,
+            _ => shares.par_iter().map(frame).collect::<io::Result<_>>()?,
         };
         frames.iter().try_for_each(|written| out.write_all(written))
     })
@@ -305,16 +312,17 @@ fn answer_from_calls(piece: &Piece<'_>, view: &View<'_>, out: &mut dyn Write) ->
 
 fn frame_of_calls(
     plan: &Plan,
-    style: &Style,
+    (table, sexes): (Option<&Ploidy>, &[&str]),
     rows: &[(Row<'_>, Vec<Carrier<'_>>)],
 ) -> io::Result<Vec<u8>> {
     let mut frame = empty_frame(plan);
     for (row, carriers) in rows {
         let caller = Caller::of(row.change);
+        let of_all = table.and_then(|table| table.shared_at(row.contig, row.position, sexes));
         let lines = carriers.iter().map(|Carrier { sample, counts }| {
-            let table = style.genotypes.as_ref();
-            let ploidy =
-                table.map(|table| table.at(row.contig, row.position, table.sex_of(sample)));
+            let own =
+                || table.map(|table| table.at(row.contig, row.position, table.sex_of(sample)));
+            let ploidy = of_all.or_else(own);
             Line { sample, counts, genotype: ploidy.map(|ploidy| caller.call(counts, ploidy)) }
         });
         push(&mut frame, plan, row, lines)?;

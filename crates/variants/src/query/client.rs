@@ -99,6 +99,7 @@ impl LookUp for Asked {
                 let answers = self.ask(holders)?;
                 pgen::assemble(holders, &answers)
             }
+            Question::Letters(_) => unreachable!("no option asks for those"),
             Question::Carriers => {
                 let file = self.table_file("carriers.tsv", "carriers.parquet")?;
                 file.answer(&self.ask(holders)?, holders.scratch())

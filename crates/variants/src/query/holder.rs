@@ -3,7 +3,7 @@
 use super::alleles::Findings;
 use super::piece::{Piece, too_old};
 use super::plan::Plan;
-use super::{Question, carriers, coverage, kinship, pgen, quality};
+use super::{Question, assembly, carriers, coverage, kinship, pgen, quality};
 use crate::output::{Frequencies, PartOfRows, Row, select_text, titles};
 use sluice_mapreduce::{PartBytes, Reach};
 use sluice_pileups::bgzf;
@@ -30,6 +30,7 @@ pub fn answer(
                 select_text(text, &plan.places, samples, out)
             }
             (_, Some(_)) => Err(too_old()),
+            (Question::Letters(asked), None) => assembly::answer(piece, asked, out),
             (Question::Rows | Question::Sites, None) => rows(piece, out),
             (Question::Carriers, None) => carriers::answer(piece, out),
             (Question::Coverage(asked), None) => coverage::answer(piece, asked, out),

@@ -13,7 +13,7 @@
 //! | [`args`], [`groups`] | the options of `sluice fetch`, and the files that they name |
 //! | [`mod@plan`], [`names`] | checking a query against the output's header |
 //! | [`filters`] | which rows and calls are meant |
-//! | [`allele_file`], [`pages`] | files of alleles, and asking about a stretch of them at a time |
+//! | [`allele_file`], [`assembly`], [`pages`] | files of alleles, checking them, and asking about a stretch of them at a time |
 //! | [`piece`] | one part, cut to the rows and samples of a plan |
 //! | [`holder`] | that part's answer to each question |
 //! | [`carriers`], [`region_names`], [`pedigree`] | the carriers, their genes, and the samples that they are set beside |
@@ -29,6 +29,7 @@
 mod allele_file;
 mod alleles;
 mod args;
+mod assembly;
 mod carriers;
 mod client;
 mod coverage;
@@ -89,6 +90,8 @@ enum Question {
     Kinship(Option<quality::Markers>),
     /// The rows' genotypes, as records of PLINK 2.
     Pgen,
+    /// The reference's letters at these places, each with its contig's name. Only the client itself asks that.
+    Letters(Vec<(assembly::Place, String)>),
 }
 
 /// A question in its user's words, with the files that she has named read in.

@@ -5,6 +5,7 @@
 //! apply it before they count any cell. The pages' answers, one after another, are the answer to the whole.
 
 use super::allele_file::{AlleleFiles, Entry, code_of, letter_of};
+use super::assembly::Place;
 use super::client::header_of;
 use super::filters::Filters;
 use super::plan::regions_of;
@@ -24,8 +25,6 @@ const LIST_BYTES: usize = 512 << 10;
 /// What a region takes in a plan.
 const REGION_BYTES: usize = 10;
 
-/// A contig's number, and a position on it that counts from 0.
-type Place = (u32, u32);
 const END: Place = (u32::MAX, u32::MAX);
 
 #[derive(Clone, Serialize, Deserialize)]
@@ -158,7 +157,11 @@ impl Pages {
         let contigs = Vec::from_iter(header.contigs());
         let numbers = FxHashMap::from_iter(contigs.iter().map(|(name, _)| *name).zip(0..));
         let regions = Regions::new(regions_of(query, &numbers)?);
-        let listed = files.read(holders, &numbers, Some(&regions).filter(|all| all.count() > 0))?;
+        let listed = files.read(
+            holders,
+            (&contigs, &numbers),
+            Some(&regions).filter(|all| all.count() > 0),
+        )?;
         let mut entries = listed.as_ref().map_or(&[][..], |listed| &listed.entries);
         let keeps = listed.as_ref().map(|listed| listed.keeps);
 

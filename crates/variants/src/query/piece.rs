@@ -37,7 +37,7 @@ pub struct Piece<'a> {
     /// In the first part, the lines of the header that begin with `##`.
     pub preamble: Option<String>,
     table: &'a dyn Table,
-    /// The same table, if it is a version whose calls have all that the plan's carriers need.
+    /// The same table, if it is a version whose calls have all that the plan needs.
     pub with_calls: Option<&'a View<'a>>,
     /// The places of the samples among the table's, unless it has no others.
     picks: Option<&'a [usize]>,
@@ -96,11 +96,7 @@ impl Piece<'_> {
         let counts_all = matches!(scope, Scope::Cohort);
         let view = View::of(version, summary, scope, rows);
         let has_index = || view.has_indexed_calls(plan.thresholds.as_ref().ok_or_else(too_old)?);
-        let has_plain_carriers = plan.question == Question::Carriers
-            && plan.alleles.is_none()
-            && plan.compared.is_none()
-            && (plan.frequencies.is_none() || plan.has_frequencies_of_cohort());
-        let lists_calls = has_plain_carriers
+        let lists_calls = plan.needs_only_calls()
             && (plan.needs_cohort() || !matches!(plan.samples, Samples::Named(..)) && has_index()?);
         // Without an index, the calls cost what all cells do, which may have to be counted anyway.
         let reads_calls = lists_calls || plan.needs_cohort() && (!counts_all || has_index()?);

@@ -158,7 +158,10 @@ impl Plan {
     pub fn reads_samples(&self) -> bool {
         !matches!(
             self.question,
-            Question::Sites | Question::SampleStats(None) | Question::Kinship(None)
+            Question::Sites
+                | Question::Letters(_)
+                | Question::SampleStats(None)
+                | Question::Kinship(None)
         ) || self.frequencies.is_some() && !self.has_frequencies_of_cohort()
             || self.has_own_sums
     }
@@ -169,6 +172,22 @@ impl Plan {
             && matches!(self.samples, Samples::All)
             && self.compared.is_none()
             && self.filters.calls.passes_all()
+    }
+
+    /// Whether the whole cohort's calls have all that its answer needs of the samples.
+    pub fn needs_only_calls(&self) -> bool {
+        let has_plain_lines = match self.question {
+            Question::Carriers => self.compared.is_none(),
+            Question::Pgen => {
+                self.filters.calls.passes_all()
+                    && !self.has_own_sums
+                    && !matches!(self.samples, Samples::Named(..))
+            }
+            _ => false,
+        };
+        has_plain_lines
+            && self.alleles.is_none()
+            && (self.frequencies.is_none() || self.has_frequencies_of_cohort())
     }
 
     /// Whether each row needs its [`Row::cohort`].
@@ -199,7 +218,9 @@ impl Plan {
             Samples::Named(_, few) if few.members.len() <= BatchesRead::MAX_MEMBERS => {
                 BatchesRead::Of(few.members.clone())
             }
-            _ if self.question == Question::Carriers => BatchesRead::Indexed,
+            _ if self.question == Question::Carriers || self.needs_only_calls() => {
+                BatchesRead::Indexed
+            }
             _ => BatchesRead::All,
         }
     }

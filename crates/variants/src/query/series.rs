@@ -14,14 +14,24 @@ pub fn write_item(value: &impl Serialize, out: &mut dyn Write) -> io::Result<()>
 }
 
 pub fn items_of<T: DeserializeOwned>(series: PartBytes<'_>) -> impl Iterator<Item = io::Result<T>> {
+    packed_items_of(series).map(|packed| unpack_item(&packed?))
+}
+
+/// The same, each for [`unpack_item`].
+pub fn packed_items_of(series: PartBytes<'_>) -> impl Iterator<Item = io::Result<Vec<u8>>> {
     let mut next = 0;
     let read = move |start: u64, next: &mut u64| {
         let length = series.read(start..start + 8)?.try_into().map_or(0, u64::from_le_bytes);
         *next = length.saturating_add(start + 8);
-        let plain = zstd::decode_all(&series.read(start + 8..*next)?[..])?;
-        postcard::from_bytes(&plain).map_err(io::Error::other)
+        series.read(start + 8..*next)
     };
     std::iter::from_fn(move || (next < series.bytes).then(|| read(next, &mut next)))
+}
+
+pub fn unpack_item<T: DeserializeOwned>(packed: &[u8]) -> io::Result<T> {
+    let bytes = zstd::zstd_safe::get_frame_content_size(packed).ok().flatten().unwrap_or(0);
+    let plain = zstd::bulk::decompress(packed, bytes as usize)?;
+    postcard::from_bytes(&plain).map_err(io::Error::other)
 }
 
 /// Visits the values of some parts' answers.

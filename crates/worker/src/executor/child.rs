@@ -82,7 +82,9 @@ fn run_format(
     worker: &Worker,
 ) -> io::Result<Vec<u8>> {
     let file = InputFile { name: String::new(), bytes, identity: None, stamp: None, shortcut };
-    let part = PartBytes { file: &SplitFile::new(file, worker), bytes };
+    let mut file = SplitFile::new(file, worker);
+    file.blob_ends.extend(file.shortcut.iter().flat_map(ShortcutReader::keep_layers_open));
+    let part = PartBytes { file: &file, bytes };
     let out = &mut io::BufWriter::with_capacity(MAX_READ_BYTES / 4, worker);
     let returned = match call {
         FormatCall::ReadHeader => format.read_header(part)?,
@@ -365,7 +367,8 @@ struct SplitFile<'a> {
     bytes: u64,
     identity: Option<u128>,
     stamp: Option<(u64, i64)>,
-    shortcut: Mutex<Option<ShortcutReader>>,
+    shortcut: Option<ShortcutReader>,
+    blob_ends: Vec<u64>,
     worker: &'a Worker,
     /// How long the mapper has waited for it.
     reading: Mutex<Duration>,
@@ -374,8 +377,9 @@ struct SplitFile<'a> {
 impl<'a> SplitFile<'a> {
     fn new(file: InputFile, worker: &'a Worker) -> Self {
         let InputFile { name, bytes, identity, stamp, shortcut } = file;
-        let shortcut = Mutex::new(shortcut.and_then(ShortcutReader::open));
-        SplitFile { name, bytes, identity, stamp, shortcut, worker, reading: Mutex::default() }
+        let shortcut = shortcut.and_then(ShortcutReader::open);
+        let (blob_ends, reading) = Default::default();
+        SplitFile { name, bytes, identity, stamp, shortcut, blob_ends, worker, reading }
     }
 
     fn split(
@@ -405,6 +409,10 @@ impl ReadAt for SplitFile<'_> {
         self.stamp
     }
 
+    fn blob_ends(&self) -> &[u64] {
+        &self.blob_ends
+    }
+
     fn read_at(&self, offset: u64, buffer: &mut [u8]) -> Result<usize> {
         let (began, buffer) =
             (Instant::now(), crate::files::shortcut::clip(buffer, offset, self.bytes));
@@ -413,10 +421,10 @@ impl ReadAt for SplitFile<'_> {
         }
         // What is learnt of the disk outlasts the split.
         static STEP: Mutex<ReadStep> = Mutex::new(ReadStep::FIRST);
-        let direct = lock(&self.shortcut).as_mut().and_then(|shortcut| {
-            let mut step = lock(&STEP);
-            let read = shortcut.read_at(offset, step.clip(buffer));
-            read.inspect(|bytes| step.note(*bytes, began.elapsed()))
+        let direct = self.shortcut.as_ref().and_then(|shortcut| {
+            let step = lock(&STEP).clip(buffer);
+            let read = shortcut.read_at(offset, step);
+            read.inspect(|bytes| lock(&STEP).note(*bytes, began.elapsed()))
         });
         let read = direct.map_or_else(|| self.read_from_worker(offset, buffer), Ok);
         *lock(&self.reading) += began.elapsed();

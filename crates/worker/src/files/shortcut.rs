@@ -1,6 +1,7 @@
 //! Reading an input file straight from the worker's disk, as an executor does.
 
 use crate::files::plain::{FileIdentity, Reopened};
+use crate::lock;
 use serde::{Deserialize, Serialize};
 use sluice_protocol::{BlobId, ContentHash};
 use sluice_store::checked;
@@ -8,6 +9,7 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::fs::File;
 use std::ops::Range;
 use std::path::PathBuf;
+use std::sync::Mutex;
 
 /// A range of the file that a blob holds.
 #[derive(Clone, Serialize, Deserialize)]
@@ -56,18 +58,23 @@ impl<R> OpenBlobs<R> {
         blob: BlobId,
         open: impl FnOnce() -> Result<R, E>,
     ) -> Result<&mut R, E> {
-        let place = self.readers.iter().rposition(|(open, _)| *open == blob);
-        let reader = match place.and_then(|place| self.readers.remove(place)) {
-            Some((_, reader)) => reader,
-            None => {
-                let reader = open()?;
-                if !self.closed.remove(&blob) || self.readers.len() == Self::MAX_OPEN {
-                    self.closed.extend(self.readers.pop_back().map(|(blob, _)| blob));
-                }
-                reader
-            }
-        };
-        Ok(&mut self.readers.push_back_mut((blob, reader)).1)
+        let reader = self.take(blob).map_or_else(open, Ok)?;
+        Ok(self.put_back(blob, reader))
+    }
+
+    /// Lends a blob's reader, or else makes room for one.
+    fn take(&mut self, blob: BlobId) -> Option<R> {
+        if let Some(place) = self.readers.iter().rposition(|(open, _)| *open == blob) {
+            return self.readers.remove(place).map(|(_, reader)| reader);
+        }
+        if !self.closed.remove(&blob) || self.readers.len() >= Self::MAX_OPEN {
+            self.closed.extend(self.readers.pop_back().map(|(blob, _)| blob));
+        }
+        None
+    }
+
+    fn put_back(&mut self, blob: BlobId, reader: R) -> &mut R {
+        &mut self.readers.push_back_mut((blob, reader)).1
     }
 }
 
@@ -81,39 +88,51 @@ pub enum Shortcut {
     Blobs { paths: BTreeMap<BlobId, PathBuf>, extents: Vec<Extent> },
 }
 
+/// Many threads can read by it at once.
 pub enum ShortcutReader {
-    File(Reopened),
+    File(Mutex<Reopened>),
     Blobs {
         paths: BTreeMap<BlobId, PathBuf>,
         extents: Vec<Extent>,
-        open: OpenBlobs<checked::Reader>,
+        open: Mutex<OpenBlobs<checked::Reader>>,
     },
 }
 
 impl ShortcutReader {
     pub fn open(shortcut: Shortcut) -> Option<ShortcutReader> {
         match shortcut {
-            Shortcut::File(identity) => identity.reopen().map(ShortcutReader::File),
+            Shortcut::File(identity) => identity.reopen().map(Mutex::new).map(ShortcutReader::File),
             Shortcut::Blobs { paths, extents } => {
-                Some(ShortcutReader::Blobs { paths, extents, open: OpenBlobs::default() })
+                Some(ShortcutReader::Blobs { paths, extents, open: Mutex::default() })
             }
         }
     }
 
+    /// Takes its blobs to be the layers of a part, each of which will be wanted again. Returns where each ends.
+    pub fn keep_layers_open(&self) -> Vec<u64> {
+        let ShortcutReader::Blobs { extents, open, .. } = self else { return Vec::new() };
+        lock(open).closed.extend(extents.iter().map(|extent| extent.blob));
+        extents.iter().map(|extent| extent.range.end).collect()
+    }
+
     /// Reads up to the end of one piece. The buffer must not reach past the end of the file.
-    pub fn read_at(&mut self, offset: u64, buffer: &mut [u8]) -> Option<usize> {
+    pub fn read_at(&self, offset: u64, buffer: &mut [u8]) -> Option<usize> {
         match self {
-            ShortcutReader::File(file) => file.read_at(offset, buffer).ok(),
+            ShortcutReader::File(file) => lock(file).read_at(offset, buffer).ok(),
             ShortcutReader::Blobs { paths, extents, open } => {
-                let extent = open.find(extents, offset)?;
+                let extent = lock(open).find(extents, offset)?;
                 let reopen = || {
                     let file = File::open(paths.get(&extent.blob)?).ok()?;
                     let reader = checked::Reader::open(file, extent.blob.0).ok();
                     reader.filter(|reader| reader.hash() == extent.hash)
                 };
-                let reader = open.get(extent.blob, || reopen().ok_or(())).ok()?;
+                // Checking the hashes takes most of the time, so no lock is held meanwhile.
+                let lent = lock(open).take(extent.blob);
+                let mut reader = lent.or_else(reopen)?;
                 let buffer = clip(buffer, offset, extent.range.end);
-                reader.read_exact_at(extent.in_blob(offset), buffer).ok().map(|()| buffer.len())
+                let read = reader.read_exact_at(extent.in_blob(offset), buffer);
+                lock(open).put_back(extent.blob, reader);
+                read.ok().map(|()| buffer.len())
             }
         }
     }

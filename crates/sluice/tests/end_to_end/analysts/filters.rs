@@ -266,6 +266,17 @@ fn a_file_of_alleles_that_no_request_holds_is_applied_and_a_doubtful_one_is_refu
         sandbox.write("table", table);
         sandbox.fails("fetch 2 --exclude-alleles-file table -o none", reason);
     }
+    // These lie at no row, and so would match nothing.
+    for (table, reason) in [
+        ("c 5 A T\n", "REF A at c:5, where the reference has G"),
+        ("c 1 G T\nc 500000 CA C\n", "REF C at c:500000, where the reference has G"),
+        ("c 1000001 G T\n", "beyond that contig's end"),
+    ] {
+        sandbox.write("table", table);
+        for question in ["1", "2", "2 --regions c:1-2"] {
+            sandbox.fails(&format!("fetch {question} --alleles-file table -o none"), reason);
+        }
+    }
     for options in ["--max-af 0.1", "--carriers --min-gq 1", "--min-depth 5", "--format pgen"] {
         sandbox.fails(&format!("fetch 2 {options} -o none"), "run it with --genotypes");
     }

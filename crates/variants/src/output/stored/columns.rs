@@ -1,12 +1,15 @@
 //! The samples that are read of a version, and how they are shared out among threads.
 
+use rustc_hash::{FxBuildHasher, FxHashMap};
 use sluice_mapreduce::Result;
 use sluice_mapreduce::cohort::{Subset, Version};
+use smallvec::SmallVec;
 use std::sync::OnceLock;
 
-/// Each share's scan goes through the directories of all samples, and so must have many of them.
+/// A share's scan goes through the directories of its batches, and so must have many of their samples.
 const MIN_SHARE_SAMPLES: usize = 1024;
-const MAX_SHARES: usize = 16;
+/// The samples of one batch may take longer than another's.
+const SHARES_PER_THREAD: usize = 2;
 
 #[derive(Default)]
 pub struct Columns<'a> {
@@ -31,35 +34,35 @@ impl<'a> Columns<'a> {
         Ok(Columns::new(subset.clone(), version.labels(subset)?))
     }
 
-    /// Subsets that have each sample once, for threads to read side by side. Each is a range of names, since a
-    /// batch has a window's pileups in that order. So no pileup is read twice.
+    /// Subsets that have each sample once, for threads to read side by side. Each has the samples whose first members
+    /// are neighbours, and so lie in a few batches.
     pub fn shares(&self, version: &Version<'_>) -> Result<&[Subset]> {
         self.shares.get_or_init(|| self.share_out(version)).as_deref().map_err(Clone::clone)
     }
 
     fn share_out(&self, version: &Version<'_>) -> Result<Vec<Subset>> {
-        let most = (self.names.len() / MIN_SHARE_SAMPLES).min(MAX_SHARES);
+        let most = self.names.len() / MIN_SHARE_SAMPLES;
         // Asking for the number of threads starts them.
-        let count = if most > 1 { most.min(rayon::current_num_threads()) } else { 1 };
-        if count == 1 {
+        if most < 2 || rayon::current_num_threads() == 1 {
             return Ok(vec![self.subset.clone()]);
         }
-        let ranges = self.by_name.chunks(self.names.len().div_ceil(count));
-        let firsts = Vec::from_iter(ranges.skip(1).map(|range| range[0].0));
-        let share_of = |name: &str| firsts.partition_point(|first| *first <= name);
-        let mut members = vec![Vec::new(); firsts.len() + 1];
-        let mut excepts = vec![self.subset.except.clone(); firsts.len() + 1];
-        for (member, labels) in version.members()? {
-            if !self.subset.members.contains(member) {
-                continue;
-            }
-            let mut shares = Vec::from_iter(labels.iter().map(|label| share_of(label)));
-            shares.sort_unstable();
-            shares.dedup();
-            for share in shares {
-                members[share].push(member);
-                let others = labels.iter().filter(|label| share_of(label) != share);
-                excepts[share].extend(others.map(|label| label.to_string()));
+        let count = most.min(SHARES_PER_THREAD * rayon::current_num_threads());
+        let mut all = version.members()?;
+        all.retain(|(member, _)| self.subset.members.contains(*member));
+        let mut share_of = FxHashMap::with_capacity_and_hasher(self.names.len(), FxBuildHasher);
+        let mut members = vec![Vec::new(); count];
+        let mut excepts = vec![self.subset.except.clone(); count];
+        for (place, (member, labels)) in all.iter().enumerate() {
+            let own = place * count / all.len();
+            let shares = labels.iter().map(|label| *share_of.entry(*label).or_insert(own));
+            let shares = SmallVec::<[usize; 2]>::from_iter(shares);
+            let mut distinct = shares.clone();
+            distinct.sort_unstable();
+            distinct.dedup();
+            for share in distinct {
+                members[share].push(*member);
+                let others = labels.iter().zip(&shares).filter(|(_, other)| **other != share);
+                excepts[share].extend(others.map(|(label, _)| label.to_string()));
             }
         }
         let members = members.into_iter().map(|ids| ids.into_iter().collect());

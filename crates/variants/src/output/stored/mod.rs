@@ -10,6 +10,7 @@ mod columns;
 mod tile;
 
 pub use calls::Carrier;
+pub use columns::Columns;
 
 use super::cells::Cells;
 use super::select::Places;
@@ -19,7 +20,6 @@ use crate::options::Thresholds;
 use crate::summary::{RowsOf, Summary, SummedRow};
 use band::{Band, Rows, as_row};
 use calls::Calls;
-use columns::Columns;
 use sluice_mapreduce::cohort::{Subset, Version};
 use sluice_mapreduce::{Failure, PartBytes, Result};
 use sluice_pileups::bgzf;
@@ -122,6 +122,26 @@ impl<'a> View<'a> {
                 }
             }
             visit(carried)
+        })
+    }
+
+    /// Does some `work` on each of its rows at some places, on all threads, and lets `take` have the results in order. The
+    /// row has no cells, but its [`Row::cohort`], and comes with the [dosages](AlleleCount::dosage) of the whole cohort.
+    pub fn for_dosages<T: Send>(
+        &self,
+        places: &Places,
+        work: impl Fn(Row<'_>, &[u8]) -> io::Result<T> + Sync,
+        mut take: impl FnMut(Vec<T>) -> io::Result<()>,
+    ) -> io::Result<()> {
+        let (calls, summary) = (self.calls()?, &self.summary);
+        let takes = self.sieve.as_ref().and_then(|sieve| sieve.takes).unwrap_or(&|_| true);
+        let cells = Cells::new(self.style(), &[]);
+        let of_row = |row: &SummedRow, cohort, dosages: &[u8]| {
+            work(Row { cohort: Some(cohort), ..as_row(row, summary, &[], &cells)? }, dosages)
+        };
+        self.for_stretches(places, |rows| {
+            let made = calls.with_dosages(&rows, takes, &of_row).map_err(io::Error::other)?;
+            take(made.into_iter().flatten().collect::<io::Result<_>>()?)
         })
     }
 

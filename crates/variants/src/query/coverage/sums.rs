@@ -2,11 +2,11 @@
 
 use super::gaps::{self, Covered};
 use super::{Coverage, Found, Heading, Lines, MAX_THRESHOLDS, PartSums};
+use crate::output::Columns;
 use crate::query::piece::Piece;
 use crate::query::{mistake, pack};
 use crate::summary::{Pileups, Summary};
-use rayon::iter::ParallelIterator;
-use rayon::slice::ParallelSlice;
+use rayon::iter::{IntoParallelRefIterator, ParallelIterator};
 use rustc_hash::FxHashMap;
 use sluice_mapreduce::cohort::{Subset, Version};
 use sluice_mapreduce::{KeyRange, Records, Result};
@@ -16,10 +16,11 @@ use sluice_pileups::window::{Key, WIDTH, Window, undecodable};
 use std::collections::BTreeMap;
 use std::io::{self, Write};
 use std::ops::Range;
+use std::sync::{Mutex, PoisonError};
 
-/// So many bytes of pileups are read, and then spelled out on all threads.
+/// A share of the samples reads so many bytes of pileups, which all threads then spell out, so many to a task.
 const HELD_BYTES: usize = 4 << 20;
-const PILEUPS_PER_TASK: usize = 256;
+const TASK_BYTES: usize = 64 << 10;
 
 /// For each window, the place of each region that touches it, and that region's offsets there.
 pub type Overlaps = BTreeMap<Window, Vec<(usize, Range<usize>)>>;
@@ -43,23 +44,25 @@ pub fn answer(piece: &Piece<'_>, asked: &Coverage, out: &mut dyn Write) -> io::R
         return Ok(());
     }
     let (samples, _) = piece.columns()?;
-    let (places, mut found) = (asked.places_of_lines(targets), Found::default());
-    let take = |held: Vec<Held>| {
+    let (places, found) = (asked.places_of_lines(targets), Mutex::new(Found::default()));
+    let lock = || found.lock().unwrap_or_else(PoisonError::into_inner);
+    let take = |tasks: Vec<Vec<Held>>| {
         let regions_of = |one: &Held| overlaps[&one.window].iter().map(|(place, _)| places[*place]);
-        let cells = held.iter().flat_map(|one| regions_of(one).map(|place| (place, one.column)));
-        let tasks = held.par_chunks(PILEUPS_PER_TASK);
+        let held = tasks.iter().flatten();
+        let cells = held.flat_map(|one| regions_of(one).map(|place| (place, one.column)));
         if let Lines::Gaps(least) = asked.lines {
-            let measured = tasks.map(|some| gaps::measure(some, &overlaps, least));
+            let measured = tasks.par_iter().map(|some| gaps::measure(some, &overlaps, least));
             let measured = measured.collect::<Option<Vec<_>>>().ok_or_else(undecodable)?;
+            let mut found = lock();
             for ((place, column), more) in cells.zip(measured.into_iter().flatten()) {
                 let none = || vec![Covered::default(); samples.len()];
                 found.covered.entry(place).or_insert_with(none)[column].append(more);
             }
             return Ok(());
         }
-        let (measured, width) =
-            (tasks.map(|some| measure(some, &overlaps, &asked.thresholds)), asked.width());
+        let measured = tasks.par_iter().map(|some| measure(some, &overlaps, &asked.thresholds));
         let measured = measured.collect::<Option<Vec<_>>>().ok_or_else(undecodable)?;
+        let (mut found, width) = (lock(), asked.width());
         for ((place, column), more) in
             cells.zip(measured.iter().flat_map(|some| some.chunks(width)))
         {
@@ -68,7 +71,15 @@ pub fn answer(piece: &Piece<'_>, asked: &Coverage, out: &mut dyn Write) -> io::R
         }
         Ok(())
     };
-    read_pileups(asked, (version, &subset), &overlaps, &samples, take).map_err(io::Error::other)?;
+    if !overlaps.is_empty() {
+        let columns = FxHashMap::from_iter(samples.iter().copied().zip(0..));
+        let read = |share| read_pileups(asked, (version, share), &overlaps, &columns, take);
+        let all = Columns::new(subset, samples.clone());
+        all.shares(version)
+            .and_then(|shares| shares.par_iter().try_for_each(read))
+            .map_err(io::Error::other)?;
+    }
+    let found = std::mem::take(&mut *lock());
     let heading = piece.preamble.as_ref().map(|_| Heading {
         samples: samples.into_iter().map(String::from).collect(),
         targets: targets.clone(),
@@ -100,11 +111,11 @@ fn read_pileups(
     asked: &Coverage,
     (version, subset): (&Version<'_>, &Subset),
     overlaps: &Overlaps,
-    samples: &[&str],
-    mut take: impl FnMut(Vec<Held>) -> Result<()>,
+    columns: &FxHashMap<&str, usize>,
+    take: impl Fn(Vec<Vec<Held>>) -> Result<()>,
 ) -> Result<()> {
-    let (columns, width) = (FxHashMap::from_iter(samples.iter().copied().zip(0..)), asked.width());
-    let (windows, mut held, mut held_bytes) = (Vec::from_iter(overlaps.keys()), Vec::new(), 0);
+    let (windows, width) = (Vec::from_iter(overlaps.keys()), asked.width());
+    let (mut tasks, mut held, mut held_bytes) = (Vec::new(), Vec::new(), 0);
     for near in
         windows.chunk_by(|one, next| (one.contig, one.index + 1) == (next.contig, next.index))
     {
@@ -122,28 +133,42 @@ fn read_pileups(
                 pileup: pileup.into(),
             });
             held_bytes += size_of::<Held>() + pileup.len() + 8 * width * overlaps[&window].len();
-            if held_bytes >= HELD_BYTES {
-                take(std::mem::take(&mut held))?;
+            if held_bytes >= TASK_BYTES {
+                tasks.push(std::mem::take(&mut held));
                 held_bytes = 0;
+            }
+            if tasks.len() >= HELD_BYTES / TASK_BYTES {
+                take(std::mem::take(&mut tasks))?;
             }
         }
     }
-    take(held)
+    tasks.push(held);
+    take(tasks)
 }
 
 /// The sums of each pileup in each region that touches its window.
 fn measure(held: &[Held], overlaps: &Overlaps, thresholds: &[u64]) -> Option<Vec<u64>> {
-    let (mut coverage, mut sums) = (pileup::Coverage::new(), Vec::new());
+    let (mut coverage, mut sums, mut short) = (pileup::Coverage::new(), Vec::new(), Vec::new());
     for Held { window, pileup, .. } in held {
         let depths = coverage.add(pileup, Sign::Plus)?;
         for (_, offsets) in &overlaps[window] {
-            let depths = depths[offsets.clone()].iter();
-            sums.push(depths.clone().sum());
-            sums.extend(
-                thresholds
-                    .iter()
-                    .map(|least| depths.clone().filter(|depth| *depth >= least).count() as u64),
-            );
+            let depths = &depths[offsets.clone()];
+            let sum: u64 = depths.iter().sum();
+            sums.push(sum);
+            // The processor compares four times as many at once if they are short.
+            let is_short = depths.iter().fold(0, |bits, depth| bits | depth) <= u16::MAX.into();
+            short.clear();
+            short.extend(depths.iter().map(|depth| *depth as u16));
+            sums.extend(thresholds.iter().map(|least| {
+                match u16::try_from(*least) {
+                    Ok(least) if is_short => short
+                        .iter()
+                        .map(|depth| u16::from(*depth >= least))
+                        .fold(0, u16::wrapping_add)
+                        .into(),
+                    _ => depths.iter().filter(|depth| *depth >= least).count() as u64,
+                }
+            }));
         }
     }
     Some(sums)

@@ -1,15 +1,19 @@
 //! `--format pgen`: the genotypes as the three files of PLINK 2.
 //!
 //! The holders make each row's [`record`] and its line of the `.pvar`, so a rare allele crosses the switch in a few
-//! bytes. A `.pgen` begins with the length of every record, so it is the client that puts the files together.
+//! bytes. A store's holders take the genotypes from its index of calls, unless a filter needs the counts of `0/0` calls.
+//! A `.pgen` begins with the length of every record, so it is the client that puts the files together.
 
 mod record;
 
 use super::client::no_first_part;
 use super::mistake;
 use super::piece::Piece;
+use super::plan::Plan;
 use super::series::{for_each_in, write_item};
-use crate::output::{Frequencies, Row};
+use crate::output::{AlleleCount, Frequencies, Row};
+use rayon::iter::ParallelIterator;
+use rayon::slice::ParallelSlice;
 use serde::{Deserialize, Serialize};
 use sluice_mapreduce::{Answer, Failure, Holders, Layout, OutputFormat, Result, disk};
 use sluice_pileups::selection::checksum;
@@ -28,6 +32,8 @@ const TYPES_OF_EIGHT_BITS: u8 = 4;
 const KNOWN_REFERENCE: u8 = 1 << 6;
 /// Longer alleles are not spelt out in an ID, since plink2 limits its length.
 const MAX_ID_LETTERS: usize = 1000;
+/// One thread compresses so many rows that come from the index of calls.
+const ROWS_PER_STRETCH: usize = 128;
 
 /// A stretch of each file.
 #[derive(Default, Serialize, Deserialize)]
@@ -47,28 +53,75 @@ pub fn answer(piece: &Piece<'_>, out: &mut dyn Write) -> io::Result<()> {
     if let Some(preamble) = &piece.preamble {
         write_item(&heading(piece, preamble)?, out)?;
     }
-    let suffixes = piece.plan.frequencies.as_ref().map_or(&[][..], |groups| &groups.suffixes);
+    let plan = piece.plan;
+    if let Some(view) = piece.with_calls {
+        let picks = plan.samples.places();
+        let of_row = |row: Row<'_>, of_all: &[u8]| {
+            let picked =
+                picks.as_ref().map(|picks| picks.iter().map(|place| of_all.get(*place).copied()));
+            let picked = picked
+                .map(|codes| Option::<Vec<u8>>::from_iter(codes).ok_or_else(not_the_jobs_samples));
+            let mut stretch = Stretch::default();
+            stretch
+                .push(plan, row, picked.transpose()?.as_deref().unwrap_or(of_all))
+                .map(|()| stretch)
+        };
+        return view.for_dosages(&plan.places, of_row, |rows| {
+            let written =
+                rows.par_chunks(ROWS_PER_STRETCH).map(|rows| Stretch::join(rows).written());
+            written
+                .collect::<io::Result<Vec<_>>>()?
+                .iter()
+                .try_for_each(|bytes| out.write_all(bytes))
+        });
+    }
     piece.fold(
         |run| {
             let (mut stretch, mut codes) = (Stretch::default(), Vec::new());
             run.for_each_row(&mut |row| {
                 codes.clear();
-                codes.extend(row.called().map(record::code_of));
-                let before = stretch.records.len();
-                let kind = record::append(&codes, &mut stretch.records);
-                stretch.index.push((kind, (stretch.records.len() - before) as u32));
-                let (id, counts) = (&id_of(&row)?, &piece.plan.frequencies_of(&row));
-                let row = Row { id, frequencies: Frequencies { suffixes, counts }, ..row };
-                row.without_samples().append(&mut stretch.variants, |text| text, |_| Ok(()))
+                codes.extend(row.called().map(AlleleCount::dosage));
+                stretch.push(plan, row, &codes)
             })?;
-            let mut written = Vec::new();
-            if !stretch.index.is_empty() {
-                write_item(&stretch, &mut written)?;
-            }
-            Ok(written)
+            stretch.written()
         },
         |written| out.write_all(&written),
     )
+}
+
+fn not_the_jobs_samples() -> io::Error {
+    mistake("these are not the job's samples")
+}
+
+impl Stretch {
+    fn push(&mut self, plan: &Plan, row: Row<'_>, codes: &[u8]) -> io::Result<()> {
+        let before = self.records.len();
+        let kind = record::append(codes, &mut self.records);
+        self.index.push((kind, (self.records.len() - before) as u32));
+        let suffixes = plan.frequencies.as_ref().map_or(&[][..], |groups| &groups.suffixes);
+        let (id, counts) = (&id_of(&row)?, &plan.frequencies_of(&row));
+        let row = Row { id, frequencies: Frequencies { suffixes, counts }, ..row };
+        row.without_samples().append(&mut self.variants, |text| text, |_| Ok(()))
+    }
+
+    fn join(all: &[Stretch]) -> Stretch {
+        let mut joined = Stretch::default();
+        for Stretch { index, records, variants, .. } in all {
+            joined.index.extend(index);
+            joined.records.extend(records);
+            joined.variants.extend(variants);
+        }
+        joined
+    }
+
+    /// It as it is sent, which is nothing if it has no row.
+    fn written(&self) -> io::Result<Vec<u8>> {
+        let mut written = Vec::new();
+        if !self.index.is_empty() {
+            write_item(self, &mut written)?;
+        }
+        Ok(written)
+    }
 }
 
 /// What comes before the rows.

@@ -1,10 +1,7 @@
 //! One row's genotypes as a record of a PLINK 2 `.pgen` file, in the shortest of the forms that need no other row.
 //!
-//! A *code* is 0, 1 or 2 copies of the allele, or [`MISSING`]. A haploid call counts twice, as plink2 imports it.
+//! A *code* is a call's [`AlleleCount::dosage`](crate::output::AlleleCount::dosage).
 
-use crate::output::AlleleCount;
-
-pub const MISSING: u8 = 3;
 /// A list of differences has a table of contents with an entry for each so many.
 const GROUP: usize = 64;
 
@@ -14,13 +11,9 @@ const ONE_BIT: u8 = 1;
 /// Plus the code of the samples that it does not list, which must not be 1.
 const SPARSE: u8 = 4;
 
-pub fn code_of(AlleleCount { copies, called }: AlleleCount) -> u8 {
-    (2 * copies).checked_div(called).map_or(MISSING, |copies| copies as u8)
-}
-
 /// Appends a record, and returns its type.
 pub fn append(codes: &[u8], out: &mut Vec<u8>) -> u8 {
-    let counts = [0, 1, 2, 3].map(|code| codes.iter().filter(|own| **own == code).count());
+    let counts = [0, 1, 2, 3].map(|code| count(codes, code));
     let mut by_count = [0, 1, 2, 3u8];
     by_count.sort_by_key(|code| std::cmp::Reverse(counts[usize::from(*code)]));
     let [first, second, ..] = by_count;
@@ -47,6 +40,13 @@ pub fn append(codes: &[u8], out: &mut Vec<u8>) -> u8 {
     }
 }
 
+/// Sums of a byte each are what the processor adds up many at a time.
+fn count(codes: &[u8], code: u8) -> usize {
+    let among =
+        |some: &[u8]| some.iter().map(|own| u8::from(*own == code)).fold(0, u8::wrapping_add);
+    codes.chunks(3 * GROUP).map(among).map(usize::from).sum()
+}
+
 fn append_pairs(codes: &[u8], out: &mut Vec<u8>) {
     out.extend(codes.chunks(4).map(|four| four.iter().rfold(0, |bits, code| bits << 2 | code)));
 }
@@ -54,7 +54,11 @@ fn append_pairs(codes: &[u8], out: &mut Vec<u8>) {
 /// Appends the samples that have some codes: their number, each group's first, the length of each group's steps but
 /// the last's, all of their codes, and then the steps from one to the next within the groups.
 fn append_list(codes: &[u8], is_listed: impl Fn(u8) -> bool, out: &mut Vec<u8>) {
-    let listed = Vec::from_iter((0..codes.len()).filter(|sample| is_listed(codes[*sample])));
+    let has_any =
+        |(some, _): &(&[u8], _)| some.iter().fold(false, |any, code| any | is_listed(*code));
+    let stretches = codes.chunks(GROUP).zip((0..).step_by(GROUP)).filter(has_any);
+    let samples = stretches.flat_map(|(some, first): (_, usize)| first..first + some.len());
+    let listed = Vec::from_iter(samples.filter(|sample| is_listed(codes[*sample])));
     append_number(listed.len(), out);
     let (mut lengths, mut steps) = (Vec::new(), Vec::new());
     for group in listed.chunks(GROUP) {
