@@ -204,6 +204,17 @@ class Cluster:
         listed = [samples] if isinstance(samples, str) else samples
         self._ask(["data", "readmit"], [name, *listed])
 
+    def export_data(self, name: str, url: str | os.PathLike[str], *, store: str | None = None, forget: bool = False) -> dict[str, Any]:
+        """Copies a data set's cohort store into the `Cohort` at a URL, and returns what `sluice data export --json` prints.
+
+        With `forget` it only records that the cohort has been deleted.
+        """
+        return self._ask(["data", "export"], [name, url], {"store": store, "forget": forget})
+
+    def import_data(self, name: str, url: str | os.PathLike[str]) -> dict[str, Any]:
+        """Gives a data set the files and the counts of the `Cohort` at a URL, and returns what `sluice data import --json` prints."""
+        return self._ask(["data", "import"], [name, url], {})
+
     def stores(self, name: str) -> list[dict[str, Any]]:
         """A data set's cohort stores, as in `sluice data ls NAME --json`."""
         return list(self._ask(["data", "ls"], [name])["stores"])

@@ -38,6 +38,7 @@ pub use datasets::duplicates;
 pub use datasets::edits::DatasetEdit;
 pub use datasets::receipts::{Asker, Requested};
 pub use datasets::receipts::{MadeEdit, stamps};
+pub use datasets::transcript::Surveyed;
 pub use files::copy_lists::ListName;
 pub use files::declare_copies;
 pub use files::file_index::{HolderGroup, Totals};
@@ -222,6 +223,8 @@ pub struct Entry {
     pub unknown_links: BTreeSet<String>,
     /// Whether a job has committed on it. From then on a copy that differs from its file is no copy.
     has_been_counted: bool,
+    /// The cohorts in folders that it was exported to or imported from, by their URLs.
+    links: BTreeMap<String, Link>,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -357,6 +360,8 @@ pub enum Change {
     Settle(Settlement),
     /// Notes the files of an unfinished job whose holders could not be asked whether they have changed.
     Unchecked(JobId, Vec<String>),
+    /// Records what is known of an export of the data set that has this name and this id.
+    Link { dataset: String, id: String, url: String, step: LinkStep },
 }
 
 impl Change {
@@ -438,6 +443,7 @@ impl Entry {
             searches: Vec::new(),
             unknown_links: BTreeSet::new(),
             has_been_counted: false,
+            links: BTreeMap::new(),
         }
     }
 
@@ -639,6 +645,7 @@ impl MetaState {
                 (self.memos.doubt, self.memos.waiting) = Default::default()
             }
             Change::Settle(settlement) => self.settle(settlement),
+            Change::Link { dataset, url, step, .. } => self.change_link(dataset, url, step),
             Change::Share(sharing) => self.access.share(sharing),
             Change::Unshare(sharing) => self.unshare(sharing),
             Change::Audit(entries) => entries.iter().for_each(|it| self.audit.append(it.clone())),
@@ -745,6 +752,7 @@ impl MetaState {
             }
             Change::Edit(edit) => self.check_edit(edit),
             Change::Settle(settlement) => self.check_settlement(settlement),
+            Change::Link { dataset, id, url, step } => self.check_link((dataset, id), url, step),
             Change::Delivering(job) => self.check_handover(*job),
             Change::Store(store, change) => self.check_store_change(*store, change),
             Change::Adoption(step) => self.check_step(step),

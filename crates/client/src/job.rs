@@ -26,6 +26,17 @@ impl Client {
     /// Submits a job as this command, which may [adopt](sluice_protocol::Proviso::Adopting) its input in the same step.
     /// If the command has submitted it before, the answer is that job, whatever has changed since.
     pub async fn submit_as(&mut self, command: &Command, spec: &JobSpec) -> Result<JobStatus> {
+        let reply = self.send_with_attachments(command, spec, Request::Submit).await?;
+        expect_reply!(reply, Reply::Job(status) => *status)
+    }
+
+    /// Makes a request about a job, and uploads what must be attached to that.
+    pub(crate) async fn send_with_attachments(
+        &mut self,
+        command: &Command,
+        spec: &JobSpec,
+        request: impl FnOnce(JobSpec) -> Request,
+    ) -> Result<Reply> {
         let (mut spec, attached) = detach_options(spec)?;
         self.hash_where_needed(&mut spec.inputs).await?;
         self.hold(&spec.program.on_demand);
@@ -35,7 +46,7 @@ impl Client {
             }
         }
         // The output cannot be fetched without its options, so they need as many copies.
-        let (copies, submit) = (spec.copies, Request::Submit(spec));
+        let (copies, submit) = (spec.copies, request(spec));
         // To check the repeat of an adoption, the workers list its folder.
         let deadline =
             if command.proviso.is_some() { Deadline::SinceContact } else { Deadline::SinceStart };
@@ -54,7 +65,7 @@ impl Client {
                     }
                     uploads += 1;
                 }
-                reply => return expect_reply!(reply?, Reply::Job(status) => *status),
+                reply => return reply,
             }
         }
     }

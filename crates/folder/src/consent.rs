@@ -15,7 +15,10 @@ const FORMER_NAME: &str = "(withdrawn)";
 
 impl Register {
     /// Makes a withdrawal.
-    fn withdraw(&mut self, mut request: Withdraw) -> std::result::Result<Preview, Refusal> {
+    pub(crate) fn withdraw(
+        &mut self,
+        mut request: Withdraw,
+    ) -> std::result::Result<Preview, Refusal> {
         let files = self.all_files();
         let (mut ruling, mut preview) = self.persons.plan_withdrawal(&files, &request)?;
         if !preview.unread.is_empty() {
@@ -84,7 +87,7 @@ impl Register {
         }
     }
 
-    fn begin_erasure(&mut self) {
+    pub(crate) fn begin_erasure(&mut self) {
         self.consents += 1;
         self.begins_erasure = true;
     }
@@ -162,6 +165,7 @@ impl Cohort {
             register
                 .former_names
                 .extend(labels.iter().map(|label| (name_hash(label), label.clone())));
+            register.readmitted.extend(names);
             register.barred.clear();
             register.consents += 1;
             Ok(Some(()))
@@ -200,9 +204,9 @@ impl Cohort {
         let dropped = self.edit(|register, _| {
             match names.iter().find(|name| !register.files.contains_key(*name)) {
                 None => {
-register.take_out(names);
-Ok(Some(()))
-}
+                    register.take_out(names);
+                    Ok(Some(()))
+                }
                 Some(name) => Err(Failure::Input(format!(
                     "{url} has no file {name}, and none was dropped; `sluice cohort ls {url} --files` \
                      lists them",

@@ -13,6 +13,7 @@
 //!
 //! | module | has |
 //! |---|---|
+//! | `carrying` | the export of a cluster's store, and the import into one |
 //! | `questions`, `changes` | what is read out of a version |
 //! | `add`, `round`, `consent`, `update`, `upkeep`, `indexing`, `sweep`, `verify` | the commands |
 //! | `register`, `settings` | the files and whose they are; the job's options |
@@ -21,6 +22,7 @@
 //! | `place` | the folder or the bucket |
 
 mod add;
+mod carrying;
 mod changes;
 mod consent;
 mod indexing;
@@ -41,12 +43,13 @@ mod upkeep;
 mod verify;
 
 pub use add::{Added, Addition};
+pub use carrying::{Carried, DataSet, Night};
 pub use changes::Since;
 pub use input::{Source, check_names_differ};
 pub use listing::{ListedFile, ListedVersion, Listing};
 pub use manifest::VersionId;
 pub use questions::Answered;
-pub use sweep::Swept;
+pub use sweep::{Swept, untold_withdrawal};
 pub use update::Updated;
 pub use verify::Verified;
 

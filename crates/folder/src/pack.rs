@@ -89,13 +89,22 @@ impl Layers {
     }
 }
 
-/// A layer that waits for its turn.
-struct Made {
-    content: SpooledTempFile,
-    hasher: ContentHasher,
+/// Hashes what is written.
+pub struct Hashing<W> {
+    content: W,
+    pub hasher: ContentHasher,
 }
 
-impl Write for Made {
+/// A layer that waits for its turn.
+type Made = Hashing<SpooledTempFile>;
+
+impl<W> Hashing<W> {
+    pub fn new(content: W) -> Hashing<W> {
+        Hashing { content, hasher: ContentHasher::default() }
+    }
+}
+
+impl<W: Write> Write for Hashing<W> {
     fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
         self.content.write(bytes).inspect(|written| self.hasher.update(&bytes[..*written]))
     }
@@ -219,7 +228,7 @@ impl Ticket<'_> {
                 return Ok(Vec::new());
             }
             let content = SpooledTempFile::new_in(MAX_SPOOLED_BYTES, &work.scratch);
-            let mut out = BufWriter::new(Made { content, hasher: ContentHasher::default() });
+            let mut out = BufWriter::new(Made::new(content));
             sluice_mapreduce::catching_panics(|| make(range, &mut out))?;
             let made = out.into_inner().map_err(|error| disk(&work.scratch)(error.into_error()))?;
             let mut locked = packer.lock().expect(POISONED);

@@ -4,6 +4,7 @@
 
 use crate::manifest::{Version, VersionId};
 use crate::pack::Layers;
+use crate::reader::Chained;
 use crate::settings::Settings;
 use crate::{Cohort, Snapshot, Updated, log};
 use sluice_mapreduce::{
@@ -325,18 +326,5 @@ impl Cohort {
             self.readable(&self.snapshot()?, updated.version)?;
             Ok(Some(answers))
         })
-    }
-}
-
-/// Two files as one.
-struct Chained<'a>([PartBytes<'a>; 2]);
-
-impl sluice_mapreduce::ReadAt for Chained<'_> {
-    fn read_at(&self, offset: u64, buffer: &mut [u8]) -> Result<usize> {
-        let [first, second] = self.0;
-        match offset.checked_sub(first.bytes) {
-            Some(offset) => second.file.read_at(offset, buffer),
-            None => first.file.read_at(offset, buffer),
-        }
     }
 }

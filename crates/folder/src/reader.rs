@@ -237,3 +237,16 @@ impl ReadAt for Joined<'_> {
         Ok(content.len())
     }
 }
+
+/// Two files as one.
+pub struct Chained<'a>(pub [PartBytes<'a>; 2]);
+
+impl ReadAt for Chained<'_> {
+    fn read_at(&self, offset: u64, buffer: &mut [u8]) -> Result<usize> {
+        let [first, second] = self.0;
+        match offset.checked_sub(first.bytes) {
+            Some(offset) => second.file.read_at(offset, buffer),
+            None => first.file.read_at(offset, buffer),
+        }
+    }
+}

@@ -39,6 +39,8 @@ pub struct Register {
     pub former_names: BTreeMap<NameHash, String>,
     /// The [stamps](Entry::stamp) of files that are withdrawn, so that they stay out without being read.
     pub barred: BTreeSet<u64>,
+    /// The names that have ever been readmitted, so that an export does not silently withdraw them again.
+    pub readmitted: BTreeSet<NameHash>,
     /// What is said of single labels, such as a sample's sex.
     pub remarks: BTreeMap<String, String>,
     /// The revision in which each label's remark last changed.
@@ -73,6 +75,8 @@ pub struct Entry {
 pub struct Member {
     /// Two members with the same digest have the same records.
     pub digest: u64,
+    /// See [`StoredFile::mark`](sluice_protocol::StoredFile::mark). A copy has that of its original.
+    pub mark: u64,
     pub lanes: Lanes,
     pub labels: Vec<NameHash>,
     /// The further names in its file's header, which its record in the ledger repeats.
@@ -200,7 +204,7 @@ impl Register {
     }
 
     /// Gives a file a member, which has these labels and all of the file's lanes that are not withdrawn.
-    pub fn give_member(&mut self, name: &str, id: MemberId, columns: Vec<String>) {
+    pub fn give_member(&mut self, name: &str, id: MemberId, mark: u64, columns: Vec<String>) {
         self.retire_member(name);
         let file = self.files[name].as_file(name);
         let labels = Vec::from_iter(columns.iter().map(|column| name_hash(column)));
@@ -216,6 +220,7 @@ impl Register {
             postcard::to_stdvec(&(name, file.hash, &file.labels.withdrawn, &labels, holders));
         let member = Member {
             digest: ContentHash::of(&made_of.expect("a vector can grow")).id().0,
+            mark,
             lanes: self.persons.lanes_of_file(&file).difference(self.persons.withdrawn_lanes()),
             labels,
             declared,

@@ -282,7 +282,7 @@ impl Round<'_> {
         for (Arrival { file, .. }, member) in counted.new.iter().zip(members) {
             let columns = Vec::from_iter(member.labels.iter().cloned());
             match register.files.get(&file.name).map(|entry| entry.member.is_some()) {
-                Some(false) => register.give_member(&file.name, member.id, columns),
+                Some(false) => register.give_member(&file.name, member.id, rand::random(), columns),
                 // Another writer was quicker.
                 Some(true) => register.note_twin(&file.name, member.id, columns),
                 None => return Ok(false),

@@ -23,7 +23,7 @@ pub struct Settings {
     pub kind: String,
     pub options: String,
     /// See [`CohortSpec::key`].
-    key: ContentHash,
+    pub key: ContentHash,
     pub bounds: PartitionBounds,
     files: Vec<ContentHash>,
 }
@@ -43,6 +43,19 @@ pub fn spec_of(job: &dyn Job) -> Result<CohortSpec> {
     job.spec().map_err(Failure::Input)
 }
 
+/// Lets a job take a file from the host's cache, if that has it.
+fn offer(host: &mut Host, hash: ContentHash) -> Result<()> {
+    let Some(cache) = host.cache.as_ref().filter(|cache| cache.get(hash).is_some()) else {
+        return Ok(());
+    };
+    let dataset = format!("of a cohort: {hash}");
+    if cache.recall(&dataset).is_none() {
+        cache.remember(&dataset, hash)?;
+    }
+    host.on_demand.push(OnDemand { hash, dataset });
+    Ok(())
+}
+
 impl Snapshot<'_> {
     pub fn settings(&self) -> Result<Settings> {
         let json = self.reader.read_layer(&self.manifest.settings, 0)?;
@@ -56,7 +69,10 @@ impl Cohort {
     /// Makes a cohort for a job that is [prepared to grow](sluice_mapreduce::Registry::prepare_to_grow). Says whether
     /// it is new. One that has the same options is left as it is.
     pub fn init(&self, program: &Program, remarks: BTreeMap<String, String>) -> Result<bool> {
-        let host = self.host()?;
+        let mut host = self.host()?;
+        for file in &program.on_demand {
+            offer(&mut host, file.hash)?;
+        }
         let job = self.registry.open(program, &host)?;
         let spec = spec_of(&*job)?;
         let settings = Settings {
@@ -181,11 +197,7 @@ impl Cohort {
                     copied.map(drop).map_err(|error| error.downcast().unwrap_or_else(unwritable))
                 })?;
             }
-            let dataset = format!("of a cohort: {hash}");
-            if cache.recall(&dataset).is_none() {
-                cache.remember(&dataset, hash)?;
-            }
-            host.on_demand.push(OnDemand { hash, dataset });
+            offer(&mut host, hash)?;
         }
         Ok((host, has_lacked))
     }

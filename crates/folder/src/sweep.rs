@@ -24,6 +24,14 @@ pub struct Swept {
     pub has_untold_withdrawals: bool,
 }
 
+/// The warning for [`Swept::has_untold_withdrawals`].
+pub fn untold_withdrawal(url: &str) -> String {
+    format!(
+        "no changes have told of a withdrawal, whose name is now erased; before the next `sluice cohort \
+         update {url} -o DIR`, repeat that withdrawal"
+    )
+}
+
 impl Holder {
     fn may_be_at_work(&self, here: &Holder) -> bool {
         let has_ended = self.machine == here.machine && self.has_ended();
@@ -84,6 +92,20 @@ impl Cohort {
             "{} still lists objects that were deleted",
             self.place.show(DATA)
         )))
+    }
+
+    /// Whether a sweep might erase anything of a withdrawn person. This needs no right to write.
+    pub(crate) fn has_leftovers(&self) -> Result<bool> {
+        self.retrying(|snapshot| {
+            let register = snapshot.register()?;
+            let withdrawn = register.persons.withdrawn_names();
+            let is_garbage = garbage_by(&snapshot.manifest);
+            Ok(Some(
+                register.former_names.keys().any(|name| withdrawn.contains(name))
+                    || !withdrawn.is_empty()
+                        && self.place.list(DATA, usize::MAX)?.iter().any(|name| is_garbage(name)),
+            ))
+        })
     }
 
     fn delete_garbage(&self, manifest: &Manifest) -> Result<usize> {

@@ -359,11 +359,16 @@ impl<'a> Night<'a> {
         let batch = Batch { members: (first..first + files.len() as MemberId).into(), layers };
         let edit = |register: &mut Register| {
             for (((original, file), copy), kept) in files.iter().zip(first..).zip(&kept) {
-                if register.files.get(&file.name).is_none_or(|entry| entry.member_id() != *original)
-                {
+                let member = register.files.get(&file.name).and_then(|entry| entry.member.as_ref());
+                let Some((_, member)) = member.filter(|(id, _)| id == original) else {
                     return Ok(false);
-                }
-                register.give_member(&file.name, copy, kept.labels.iter().cloned().collect());
+                };
+                register.give_member(
+                    &file.name,
+                    copy,
+                    member.mark,
+                    kept.labels.iter().cloned().collect(),
+                );
             }
             Ok(true)
         };

@@ -65,6 +65,12 @@ pub trait JobFactory: clap::Args + Serialize + DeserializeOwned + 'static {
     /// Runs before [`JobFactory::open`] in such a cohort.
     fn describe(&mut self, _files: Description) {}
 
+    /// Turns the options of a job that has run on a cluster's store into those of such a cohort. Returns what they
+    /// said of the files.
+    fn forget_files(&mut self) -> Result<Description> {
+        Ok(Description::default())
+    }
+
     /// Runs after [`JobFactory::prepare`], with those inputs that are ordinary files at the client.
     /// A mapper sees one file alone, so this is the place to consult what lies beside it, such as
     /// an index.

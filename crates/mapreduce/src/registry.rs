@@ -34,6 +34,8 @@ struct Entry {
     labels_format: Option<&'static str>,
     reported_look_up: &'static [&'static str],
     prepare_to_grow: fn(&ArgMatches) -> Result<(Program, RemarkTable)>,
+    forget_files: fn(&Program) -> Result<(Program, Description)>,
+    describe: fn(&Program, Description) -> Result<Program>,
     read_remarks: fn(&Program, &std::path::Path) -> Result<RemarkTable>,
     open: fn(&Program, Option<Description>, &Host) -> Result<BoxedJob>,
     output_format: fn(&str) -> Box<dyn OutputFormat>,
@@ -54,6 +56,17 @@ fn shared_options<R: JobFactory>(mut factory: R) -> Result<SharedOptions> {
     Ok(SharedOptions::Other(options.into()))
 }
 
+/// What is sent to the workers of a factory that is prepared.
+fn program_of<R: JobFactory>(factory: R) -> Result<Program> {
+    let options = serde_json::to_string(&factory).map_err(bad_options::<R>)?;
+    let is_subset = factory.is_subset();
+    let names = factory.sheet().map_or(NamedBy::Files, |sheet| NamedBy::Sheet(sheet.id().0));
+    let naming = factory.naming().map(Into::into);
+    let labels = LabelRules { is_subset, names, naming, ..LabelRules::default() }.into();
+    let shared_options = shared_options(factory)?;
+    Ok(Program { revision: R::REVISION, labels, shared_options, ..Program::new(R::NAME, options) })
+}
+
 impl Registry {
     /// Adds a job factory, in place of any other of its name.
     pub fn with<R: JobFactory>(mut self) -> Self {
@@ -72,20 +85,7 @@ impl Registry {
                 if are_all_named {
                     factory.note_all_inputs_named();
                 }
-                let options = serde_json::to_string(&factory).map_err(bad_options::<R>)?;
-                let is_subset = factory.is_subset();
-                let names =
-                    factory.sheet().map_or(NamedBy::Files, |sheet| NamedBy::Sheet(sheet.id().0));
-                let naming = factory.naming().map(Into::into);
-                let labels =
-                    LabelRules { is_subset, names, naming, ..LabelRules::default() }.into();
-                let shared_options = shared_options(factory)?;
-                Ok(Program {
-                    revision: R::REVISION,
-                    labels,
-                    shared_options,
-                    ..Program::new(R::NAME, options)
-                })
+                program_of(factory)
             },
             inspect: R::inspect,
             has_undeclared: R::has_undeclared,
@@ -102,6 +102,19 @@ impl Registry {
                 let remarks = factory.prepare_to_grow()?;
                 let options = serde_json::to_string(&factory).map_err(bad_options::<R>)?;
                 Ok((Program { revision: R::REVISION, ..Program::new(R::NAME, options) }, remarks))
+            },
+            forget_files: |program| {
+                let mut factory =
+                    serde_json::from_str::<R>(&program.options).map_err(bad_options::<R>)?;
+                let files = factory.forget_files()?;
+                let on_demand = program.on_demand.clone();
+                Ok((Program { on_demand, ..program_of(factory)? }, files))
+            },
+            describe: |program, files| {
+                let mut factory =
+                    serde_json::from_str::<R>(&program.options).map_err(bad_options::<R>)?;
+                factory.describe(files);
+                program_of(factory)
             },
             read_remarks: |program, path| {
                 serde_json::from_str::<R>(&program.options)
@@ -196,6 +209,18 @@ impl Registry {
     ) -> Result<(Program, RemarkTable)> {
         let entry = self.find(kind)?;
         catching_panics(|| (entry.prepare_to_grow)(matches))
+    }
+
+    /// See [`JobFactory::forget_files`].
+    pub fn forget_files(&self, program: &Program) -> Result<(Program, Description)> {
+        let entry = self.find(&program.kind)?;
+        catching_panics(|| (entry.forget_files)(program))
+    }
+
+    /// The reverse: the program by which a cluster counts these files as a cohort that is prepared to grow does.
+    pub fn describe(&self, program: &Program, files: Description) -> Result<Program> {
+        let entry = self.find(&program.kind)?;
+        catching_panics(|| (entry.describe)(program, files))
     }
 
     /// See [`JobFactory::read_remarks`].

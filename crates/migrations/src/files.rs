@@ -98,6 +98,7 @@ impl Subject for Files<'_> {
     fn entry(&self, old: &v7::Entry, new: &mut Value) -> Result<()> {
         // Before version 6, two copies were the default.
         new.at("history")?.remove("predates_third_copies")?;
+        new.put("links", Value::Map(Vec::new()))?;
         new.at("dataset")?.set("copies", &old.copies())
     }
 }

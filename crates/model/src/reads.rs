@@ -93,7 +93,7 @@ pub struct FileName(pub u8);
 
 impl FileName {
     /// That of the file which every data set has.
-    pub(crate) const FIRST: FileName = FileName(9);
+    pub const FIRST: FileName = FileName(9);
 }
 
 /// A file of a data set.

@@ -287,7 +287,7 @@ impl DataFile {
         let described = match (&self.location, self.hash) {
             (Location::Shared(file), _) => format!("shared {:?}", stamp(file)),
             (_, Some(hash)) => return FileVersion::Hashed(hash),
-            (Location::Adopted(_), None) => {
+            (Location::Adopted(_) | Location::Archived, None) => {
                 let copies = self.adopted_copies().map(|(worker, file)| (worker, stamp(file)));
                 format!("adopted {:?}", Vec::from_iter(copies))
             }
@@ -309,6 +309,8 @@ pub enum Location {
     Adopted(Vec<(String, PlainFile)>),
     /// In blocks that tile the file, each of which Sluice keeps on [`Dataset::copies`] machines.
     Blocks(Vec<Block>),
+    /// Nowhere that the cluster knows. An import has brought the file's records, and only a cohort store has those.
+    Archived,
 }
 
 /// An ordinary file, as it was when it was listed. A task that finds it changed fails its job.

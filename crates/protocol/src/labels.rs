@@ -141,6 +141,13 @@ pub enum Consent {
         /// The read groups of each file, by its name.
         headers: BTreeMap<String, Vec<DeclaredGroup>>,
     },
+    /// Take in what a cohort in a folder has told: its withdrawals, whose its files are, and those that the data set lacks.
+    Carry {
+        /// The [`FilePage::state`] with which that was compared. Any other is refused.
+        state: ContentHash,
+        /// As much of it as is news.
+        roll: std::sync::Arc<crate::Roll>,
+    },
 }
 
 /// See [`Consent::Withdraw`].
@@ -182,7 +189,7 @@ impl Consent {
             Consent::Withdraw(Withdraw { labels, .. }) | Consent::Readmit(labels) => {
                 labels.iter().collect()
             }
-            Consent::Relabel(_) | Consent::Describe { .. } => Vec::new(),
+            Consent::Relabel(_) | Consent::Describe { .. } | Consent::Carry { .. } => Vec::new(),
         }
     }
 }
@@ -211,6 +218,8 @@ pub struct Preview {
     pub members: BTreeMap<JobId, BTreeSet<MemberId>>,
     /// The outputs that have expired in the last seven days, and that hold any of its labels or may.
     pub expired_outputs: Vec<ExpiredOutput>,
+    /// The URLs of the data set's exports in which a withdrawal has yet to be made.
+    pub exports: Vec<String>,
     /// How many lanes a relabel gives to other labels.
     pub moved: u64,
     /// The first of those.

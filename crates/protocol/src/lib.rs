@@ -13,6 +13,7 @@
 mod access;
 mod account;
 mod blob_label;
+mod carrying;
 mod cautions;
 mod cohort;
 mod copy_list;
@@ -63,6 +64,7 @@ mod weighed;
 pub use access::*;
 pub use account::*;
 pub use blob_label::{BlobLabel, LabelledIds, OwnerId};
+pub use carrying::*;
 pub use cautions::*;
 pub use cohort::*;
 pub use copy_list::*;

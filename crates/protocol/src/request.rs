@@ -134,6 +134,8 @@ pub enum Request {
     StopJobsOf { user: String, role: crate::Role },
     /// Supplies what the catalog has as unknown.
     Settle(Settlement),
+    /// Take a step of the export or the import of a data set.
+    Carry { name: String, step: crate::Carry },
 }
 
 /// A fact that an upgrade has left unknown, as its owner supplies it.
@@ -173,6 +175,9 @@ impl Request {
     pub fn changes_something(&self) -> bool {
         use Request::*;
         match self {
+            Carry { step, .. } => {
+                !matches!(step, crate::Carry::Transcript { .. } | crate::Carry::Fetch { .. })
+            }
             Submit(_)
             | Cancel(_)
             | StopJobsOf { .. }
@@ -366,6 +371,8 @@ pub enum Reply {
     Page(Box<DatasetPage>),
     /// Whether the file has such records.
     Undeclared(crate::Shown),
+    /// A page of what an export or an import must know.
+    Transcript(Box<crate::Transcript>),
 }
 
 /// A piece of the list of a data set's files, which can be larger than one message.
@@ -443,6 +450,9 @@ pub struct DatasetSummary {
     /// while its copies are the fewest of any blob that it is read from.
     #[serde(default)]
     pub version: Option<crate::VersionStatus>,
+    /// The URLs of the cohorts that it was exported to or imported from. Only its owner and the operators are told.
+    #[serde(default)]
+    pub exports: Vec<String>,
 }
 
 /// The cluster as its leader sees it.

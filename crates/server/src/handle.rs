@@ -63,7 +63,7 @@ impl Handle {
         role: Role,
         request: Request,
     ) -> Result<Reply, Refusal> {
-        if matches!(request, Request::Put { .. } | Request::Fetch(_)) {
+        if matches!(request, Request::Put { .. } | Request::Fetch(_) | Request::Carry { .. }) {
             return Err(Refusal::invalid(
                 "a scheduler moves no data; use `sluice data` or `sluice fetch`",
             ));

@@ -1,9 +1,10 @@
 //! `sluice data`: the catalog of data sets.
 
+use crate::cohort::carry;
 use crate::global::Global;
 use crate::input_args::read_list;
 use crate::job_args::{OutputArgs, copies, declared_copies, nonzero_bytes};
-use crate::outcome::{Outcome, say};
+use crate::outcome::{Outcome, on_one_line, say};
 use crate::{samples, show, show_stores};
 use anyhow::Result;
 use serde_json::json;
@@ -187,6 +188,38 @@ pub enum Command {
         /// The samples
         #[arg(required = true, value_name = "SAMPLE")]
         samples: Vec<String>,
+    },
+    /// Copy a data set's cohort store into a cohort in a folder or on S3. A repeat sends only what is new
+    ///
+    /// It first makes each side's withdrawals on the other. Whoever can read the cohort can read everybody's counts.
+    #[command(after_help = "Example:\n  sluice data export cohort s3://backups/cohort")]
+    Export {
+        /// The data set
+        #[arg(value_parser = bare_name)]
+        name: String,
+        /// The cohort, which is made if need be
+        url: PathBuf,
+        /// The cohort store, if the data set has several
+        #[arg(long, value_name = "ID")]
+        store: Option<String>,
+        /// Send nothing. Record that the cohort has been deleted, so that withdrawals no longer name it
+        #[arg(long, conflicts_with = "store")]
+        forget: bool,
+        #[command(flatten)]
+        machine: crate::cohort::args::Machine,
+    },
+    /// Give a data set the files and the counts of such a cohort, without any read file
+    ///
+    /// It first makes each side's withdrawals on the other. A repeat sends only what the cluster lacks or has lost.
+    #[command(after_help = "Example:\n  sluice data import cohort s3://backups/cohort")]
+    Import {
+        /// The data set, which is made if need be
+        #[arg(value_parser = bare_name)]
+        name: String,
+        /// The cohort
+        url: PathBuf,
+        #[command(flatten)]
+        machine: crate::cohort::args::Machine,
     },
     /// After an upgrade, say that no file whose link is unknown was adopted by a link that may move
     #[command(after_help = "Example:\n  sluice data confirm-links cohort")]
@@ -427,6 +460,15 @@ pub async fn run(global: &Global, command: Command, registry: &Registry) -> Resu
                 .await?
         }
         Command::Readmit { name, samples } => samples::readmit(&mut client, name, samples).await?,
+        Command::Export { name, url, forget: true, .. } => {
+            carry::forget(client, name, &url).await?
+        }
+        Command::Export { name, url, store, machine, .. } => {
+            carry::export(client, name, &url, store, machine, registry).await?
+        }
+        Command::Import { name, url, machine } => {
+            carry::import(client, name, &url, machine, registry).await?
+        }
         Command::ConfirmLinks { name } => {
             let text = format!("data:{name} has no unknown links");
             client.change(Request::Settle(sluice_protocol::Settlement::NoLinks(name))).await?;
@@ -440,9 +482,12 @@ pub async fn run(global: &Global, command: Command, registry: &Registry) -> Resu
             let list = Vec::from_iter(files.iter().map(file_as_json));
             let all = client.datasets().await?;
             let summary = all.into_iter().find(|other| other.name == name).unwrap_or_default();
+            let exports =
+                summary.exports.iter().map(|url| format!("exported to {}\n", on_one_line(url)));
+            let exports = String::from_iter(exports);
             Outcome::new(
-                json!({ "files": list, "stores": summary.stores, "version": summary.version }),
-                show::files(&files) + &show_stores::details(&summary),
+                json!({ "files": list, "stores": summary.stores, "version": summary.version, "exports": summary.exports }),
+                show::files(&files) + &show_stores::details(&summary) + &exports,
             )
         }
         Command::Ls { name: None, .. } => {
@@ -476,6 +521,9 @@ fn file_as_json(file: &DataFile) -> serde_json::Value {
     if file.adopted_copies().next().is_some() {
         json["wanted_copies"] = file.wanted_copies().into();
         json["on_shared_storage"] = file.on_shared_storage.into();
+    }
+    if file.location == sluice_protocol::Location::Archived {
+        json["archived"] = true.into();
     }
     if let Some(difference) = file.difference() {
         json["left_out"] =

@@ -409,23 +409,17 @@ impl Submission {
     }
 
     /// Opens the job, which also finds most mistakes before they are submitted.
-    pub fn spec(mut self, user: &str, registry: &Registry) -> Result<OpenedJob> {
+    pub fn spec(self, user: &str, registry: &Registry) -> Result<OpenedJob> {
         let folder = sluice_client::private_folder()?;
         let host = Host { folder: folder.path().into(), ..Host::of_user() };
-        let job = registry.open(&self.program, &host)?;
-        let on_demand = |hash| OnDemand { hash, dataset: String::new() };
-        self.program.on_demand = job.on_demand().into_iter().map(on_demand).collect();
-        self.program.on_demand.extend(job.uploads().into_iter().map(sluice_client::uploaded_first));
-        let mut legend = Box::new(job.legend());
-        legend.names.preparation = registry.preparation(&self.program.kind)?.into();
-        legend.names.options = given_options(&self.program.kind, &self.matches, registry);
-        legend.cautions = job.cautions();
+        let (mut spec, job) = spec_of(self.program.clone(), &host, user, registry)?;
+        spec.legend.names.options = given_options(&self.program.kind, &self.matches, registry);
         let names = self.inputs.iter().map(|input| match input {
             Input::File(file) => Some(file.name.as_str()),
             Input::Dataset(_) => None,
         });
         if let Some(names) = names.collect::<Option<Vec<_>>>() {
-            legend.cautions.settle_paths(names.into_iter()).map_err(anyhow::Error::msg)?;
+            spec.legend.cautions.settle_paths(names.into_iter()).map_err(anyhow::Error::msg)?;
         }
         let files = self.inputs.iter().filter_map(|input| match input {
             Input::File(DataFile { location: Location::Shared(file), .. }) => {
@@ -436,37 +430,57 @@ impl Submission {
         let paths = files.chain(self.paths().map(PathBuf::as_path));
         let spec = JobSpec {
             delivered_inputs: sluice_client::delivered_among(paths).into(),
-            refuses_equal_inputs: job.refuses_equal_inputs(),
-            stands_for_input: job.stands_for_its_input(),
-            legend,
-            bound_hints: job.bound_hints(),
-            selectivity: job.selectivity(),
-            token: self.args.token.unwrap_or_else(sluice_client::own_token),
-            user: user.into(),
+            token: self.args.token.unwrap_or(spec.token),
             priority: self.args.priority,
-            program: self.program,
             inputs: self.inputs,
             split_bytes: self.args.split_size,
             partition_bytes: self.args.partition_size,
             reducers: self.args.reducers,
-            staged: job.staged().map(|staged| staged.staging()),
-            series: job.staged().and_then(|staged| staged.series()),
             stages: self.args.stages,
             waves: self.args.waves,
             copies: self.args.copies.unwrap_or_default(),
             reuse: self.args.reuse,
-            cohort: match job.summarizes().map(|job| job.spec()) {
-                None => sluice_protocol::CohortUse::Never,
-                Some(Err(reason)) => sluice_protocol::CohortUse::Unfit(reason),
-                Some(Ok(spec)) => sluice_protocol::CohortUse::Fit(spec.into()),
-            },
             changes: (self.args.deliver == Deliver::Changes)
                 .then_some(self.args.since.unwrap_or(Since::LastDelivered)),
+            ..spec
         };
         let source = |file: &OnDemand| Some((file.hash, job.on_demand_source(file.hash)?));
         let sources = spec.program.on_demand.iter().filter_map(source).collect();
         Ok(OpenedJob { spec, format: job.output_format(), sources })
     }
+}
+
+/// Opens a program, and says all that follows from that alone. The job has no input yet.
+pub fn spec_of(
+    mut program: sluice_protocol::Program,
+    host: &Host,
+    user: &str,
+    registry: &Registry,
+) -> Result<(JobSpec, Box<dyn sluice_mapreduce::Job>)> {
+    let job = registry.open(&program, host)?;
+    let on_demand = |hash| OnDemand { hash, dataset: String::new() };
+    program.on_demand = job.on_demand().into_iter().map(on_demand).collect();
+    program.on_demand.extend(job.uploads().into_iter().map(sluice_client::uploaded_first));
+    let mut legend = Box::new(job.legend());
+    legend.names.preparation = registry.preparation(&program.kind)?.into();
+    legend.cautions = job.cautions();
+    let spec = JobSpec {
+        refuses_equal_inputs: job.refuses_equal_inputs(),
+        stands_for_input: job.stands_for_its_input(),
+        legend,
+        bound_hints: job.bound_hints(),
+        selectivity: job.selectivity(),
+        user: user.into(),
+        staged: job.staged().map(|staged| staged.staging()),
+        series: job.staged().and_then(|staged| staged.series()),
+        cohort: match job.summarizes().map(|job| job.spec()) {
+            None => sluice_protocol::CohortUse::Never,
+            Some(Err(reason)) => sluice_protocol::CohortUse::Unfit(reason),
+            Some(Ok(spec)) => sluice_protocol::CohortUse::Fit(spec.into()),
+        },
+        ..JobSpec::new(sluice_client::own_token(), program, Vec::new())
+    };
+    Ok((spec, job))
 }
 
 fn since(text: &str) -> Result<Since, String> {

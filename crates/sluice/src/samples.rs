@@ -142,7 +142,13 @@ fn describe(
     if done.outputs.is_empty() && done.untraced_outputs == 0 {
         lines.push(format!("no output of data:{name} holds any of them"));
     }
+    lines.extend(done.exports.iter().map(|url| owed_export(name, url)));
     String::from_iter(lines.iter().map(|line| on_one_line(line) + "\n"))
+}
+
+/// Names an export in which a withdrawal has yet to be made.
+pub fn owed_export(name: &str, url: &str) -> String {
+    format!("{url} may still hold a withdrawn sample; run `sluice data export {name} {url}`")
 }
 
 pub async fn readmit(client: &mut Client, name: String, samples: Vec<String>) -> Result<Outcome> {

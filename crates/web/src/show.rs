@@ -393,6 +393,7 @@ pub fn files(files: &[DataFile]) -> String {
             }
             Location::Blocks(blocks) => count(blocks.len() as u64, "block"),
             Location::Shared(file) => file.path.clone(),
+            Location::Archived => "imported, with no copy".into(),
         };
         [name.clone(), show_bytes(*bytes), place]
     });

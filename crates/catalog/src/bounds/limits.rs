@@ -182,6 +182,13 @@ pub fn check_request(request: &Request) -> Result<(), Refusal> {
         }
         Request::Undeclared { file, .. } => check_path(file),
         Request::Examine(paths) => paths.iter().try_for_each(|path| check_path(path)),
+        Request::Carry { step: sluice_protocol::Carry::Link { url, .. }, .. } => check_path(url),
+        Request::Carry { step: sluice_protocol::Carry::Open(spec), .. } => {
+            check_request(&Request::Submit((**spec).clone()))
+        }
+        Request::Consent { consent: sluice_protocol::Consent::Carry { roll, .. }, .. } => {
+            roll.files.iter().try_for_each(|file| check_path(&file.name))
+        }
         Request::Consent { consent, .. } | Request::Preview { consent, .. } => {
             check_labels(consent.labels().len())
         }

@@ -1,6 +1,7 @@
 //! The changes to a store. Each is checked when it is applied, since the job that proposes it began
 //! with an earlier state. One that is refused has no effect, and so has none that is repeated.
 
+use super::imports::as_append;
 use super::lifetime::Release;
 use super::{
     Batch, BatchId, Index, MAX_STORES, MemberKey, Placement, Store, StoreId, Units, Version,
@@ -58,6 +59,8 @@ pub enum StoreChange {
     Abandon(Members),
     /// Takes some layers out of the index, and perhaps adds one.
     Index { dropped: Vec<BlobId>, added: Option<Arc<Index>> },
+    /// Adds a batch that a client has made. Its members supersede any that their files had.
+    Import { batch: Box<sluice_protocol::ImportedBatch>, blobs: Vec<BasePart> },
 }
 
 impl StoreChange {
@@ -76,6 +79,7 @@ impl Change {
                 | StoreChange::Merge { blobs, .. }
                 | StoreChange::Found { blobs, .. }
                 | StoreChange::Rename { blobs, .. }
+                | StoreChange::Import { blobs, .. }
                 | StoreChange::Carve { blobs, .. } => blobs,
                 StoreChange::Head(version) => &version.summaries,
                 StoreChange::Index { added: Some(added), .. } => &added.blobs,
@@ -181,6 +185,10 @@ impl MetaState {
     ) -> Result<(), Refusal> {
         let store = match change {
             StoreChange::Open(spec) => return self.check_opening(id, spec),
+            StoreChange::Import { batch, blobs } => {
+                self.check_import(batch)?;
+                return self.check_store_change(id, &as_append(batch, blobs));
+            }
             StoreChange::Remove if !self.stores.contains_key(&id) => return Ok(()),
             _ => self.store(id)?,
         };
@@ -300,6 +308,9 @@ impl MetaState {
 
     /// Makes a change that has passed its check.
     pub(crate) fn change_store(&mut self, id: StoreId, change: &StoreChange) {
+        if let StoreChange::Import { batch, blobs } = change {
+            self.change_store(id, &as_append(batch, blobs));
+        }
         let store = self.stores.get(&id);
         let batches = store.map(|store| store.batches.clone()).unwrap_or_default();
         let held = store.map(|store| store.held.clone()).unwrap_or_default();
@@ -388,6 +399,7 @@ impl MetaState {
                     store.index.push(added.clone());
                 }
             }
+            StoreChange::Import { batch, .. } => store.note_import(batch),
             StoreChange::Strike(members) => store.strike(members),
             StoreChange::Abandon(members) => store.abandon_originals(members),
             StoreChange::DropHead => store.set_head(last_job, None),

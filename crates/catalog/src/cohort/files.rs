@@ -60,6 +60,10 @@ impl Files {
         self.members.get(&MemberKey::of(file)?).copied()
     }
 
+    pub fn current_member(&self, key: &MemberKey) -> Option<MemberId> {
+        self.members.get(key).copied().filter(|member| self.current.contains(*member))
+    }
+
     pub fn has_member_for(&self, key: &MemberKey) -> bool {
         self.members.contains_key(key)
     }

@@ -29,7 +29,8 @@ impl MemberKey {
 /// What the labels of found batches have said of the members that this log had never had.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub(super) struct Finds {
-    marks: BTreeMap<MemberId, u64>,
+    /// Imported members have brought theirs too.
+    pub marks: BTreeMap<MemberId, u64>,
     carved: BTreeMap<MemberId, [u8; 16]>,
     /// These, and the [spared](Store::keep_spared_members) ones.
     pub forgotten: Members,
@@ -83,7 +84,7 @@ impl Store {
     }
 
     /// The marks of those of these members that it holds.
-    fn marks(&self, members: &Members) -> BTreeMap<MemberId, u64> {
+    pub(super) fn marks(&self, members: &Members) -> BTreeMap<MemberId, u64> {
         let append = |member| self.appends.range(..=member).next_back().map(|(_, blob)| blob.0);
         let keys = self.keys(members).into_iter();
         let mark = |member, key: MemberKey| match self.finds.marks.get(&member) {

@@ -23,7 +23,7 @@ pub(super) struct MemberUnits {
     /// The members whose units are not those of their headers.
     unusual: BTreeMap<MemberId, Units>,
     /// The members that may have all of their files in one unit, as an earlier release pooled them.
-    summed: Members,
+    pub summed: Members,
 }
 
 impl Units {

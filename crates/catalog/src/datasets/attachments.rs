@@ -7,7 +7,7 @@ use std::collections::BTreeMap;
 
 impl MetaState {
     /// The block that holds an attachment, if it was uploaded as one.
-    pub(crate) fn attachment_block(&self, attachment: &Attachment) -> Result<&Block, Refusal> {
+    pub fn attachment_block(&self, attachment: &Attachment) -> Result<&Block, Refusal> {
         let Attachment { name, dataset, .. } = attachment;
         if !Attachment::is_dataset(dataset) || !self.datasets.contains_key(dataset) {
             let reason = format!("the attachment `{name}` is not stored; submit again");

@@ -36,7 +36,7 @@ pub struct DatasetEdit {
     pub request: ContentHash,
     /// Who was absent, if it adopts all of a folder.
     pub absences: Absences,
-    /// What it does to the table of persons. It then adds no files of its own.
+    /// What it does to the table of persons. Only that of an import also adds files.
     pub consent: Option<ConsentChange>,
 }
 

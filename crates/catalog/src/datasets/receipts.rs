@@ -361,6 +361,7 @@ impl MetaState {
             self.receipts.note_edit(edit);
         }
         if let Some((consent, before)) = edit.consent.as_ref().zip(withdrawn) {
+            self.name_carried_persons(name, consent);
             self.erase_for_consent(name, consent, &before);
         }
     }

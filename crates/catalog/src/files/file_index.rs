@@ -111,6 +111,8 @@ pub struct Totals {
     /// The blocks of the uploaded files, and the number of the other files.
     pub blocks: u64,
     pub adopted: u64,
+    /// Those of the others that have [no copy](Location::Archived).
+    pub archived: u64,
     /// See [`plan_size`] and [`weight`].
     pub plan_size: u64,
     pub weight: u64,
@@ -158,6 +160,10 @@ impl Totals {
             return;
         }
         add(&mut self.adopted, 1);
+        if file.location == Location::Archived {
+            add(&mut self.archived, 1);
+            return;
+        }
         for (_, copy) in file.adopted_copies().filter(|_| !file.by_operator) {
             let folder = folder_of(copy);
             if add(self.folders.entry(folder.into()).or_default(), 1) == 0 {

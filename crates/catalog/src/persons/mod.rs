@@ -8,6 +8,7 @@
 //! the same content gets its old numbers and stays out if it was withdrawn. It keeps a name only while its person
 //! has a file and is not withdrawn, and otherwise a hash.
 
+mod carrying;
 mod editor;
 mod filling;
 mod listing;

@@ -57,11 +57,7 @@ impl Persons {
         let names = request.labels.iter().map(|label| (name_hash(label), label.as_str()));
         let names = BTreeMap::from_iter(names);
         let new = names.keys().filter(|name| !self.is_withdrawn(**name));
-        if self.withdrawn.len() + new.count() > MAX_WITHDRAWN {
-            return Err(Refusal::too_large(format!(
-                "{MAX_WITHDRAWN} samples at most can be withdrawn from a data set; make a new one"
-            )));
-        }
+        self.check_room_to_withdraw(new.count())?;
         let replaced = self.replaced_names(|name| names.contains_key(&name));
         let placed = files.iter().filter_map(|file| Some((self.place_of(file)?, file)));
         let leaving = Leaving { table: self, request, names, replaced, files: placed.collect() };
@@ -70,6 +66,15 @@ impl Persons {
             leaving.check_names_are_plain()?;
         }
         Ok(leaving.plan())
+    }
+
+    pub(super) fn check_room_to_withdraw(&self, names: usize) -> Result<(), Refusal> {
+        if self.withdrawn.len() + names > MAX_WITHDRAWN {
+            return Err(Refusal::too_large(format!(
+                "{MAX_WITHDRAWN} samples at most can be withdrawn from a data set; make a new one"
+            )));
+        }
+        Ok(())
     }
 
     /// Those of some names that a sheet has replaced in a header, and that nobody is known to have. A file that has

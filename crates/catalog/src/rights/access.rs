@@ -423,6 +423,7 @@ fn uses(facts: &Facts, request: &Request) -> Result<Vec<Use>, Refusal> {
                 Consent::Relabel(Relabel { sheet: Some(_), .. }) => "relabel by a sample sheet",
                 Consent::Relabel(_) => "relabel by the headers",
                 Consent::Describe { .. } => "headers",
+                Consent::Carry { .. } => "files and withdrawals of a cohort in a folder",
             };
             let mut details = Vec::from_iter(
                 consent.labels().into_iter().map(|label| format!("{what} of {label}")),
@@ -467,6 +468,20 @@ fn uses(facts: &Facts, request: &Request) -> Result<Vec<Use>, Refusal> {
         },
         Request::RemoveStore { name, store } => {
             vec![of_edit(name, format!("removal of the cohort store {store:.16}"), &[])]
+        }
+        Request::Carry { name, step } => {
+            let what = match step {
+                Carry::Create { .. } => {
+                    return Ok(vec![of(Action::Write, Resource::Dataset(name.clone()), "import")]);
+                }
+                Carry::Transcript { .. } => "listing for an export or an import".into(),
+                Carry::Link { url, step: LinkStep::Forget } => format!("end of the export {url}"),
+                Carry::Link { url, .. } => format!("export to or import from {url}"),
+                Carry::Open(_) => "new cohort store for an import".into(),
+                Carry::Fetch { .. } => "export of a batch".into(),
+                Carry::Put(_) => "import of a batch".into(),
+            };
+            vec![of_edit(name, what, &[])]
         }
         Request::Settle(Settlement::NoLinks(name)) => {
             vec![of_edit(name, "confirmation of its links".into(), &[])]
@@ -578,7 +593,12 @@ pub fn authorize(
         audit.push(entry(facts, caller, &denied, false));
         return Err(refusal);
     }
-    if let Request::Submit(spec) | Request::Plan(spec) = request {
+    let spec = match request {
+        Request::Submit(spec) | Request::Plan(spec) => Some(spec),
+        Request::Carry { step: Carry::Open(spec), .. } => Some(&mut **spec),
+        _ => None,
+    };
+    if let Some(spec) = spec {
         if !caller.is_operator {
             spec.user.clone_from(&caller.user);
         }

@@ -32,6 +32,8 @@ pub struct Withdrawal {
     pub outputs: Vec<Holder>,
     /// How many outputs may too, of which the caller may be told nothing.
     pub untraced_outputs: u32,
+    /// The URLs of the exports that may still have any of the labels.
+    pub exports: Vec<String>,
 }
 
 /// A job that has a withdrawn label, or may.
@@ -206,6 +208,7 @@ impl Client {
             unknown_files,
             renamed_files,
             expired_outputs,
+            exports,
             ..
         } = preview;
         let done = Withdrawal {
@@ -214,6 +217,7 @@ impl Client {
             ungrouped_files,
             unknown_files,
             renamed_files,
+            exports,
             outputs: expired_outputs
                 .into_iter()
                 .filter(|output| {

@@ -22,9 +22,19 @@ use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 
 impl Client {
     pub(crate) async fn download(&mut self, dataset: &Dataset, paths: &[PathBuf]) -> Result<()> {
+        self.download_by(dataset, paths, Request::Fetch).await
+    }
+
+    /// The same, by another request for the blobs that are missing.
+    pub(super) async fn download_by(
+        &mut self,
+        dataset: &Dataset,
+        paths: &[PathBuf],
+        ask_for: impl Fn(Vec<BlobId>) -> Request,
+    ) -> Result<()> {
         let download = Arc::new(Download::new(dataset, paths, self.observer.clone())?);
         if !download.missing().is_empty() {
-            let request = || Request::Fetch(download.missing());
+            let request = || ask_for(download.missing());
             let items = Arc::new(DownloadItems(download.clone()));
             self.transfer(request, Some(items), &download.abort, &|_, _| ()).await?;
         }

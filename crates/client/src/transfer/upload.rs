@@ -51,9 +51,6 @@ impl Client {
             )));
         }
         let listing = self.hash_files(names, files.to_vec(), block_bytes).await?;
-        let (files, observer) = (files.to_vec(), self.observer.clone());
-        let (sent_bytes, abort) = Default::default();
-        let upload = Arc::new(Upload { files, total_bytes, sent_bytes, observer, abort });
         let request = Request::Put {
             name: name.into(),
             token: token.into(),
@@ -62,6 +59,19 @@ impl Client {
             copies,
             edit,
         };
+        self.send_files(request, files.to_vec()).await
+    }
+
+    /// Makes a request for which the leader has parts of these files sent.
+    pub(super) async fn send_files(
+        &mut self,
+        request: Request,
+        files: Vec<LocalFile>,
+    ) -> Result<()> {
+        let total_bytes = files.iter().map(|file| file.bytes).sum();
+        let (sent_bytes, abort) = Default::default();
+        let observer = self.observer.clone();
+        let upload = Arc::new(Upload { files, total_bytes, sent_bytes, observer, abort });
         let items = Arc::new(UploadItems(upload.clone()));
         self.transfer(|| request.clone(), Some(items), &upload.abort, &|_, _| ()).await
     }

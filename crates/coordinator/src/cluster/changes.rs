@@ -238,6 +238,8 @@ impl Cluster {
             Change::Add { .. } | Change::Edit(_) if let Some(id) = request_id => {
                 self.replicas.release(id.flow())
             }
+            // Only an import changes a store with a flow of its request's.
+            Change::Store(..) if let Some(id) = request_id => self.close_flow(id.flow()),
             Change::End { job, .. } => self.expect_delivery(*job),
             Change::Divide((job, _)) => self.charge_division(*job),
             Change::Elapsed(_) => self.ages.logged_at(self.now),

@@ -158,7 +158,10 @@ impl Cluster {
             Request::Submit(spec) => {
                 dataset_names(&spec.inputs).any(|name| self.meta.entry(name).is_ok())
             }
-            Request::Fetch(_) | Request::Export(_) | Request::Descendants { .. } => true,
+            Request::Fetch(_)
+            | Request::Export(_)
+            | Request::Carry { .. }
+            | Request::Descendants { .. } => true,
             _ => false,
         };
         let has_no_right_to_lose = doubt == Doubt::ColdStart

@@ -250,6 +250,7 @@ pub(crate) fn cost_of_request(request: &Request) -> Duration {
         | Request::Put { .. }
         | Request::Remove(_)
         | Request::RemoveStore { .. }
+        | Request::Carry { .. }
         | Request::Settle(_)
         | Request::Consent { .. }
         | Request::Preview { .. }

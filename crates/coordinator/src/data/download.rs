@@ -17,18 +17,24 @@ pub(crate) struct Download {
 }
 
 impl Download {
-    pub fn new(cluster: &Cluster, mut wanted: Vec<BlobId>) -> Result<Download, Refusal> {
+    pub fn new(cluster: &Cluster, wanted: Vec<BlobId>) -> Result<Download, Refusal> {
+        let datasets = cluster.replicas().datasets_of(&wanted)?;
+        let sources = datasets.iter().map(|name| Resource::in_catalog(name)).collect();
+        Ok(Download::of(cluster, sources, wanted))
+    }
+
+    /// The same for blobs that are known to belong to these.
+    pub fn of(cluster: &Cluster, sources: Vec<Resource>, mut wanted: Vec<BlobId>) -> Download {
         wanted.sort_unstable();
         wanted.dedup();
-        let datasets = cluster.replicas().datasets_of(&wanted)?;
-        Ok(Download {
-            sources: datasets.iter().map(|name| Resource::in_catalog(name)).collect(),
+        Download {
+            sources,
             wanted,
             under_way: 0,
             reachability: ClientReachability::default(),
             last_progress: cluster.now(),
             told_of: None,
-        })
+        }
     }
 
     pub(super) fn moved(&mut self, blob: BlobId, outcome: &Outcome) {

@@ -1,7 +1,9 @@
 //! Long-running requests: uploads, downloads, exports, adoptions and probes. Each ends with its
 //! client's session.
 
-use super::{Adoption, Download, Repeat, RunningExport, Sightings, UndeclaredSearch, Upload};
+use super::{
+    Adoption, Download, Import, Repeat, RunningExport, Sightings, UndeclaredSearch, Upload,
+};
 use crate::cluster::{Cluster, RequestId};
 use crate::transfers::switch_probe::Probe;
 use crate::tuning::*;
@@ -12,6 +14,7 @@ use std::sync::Arc;
 
 pub(crate) enum Operation {
     Upload(Upload),
+    Import(Import),
     Repeat(Repeat),
     Download(Download),
     Export(RunningExport),
@@ -37,6 +40,7 @@ impl Operation {
     ) -> Option<OperationResult> {
         match self {
             Operation::Upload(upload) => upload.advance(cluster, request_id),
+            Operation::Import(import) => import.advance(cluster, request_id),
             Operation::Repeat(repeat) => repeat.advance(cluster, request_id),
             Operation::Download(download) => download.advance(cluster, request_id),
             Operation::Export(export) => export.advance(cluster, request_id),
@@ -67,7 +71,11 @@ impl Operation {
 
     /// How many blocks the leader tracks for it.
     pub fn blocks(&self) -> u64 {
-        if let Operation::Upload(upload) = self { upload.blocks() } else { 0 }
+        match self {
+            Operation::Upload(upload) => upload.blocks(),
+            Operation::Import(import) => import.blocks(),
+            _ => 0,
+        }
     }
 
     /// Handles the outcome of a transfer. Most failures are retried. The operation fails only if it
@@ -82,6 +90,7 @@ impl Operation {
         outcome: &Outcome,
     ) -> Result<(), Refusal> {
         if let Operation::Upload(Upload { reachability, .. })
+        | Operation::Import(Import { reachability, .. })
         | Operation::Download(Download { reachability, .. })
         | Operation::Export(RunningExport { reachability, .. }) = self
             && route.touches(request_id.0)
@@ -96,6 +105,7 @@ impl Operation {
         for item in items {
             match (&mut *self, item) {
                 (Operation::Upload(upload), Item::Upload { blob, .. }) => upload.moved(*blob),
+                (Operation::Import(import), Item::Upload { blob, .. }) => import.moved(*blob),
                 (Operation::Download(download), Item::Blob { blob, .. }) => {
                     download.moved(*blob, outcome)
                 }

@@ -241,16 +241,7 @@ impl Upload {
         if self.sending.contains(&block.blob) || (has_copies && !needs_spare()) {
             return true;
         }
-        let mut holders = cluster.replicas().holders(block.blob).to_vec();
-        holders.retain(|holder| !cluster.workers().is_out_of_reach(cluster.now(), *holder));
-        let is_sound = |cluster: &Cluster, worker| {
-            !cluster.workers()[worker].sends_slowly()
-                && !cluster.is_stalled(worker)
-                && !cluster.is_cut_off_from_targets(worker, &holders, item.bytes())
-        };
-        // The client sends a block again rather than wait for a bad disk to copy it, or for a cut to heal.
-        let can_copy = holders.iter().any(|holder| is_sound(cluster, *holder))
-            || (!holders.is_empty() && cluster.replicas().is_copying(block.blob));
+        let (holders, can_copy) = holders_to_copy_from(cluster, block.blob, item.bytes());
         // Repair would leave a data set's blob to this copy, which ends if the client leaves.
         if can_copy && !has_copies && !self.is_stored(index) {
             return cluster.copy(block.blob, request_id.flow(), Purpose::Upload);
@@ -289,6 +280,25 @@ impl Upload {
             })
             .collect()
     }
+}
+
+/// The holders within reach of a blob that a client has sent, and whether its next copy should come from them.
+pub(super) fn holders_to_copy_from(
+    cluster: &Cluster,
+    blob: BlobId,
+    bytes: u64,
+) -> (Vec<sluice_slots::NodeId>, bool) {
+    let mut holders = cluster.replicas().holders(blob).to_vec();
+    holders.retain(|holder| !cluster.workers().is_out_of_reach(cluster.now(), *holder));
+    let is_sound = |cluster: &Cluster, worker| {
+        !cluster.workers()[worker].sends_slowly()
+            && !cluster.is_stalled(worker)
+            && !cluster.is_cut_off_from_targets(worker, &holders, bytes)
+    };
+    // The client sends a block again rather than wait for a bad disk to copy it, or for a cut to heal.
+    let can_copy = holders.iter().any(|holder| is_sound(cluster, *holder))
+        || (!holders.is_empty() && cluster.replicas().is_copying(blob));
+    (holders, can_copy)
 }
 
 /// The blocks in which the data set of an edit has some of these files, by the files' indexes.

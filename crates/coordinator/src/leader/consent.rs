@@ -72,7 +72,15 @@ impl Leader {
         if let Some((edit, _)) = &mut target.edit {
             edit.remove.extend(preview.dropped_files);
         }
-        let mut change = target.change(Vec::new());
+        let new_files = planned.new_files(self.cluster.meta().entry(&target.name)?);
+        if let Consent::Carry { roll, .. } = consent {
+            self.cluster.check_footprint(
+                request_id.0,
+                sluice_protocol::encoded_size(roll),
+                false,
+            )?;
+        }
+        let mut change = target.change(new_files);
         if let Change::Edit(edit) = &mut change {
             Arc::make_mut(edit).consent = Some(planned);
         }

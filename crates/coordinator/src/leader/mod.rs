@@ -10,6 +10,7 @@
 //! | `transfers` | what became of each transfer |
 //! | `changes` | what the schedulers have committed |
 
+mod carrying;
 mod changes;
 mod consent;
 mod operations;

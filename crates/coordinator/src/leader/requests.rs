@@ -135,7 +135,11 @@ impl Leader {
                         && caller.may(meta, Action::Inspect, &Resource::in_catalog(name))
                 });
                 let survey = &mut StoreSurvey::default();
-                let mut list = Vec::from_iter(listed.map(|(_, entry)| self.summary(entry, survey)));
+                let mut list = Vec::from_iter(listed.map(|(name, entry)| {
+                    let is_own = caller.may(meta, Action::Edit, &Resource::in_catalog(name));
+                    let exports = entry.links().filter(|_| is_own).cloned().collect();
+                    DatasetSummary { exports, ..self.summary(entry, survey) }
+                }));
                 if size_of(&list) > MAX_LISTING_BYTES {
                     for why in list.iter_mut().filter_map(|it| it.incomplete.as_mut()) {
                         why.truncate(why.floor_char_boundary(LISTED_REASON_BYTES));
@@ -311,6 +315,7 @@ impl Leader {
                 };
                 return self.change(request_id, StoreChange::Remove.of(found.id));
             }
+            Request::Carry { name, step } => return self.carry(request_id, &user, name, step),
             Request::Share(sharing) => {
                 self.cluster.check_shares(request_id.0, &sharing)?;
                 return self.change(request_id, Change::Share(sharing));
@@ -393,7 +398,9 @@ impl Leader {
     fn admit(&mut self, request_id: RequestId, request: &Request) -> Result<(), Refusal> {
         self.cluster.check_time(request_id.0)?;
         let items = match request {
-            Request::Fetch(blobs) => blobs.len(),
+            Request::Fetch(blobs) | Request::Carry { step: Carry::Fetch { blobs, .. }, .. } => {
+                blobs.len()
+            }
             // Each task is ordered and reported, and takes a copy of the context along.
             Request::Export(it) => it.tasks.len() * (4 + it.setup.context.len() / 4096),
             // Both go through the copies of every blob, at a fraction of the cost of planning it.
@@ -452,6 +459,7 @@ impl Leader {
             Request::Put { .. }
             | Request::Fetch(_)
             | Request::Export(_)
+            | Request::Carry { .. }
             | Request::Adopt { .. } => self.operations_of(&user).count() >= MAX_OPERATIONS_PER_USER,
             Request::Status { .. } => of_user.len() >= MAX_WAITING_PER_USER,
             _ => false,
@@ -506,7 +514,11 @@ impl Leader {
         self.cluster.meta().check(&submit).map(|()| Ok(submit))
     }
 
-    fn change(&mut self, request_id: RequestId, change: Change) -> Result<Option<Reply>, Refusal> {
+    pub(super) fn change(
+        &mut self,
+        request_id: RequestId,
+        change: Change,
+    ) -> Result<Option<Reply>, Refusal> {
         self.cluster.meta().check(&change)?;
         self.cluster.propose(change, Some(request_id));
         Ok(None)
@@ -628,7 +640,7 @@ impl Leader {
         // The fewest copies of any piece of a file, and whether it is on more machines than that.
         let count = |holders: &mut dyn Iterator<Item = _>| self.cluster.count_copies(holders);
         let fewest = |file: &DataFile| match &file.location {
-            Location::Shared(_) => None,
+            Location::Shared(_) | Location::Archived => None,
             Location::Adopted(_) if file.on_shared_storage => None,
             Location::Adopted(_) => {
                 let own = file.adopted_copies().filter_map(|copy| {
@@ -670,7 +682,8 @@ impl Leader {
             .chain(by_holders.into_iter().flatten())
             .chain(fewest_in_store)
             .min()
-            .or((on_shared_storage > 0).then_some((asked.confirmed_at().into(), false)))
+            .or((on_shared_storage + totals.archived > 0)
+                .then_some((asked.confirmed_at().into(), false)))
             .unwrap_or_default();
         // A machine that is down is missed, and adopted files get no third copy.
         let in_service = workers.ids().filter(|id| {
@@ -714,6 +727,7 @@ impl Leader {
             differing_files: unsettled.filter_map(DataFile::difference).count() as u64,
             stand_ins: one_by_one.iter().filter(has_stand_in).count() as u64,
             on_shared_storage,
+            exports: Vec::new(),
             id: entry.id(),
         }
     }
@@ -791,7 +805,7 @@ fn withhold_quotations(warning: &mut String) {
     }
 }
 
-fn new_dataset(name: String, owner: &str, token: String) -> Result<Target, Refusal> {
+pub(super) fn new_dataset(name: String, owner: &str, token: String) -> Result<Target, Refusal> {
     check_name("a token", &token)?;
     let plain = name.chars().all(|letter| letter.is_ascii_alphanumeric() || "._-".contains(letter));
     if !plain

@@ -157,6 +157,19 @@ fn changes() -> Vec<Request> {
         },
         Request::RemoveStore { name: "genome".into(), store: "1".into() },
         Request::Settle(sluice_protocol::Settlement::NoLinks("genome".into())),
+        Request::Carry {
+            name: "genome".into(),
+            step: Carry::Transcript { store: WhichStore::Only, from: 0 },
+        },
+        Request::Carry {
+            name: "genome".into(),
+            step: Carry::Link { url: "/study".into(), step: LinkStep::Begin },
+        },
+        Request::Carry { name: "genome".into(), step: Carry::Open(spec(1).into()) },
+        Request::Carry {
+            name: "genome".into(),
+            step: Carry::Fetch { store: 1, blobs: Vec::new() },
+        },
         as_edit(put("genome", &[1], 1)),
         as_edit(Request::Adopt {
             name: "genome".into(),

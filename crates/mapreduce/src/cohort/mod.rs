@@ -51,7 +51,7 @@ pub use ledger::FileFacts;
 pub use local::{LocalStore, LocalVersion};
 pub use provisional::Settled;
 pub use review::review;
-pub use scan::merge_batches;
+pub use scan::{labels_of, merge_batches, renumber};
 pub use sluice_protocol::{BatchesRead, Changes, CohortSpec, Labelling, Members, Remarks, Subset};
 pub use version::{Update, Version, summarize};
 

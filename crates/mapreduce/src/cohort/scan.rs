@@ -23,16 +23,53 @@ pub fn merge_batches(
     label: (Partition, &BatchLabel),
     out: &mut dyn Write,
 ) -> Result<()> {
+    rewrite(job, batches, members, |member| member, Some(label), out).map(drop)
+}
+
+/// The same for another store, in which they are numbered from `first` on. Returns the new numbers of those that have
+/// any record here.
+pub fn renumber(
+    job: &dyn Job,
+    batches: PartBytes<'_>,
+    members: &Members,
+    first: MemberId,
+    out: &mut dyn Write,
+) -> Result<Members> {
+    let numbers = std::collections::BTreeMap::from_iter(members.iter().zip(first..));
+    rewrite(job, batches, members, |member| numbers[&member], None, out)
+}
+
+/// The new numbers must be in the order of the old.
+fn rewrite(
+    job: &dyn Job,
+    batches: PartBytes<'_>,
+    members: &Members,
+    number: impl Fn(MemberId) -> MemberId,
+    label: Option<(Partition, &BatchLabel)>,
+    out: &mut dyn Write,
+) -> Result<Members> {
     let (schema, batches) = (summarizer(job)?.schema(), Batches::pop(&mut batches.into())?);
     let mut scan = Scan::new(schema, &batches, members.clone(), &KeyRange::ALL)?;
+    let mut seen = rustc_hash::FxHashSet::default();
     write_part(out, |out| {
         let (mut merged, mut key) = (BatchWriter::new(schema, out), Vec::new());
         while let Some((next, member)) = scan.peek() {
             next.clone_into(&mut key);
-            scan.take(|value| merged.push(&key, member, value))?;
+            seen.insert(member);
+            scan.take(|value| merged.push(&key, number(member), value))?;
         }
-        merged.finish(&batches.members(members)?, Some(label))
-    })
+        let mut stored = batches.members(members)?;
+        stored.iter_mut().for_each(|member| member.id = number(member.id));
+        merged.finish(&stored, label)
+    })?;
+    Ok(members.iter().filter(|member| seen.contains(member)).map(number).collect())
+}
+
+/// The labels of each of these members of some batches, in order.
+pub fn labels_of(batches: PartBytes<'_>, members: &Members) -> Result<Vec<Vec<String>>> {
+    let batches = Batches::pop(&mut batches.into())?;
+    let labels = batches.members(members)?.into_iter().map(|member| member.labels);
+    Ok(labels.map(|labels| labels.into_iter().map(String::from).collect()).collect())
 }
 
 /// Each member's own records, by key and then by member.

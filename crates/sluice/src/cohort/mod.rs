@@ -2,6 +2,7 @@
 
 mod add;
 pub mod args;
+pub mod carry;
 mod deliver;
 
 pub use args::Command;
@@ -180,10 +181,7 @@ async fn sweep(session: Session, keep: Option<usize>) -> Result<Outcome> {
     let swept = session.call(move |cohort| Ok(cohort.sweep(keep)?)).await?;
     let url = &session.url;
     if swept.has_untold_withdrawals {
-        crate::outcome::say(format_args!(
-            "warning: no changes have told of a withdrawal, whose name is now erased; before the next \
-             `sluice cohort update {url} -o DIR`, repeat that withdrawal"
-        ));
+        crate::outcome::say(format_args!("warning: {}", sluice_folder::untold_withdrawal(url)));
     }
     let objects = show::count(swept.deleted_objects as u64, "object");
     let text = format!(

@@ -1,5 +1,6 @@
 //! A cohort in a folder, with no cluster.
 
+mod exports;
 mod faults;
 
 use crate::sandbox::{Sandbox, VARIANTS};

@@ -39,6 +39,21 @@ impl Variants {
         Ok(std::mem::take(ploidy.sexes_mut()))
     }
 
+    pub(super) fn give_up_description(&mut self) -> Result<Description> {
+        if self.pileup.pooled {
+            return Err(Failure::Input(
+                "a cohort keeps its samples apart, and this store was made with --pooled".into(),
+            ));
+        }
+        let sheet = self.prepared.0.sheet.as_ref().map(SampleSheet::lines);
+        let ploidy = self.style.0.genotypes.as_mut();
+        let remarks = ploidy.map(|ploidy| std::mem::take(ploidy.sexes_mut())).unwrap_or_default();
+        self.withhold_input();
+        self.choice = Default::default();
+        self.sexes = None;
+        Ok(Description { sheet, remarks })
+    }
+
     pub(super) fn take_description(&mut self, Description { sheet, remarks }: Description) {
         self.choice.is_in_a_folder = true;
         self.prepared.0.sheet = sheet.map(SampleSheet::from);

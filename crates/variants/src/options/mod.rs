@@ -537,6 +537,10 @@ impl JobFactory for Variants {
         self.take_description(files)
     }
 
+    fn forget_files(&mut self) -> Result<sluice_mapreduce::Description> {
+        self.give_up_description()
+    }
+
     fn inspect_inputs(&mut self, files: &[PathBuf]) -> Result<()> {
         let prepared = &self.prepared.0;
         prepared.sheet.iter().try_for_each(|sheet| sheet.check_other_paths(files))?;

@@ -4,6 +4,7 @@
 //! is refused in any other. The edit changes the table, and then brings the files in step with it: a file whose lanes
 //! are all withdrawn is dropped, and any other is added again with its new marks.
 
+mod carrying;
 mod descendants;
 mod recall;
 mod recording;
@@ -43,6 +44,11 @@ enum Step {
     Readmit(BTreeSet<String>),
     Relabel(Option<Sheet>),
     Describe(BTreeMap<String, Vec<DeclaredGroup>>),
+    Carry {
+        roll: Arc<sluice_protocol::Roll>,
+        /// The files that its withdrawals drop or mark.
+        files: BTreeSet<String>,
+    },
     /// The table has changed by no user's request.
     Follow,
 }
@@ -52,6 +58,7 @@ impl ConsentChange {
     pub(crate) fn withdrawn_labels(&self) -> Vec<u64> {
         match &self.step {
             Step::Withdraw { ruling, .. } => ruling.names().iter().copied().collect(),
+            Step::Carry { roll, .. } => roll.withdrawn.iter().copied().collect(),
             _ => Vec::new(),
         }
     }
@@ -115,6 +122,10 @@ impl MetaState {
                 entry.check_state(Some(*state))?;
                 (Step::Describe(headers.clone()), Preview::default())
             }
+            Consent::Carry { state, roll } => {
+                entry.check_state(Some(*state))?;
+                self.plan_carrying(entry, roll)?
+            }
         };
         let state = entry.state();
         Ok((ConsentChange { state, step }, Preview { state, ..preview }))
@@ -126,12 +137,7 @@ impl MetaState {
         request: &Withdraw,
     ) -> Result<(Step, Preview), Refusal> {
         entry.check_state(request.state)?;
-        if !Memo::has_room_for_consents(&self.memos.latest, &entry.owner) {
-            return Err(Refusal::too_large(
-                "the workers cannot remember any more withdrawals; take the files out with `sluice data \
-                 drop`, and remove the outputs with `sluice data rm`",
-            ));
-        }
+        self.check_room_for_memos(entry)?;
         if !request.is_confirmed {
             self.check_withdrawal_costs_nobody(entry, request)?;
         }
@@ -152,6 +158,7 @@ impl MetaState {
             entry.check_hashed()?;
         }
         let (ruling, mut preview) = plan?;
+        preview.exports = entry.links_lacking(&names);
         preview.expired_outputs = self.expired_outputs(entry, &ruling, &request.labels);
         let files = &preview.dropped_files | &preview.kept_files;
         let taken = Vec::from_iter(entry.files_named(&files).into_values());
@@ -161,6 +168,16 @@ impl MetaState {
         }
         preview.members = self.delivered_members(&entry.dataset.name, &taken);
         Ok((Step::Withdraw { ruling, files, members: request.members }, preview))
+    }
+
+    fn check_room_for_memos(&self, entry: &Entry) -> Result<(), Refusal> {
+        if !Memo::has_room_for_consents(&self.memos.latest, &entry.owner) {
+            return Err(Refusal::too_large(
+                "the workers cannot remember any more withdrawals; take the files out with `sluice data \
+                 drop`, and remove the outputs with `sluice data rm`",
+            ));
+        }
+        Ok(())
     }
 
     /// The hidden outputs that a withdrawal would remove, and those of the data set's owner that it cannot judge.
@@ -284,8 +301,16 @@ impl MetaState {
                 });
                 self.remember_consents_again(name, ruling.names());
             }
-            Step::Readmit(labels) => self
-                .change_persons(name, |persons, _, numbering| persons.readmit(labels, numbering)),
+            Step::Readmit(labels) => {
+                self.change_persons(name, |persons, _, numbering| {
+                    persons.readmit(labels, numbering)
+                });
+                let names = labels.iter().map(|label| name_hash(label)).collect();
+                self.datasets
+                    .entry(name.clone())
+                    .and_modify(|entry| entry.readmit_in_links(&names));
+            }
+            Step::Carry { roll, files } => self.take_roll(name, roll, files),
             Step::Relabel(sheet) => self.relabel(name, sheet.as_ref()),
             Step::Describe(headers) => self.describe_files(name, headers),
             Step::Follow => {}
@@ -296,7 +321,7 @@ impl MetaState {
             let (_, mismarked) = entry.persons.out_of_step(&entry.dataset.files);
             let dropped = BTreeSet::from_iter(&edit.edit.remove);
             let staying = mismarked.into_iter().filter(|file| !dropped.contains(&file.name));
-            edit.added.files = staying.cloned().collect();
+            edit.added.files.extend(staying.cloned());
         }
         edit
     }

@@ -53,6 +53,12 @@ impl Cluster {
         self.homes.jobs.get(&flow).is_some_and(|job| job.is_cache)
     }
 
+    /// The number that a store's next member gets.
+    pub fn next_member(&self, store: StoreId) -> MemberId {
+        let given = self.homes.stores.get(&store).map_or(0, |state| state.next_member);
+        given.max(self.meta.stores[&store].next_member())
+    }
+
     /// Notes that a flow makes a batch of these files, and returns their members.
     pub fn begin_append(
         &mut self,

@@ -343,7 +343,8 @@ impl RewriteCheck {
             }
         }
         for file in files {
-            let is_sought = is_first && file.adopted_copies().next().is_some();
+            let is_uploaded = matches!(file.location, sluice_protocol::Location::Blocks(_));
+            let is_sought = is_first && !is_uploaded;
             self.unfound.extend(is_sought.then(|| file.name.clone()));
             let up = workers.holders_of(file).filter(|(holder, _)| workers[*holder].up);
             if !cluster.stand_in_holders(file).is_empty()
@@ -356,7 +357,7 @@ impl RewriteCheck {
                     store.carved().contains(*member) || store.to_renew.contains(*member)
                 })
             });
-            if file.adopted_copies().next().is_none()
+            if is_uploaded
                 || cluster.stand_in_holders(file).iter().any(|holder| cluster.workers()[*holder].up)
             {
                 self.carved_with_files.extend(carved);

@@ -192,7 +192,7 @@ impl MapStage {
         for file in 0..self.input.file_count() as u32 {
             match &self.locality.file(file).location {
                 Location::Shared(_) => {}
-                Location::Adopted(_) => {
+                Location::Adopted(_) | Location::Archived => {
                     sets.insert(self.locality.copies(file).map(|copy| copy.0).collect());
                 }
                 Location::Blocks(blocks) => {

@@ -61,6 +61,30 @@ fn an_add_that_is_killed_or_whose_disk_fails_at_any_step_is_whole_or_absent_and_
 }
 
 #[test]
+fn an_export_that_is_killed_at_any_step_stays_owed_until_its_repeat_has_erased() {
+    if !has_tool(STRACE) {
+        return;
+    }
+    let sandbox = delivered_once();
+    sandbox.up("--threads 1 --schedulers 1");
+    sandbox.shell(&format!(
+        "sluice data import cohort study; sluice data withdraw cohort {NAME}; sluice data add cohort cleo.sam
+         sluice run variants --reference reference.fa --deliver changes -o changes data:cohort"
+    ));
+    let export = "data export cohort study --threads 1";
+    at_each_sync(&sandbox, export, "signal=KILL", |_| {
+        assert_eq!(
+            sandbox.ok(&format!("data withdraw cohort {NAME}"))["exports"][0],
+            sandbox.path("study").to_str().unwrap()
+        );
+        sandbox.ok(export);
+        assert_eq!(carriers(&sandbox, "study"), "Ann@100 Bea@200 Cleo@300");
+        assert_eq!(files_with(&sandbox, NAME), [""; 0]);
+        sandbox.shell("sluice data export cohort study --forget");
+    });
+}
+
+#[test]
 fn changes_add_up_and_the_erasure_ends_wherever_an_update_is_killed() {
     if !has_tool(STRACE) {
         return;

@@ -1,5 +1,8 @@
 //! The random histories of `sluice-model`, on a real cohort with real read files. Each lane has reads at a position of its own.
 
+mod catalog;
+mod mirrored;
+
 use sluice_folder::{Addition, Cohort, Since, Source, Workplace};
 use sluice_mapreduce::{Answer, Registry};
 use sluice_model::{

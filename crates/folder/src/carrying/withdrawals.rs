@@ -1,0 +1,231 @@
+//! Makes the withdrawals of each side on the other, before anything else is carried.
+//!
+//! A withdrawal arrives as the hash of a name and a list of reads, since its own side has erased the name. It takes
+//! those reads, and then whatever else the receiver has under that name.
+
+use super::Errand;
+use super::rolls::{self, Contents};
+use crate::register::{Lines, Register};
+use sluice_mapreduce::{Failure, Result, Sheet};
+use sluice_protocol::{
+    CarriedFile, Consent, DataFile, LinkStep, Roll, Transcript, Withdraw, name_hash,
+};
+use std::collections::BTreeSet;
+
+impl Register {
+    /// Gives those of its files that a data set has too to the persons that are recorded there.
+    fn follow_names_of(&mut self, data_set: &Roll) {
+        let is_common = |file: &&CarriedFile| {
+            self.files.get(&file.name).is_some_and(|own| own.hash == file.attribution.content)
+        };
+        let common = Vec::from_iter(data_set.files.iter().filter(is_common).cloned());
+        let revision = self.persons.revision();
+        self.persons.learn(&common, true, &mut self.numbering);
+        if data_set.has_sheet && !self.persons.has_sheet() {
+            self.persons.note_sheet();
+        }
+        if self.persons.revision() != revision {
+            let files = Vec::from_iter(
+                common.iter().map(|file| self.files[&file.name].as_file(&file.name)),
+            );
+            self.follow_table(&files, |_| None);
+            self.consents += 1;
+        }
+    }
+
+    /// Gives some files the lines that the table calls for. If that cannot tell, they get `otherwise` or keep theirs.
+    pub(super) fn follow_table(
+        &mut self,
+        files: &[DataFile],
+        otherwise: impl Fn(&DataFile) -> Option<Lines>,
+    ) {
+        let mut sheet = Sheet::default();
+        for file in files {
+            let entry = self.files.get_mut(&file.name).expect("these are its files");
+            if let Some(lines) = self.persons.lines_of(file, false).or_else(|| otherwise(file)) {
+                entry.lines = lines;
+            }
+            sheet.0.insert(file.name.clone(), entry.lines.clone());
+        }
+        self.uphold_withdrawals(files, &sheet);
+    }
+
+    fn take_withdrawals(&mut self, news: &Roll) -> Result<()> {
+        if news.withdrawn.is_empty() {
+            return Ok(());
+        }
+        self.persons.check_roll(news).map_err(|refusal| Failure::Input(refusal.reason))?;
+        let columns =
+            self.files.values().flat_map(|entry| entry.columns.iter().chain(entry.lines.values()));
+        let names = columns.chain(self.former_names.values()).chain(self.remarks.keys());
+        let labels =
+            names.filter(|name| news.withdrawn.contains(&name_hash(name))).cloned().collect();
+        // Once the names are withdrawn, none can be taken to mean whoever has it in a header.
+        self.persons.take_withdrawals(news, &mut self.numbering);
+        let request = Withdraw { labels, is_confirmed: true, ..Withdraw::default() };
+        self.withdraw(request).expect("only a new withdrawal can be refused");
+        let files = self.all_files();
+        let (barred, _) = self.persons.out_of_step(&files);
+        let barred = BTreeSet::from_iter(barred.into_iter().map(|file| file.name.clone()));
+        self.barred.extend(barred.iter().map(|name| self.files[name].stamp));
+        self.take_out(&barred);
+        self.begin_erasure();
+        Ok(())
+    }
+
+    /// The files that a data set has had, and that nothing has taken the place of there.
+    fn files_dropped_by(&self, data_set: &Roll) -> BTreeSet<String> {
+        let present = rolls::by_name(data_set);
+        let known = BTreeSet::from_iter(data_set.attributions().map(|told| told.content));
+        let dropped = self
+            .files
+            .iter()
+            .filter(|(name, entry)| !present.contains_key(name) && known.contains(&entry.hash));
+        dropped.map(|(name, _)| name.clone()).collect()
+    }
+}
+
+impl Errand<'_> {
+    /// Returns once each side has all that the other has withdrawn. An export also has the cohort follow the data
+    /// set's relabels and drops.
+    pub(super) fn exchange_withdrawals(&mut self) -> Result<()> {
+        // A side that knows less of a header may never seem to have all.
+        let mut sent = Vec::new();
+        let mut is_linked = false;
+        self.retrying(|errand, transcript| {
+            let register = errand.cohort.retrying(|snapshot| snapshot.register().map(Some))?;
+            let roll = register.roll();
+            errand.check_can_be_reconciled(transcript, &register, &roll)?;
+            if !std::mem::replace(&mut is_linked, true)
+                && !transcript.links.contains_key(errand.link)
+            {
+                errand.data_set.link(LinkStep::Begin).inspect_err(|_| is_linked = false)?;
+            }
+            let news = rolls::withdrawals_for(&transcript.roll, &roll);
+            // An empty data set can be edited only by giving it files, so these come with those.
+            if news.withdrawn.is_empty() || sent.contains(&news) || transcript.roll.files.is_empty()
+            {
+                return errand.update_cohort(&transcript.roll).map(Some);
+            }
+            let mut request = rolls::by_names(&transcript.roll, &news);
+            if request.labels.is_empty() {
+                errand.data_set.take_roll(transcript.state, news.clone())?;
+                sent.push(news);
+            } else {
+                request.labels = request.labels.into_iter().take(Consent::MAX_LABELS).collect();
+                request.state = Some(transcript.state);
+                errand.data_set.withdraw(request.clone())?;
+                errand.carried.withdrawn_from_data_set.extend(request.labels);
+            }
+            Ok(None)
+        })
+    }
+
+    fn check_can_be_reconciled(
+        &self,
+        transcript: &Transcript,
+        register: &Register,
+        roll: &Roll,
+    ) -> Result<()> {
+        let (url, name) = (&self.cohort.url, self.data_set.name());
+        let link = transcript.links.get(self.link);
+        let known = Contents::of(&transcript.roll);
+        if self.is_export
+            && link.is_none()
+            && roll.attributions().next().is_some()
+            && roll.attributions().all(|told| known.like(told).is_none())
+        {
+            return Err(Failure::Input(format!(
+                "{url} has none of the files of data:{name}, and so seems to be another cohort; name a new \
+                 folder, or first join the two with `sluice data import {name} {url}`"
+            )));
+        }
+        let only_there = &roll.withdrawn - &transcript.roll.withdrawn;
+        let only_here = &transcript.roll.withdrawn - &roll.withdrawn;
+        let readmitted_there = &only_here & &register.readmitted;
+        if let Some(link) = link {
+            for (names, undone, side, other) in [
+                (&link.readmitted, &only_there, "data", "cohort"),
+                (&link.erased, &readmitted_there, "cohort", "data"),
+            ] {
+                let Some(hash) = names.intersection(undone).next() else { continue };
+                let named =
+                    transcript.roll.files.iter().chain(&roll.files).flat_map(|file| &file.persons);
+                let sample = named.into_iter().find(|person| name_hash(person) == *hash);
+                let at = |side: &str| if side == "data" { name } else { url.as_str() };
+                return Err(Failure::Input(format!(
+                    "{} was withdrawn from both data:{name} and {url}, and has been readmitted to only one; \
+                     run `sluice {other} readmit {}` for it too, or else `sluice {side} withdraw {}`",
+                    sample.map_or("a sample", String::as_str),
+                    at(other),
+                    at(side),
+                )));
+            }
+        }
+        match rolls::first_dispute(&transcript.roll, roll, self.is_export) {
+            None => Ok(()),
+            Some(file) => Err(Failure::Input(format!(
+                "data:{name} and {url} give reads of {file} to different samples, so a withdrawal could \
+                 take the wrong ones; relabel the side that is wrong, or if those reads are withdrawn \
+                 from {url}, withdraw their sample from data:{name}"
+            ))),
+        }
+    }
+
+    fn update_cohort(&mut self, data_set: &Roll) -> Result<()> {
+        let dropped = self.cohort.edit(|register, _| {
+            let revision = register.persons.revision();
+            let mut dropped = BTreeSet::new();
+            if self.is_export {
+                register.follow_names_of(data_set);
+            }
+            let news = rolls::withdrawals_for(&register.roll(), data_set);
+            register.take_withdrawals(&news)?;
+            if self.is_export {
+                dropped = register.files_dropped_by(data_set);
+                register.take_out(&dropped);
+            }
+            Ok((register.persons.revision() != revision).then_some(dropped))
+        })?;
+        self.carried.dropped_files.extend(dropped.into_iter().flatten());
+        Ok(())
+    }
+
+    /// Erases what the cohort has withdrawn, and has the data set record that. It makes a version if `needs_version`,
+    /// or if an erasure takes one. A cohort that has nothing to do is only read.
+    pub(super) fn finish(&mut self, needs_version: bool) -> Result<()> {
+        let cohort = self.cohort;
+        let transcript = self.transcript()?;
+        let (manifest, withdrawn) = cohort.retrying(|snapshot| {
+            let withdrawn = snapshot.register()?.persons.withdrawn_names().clone();
+            Ok(Some((snapshot.manifest.clone(), withdrawn)))
+        })?;
+        if manifest.is_erasing
+            || needs_version && !(manifest.current.is_empty() && manifest.versions.is_empty())
+        {
+            let updated = cohort.update(None, false)?;
+            self.carried.version = Some(updated.version);
+            self.carried.has_erased |= updated.has_erased;
+            self.carried.warnings.extend(updated.warnings);
+        }
+        let link = transcript.links.get(self.link).cloned().unwrap_or_default();
+        let is_recorded =
+            link.readmitted.is_empty() && link.erased == &withdrawn & &transcript.roll.withdrawn;
+        // An earlier command may have been killed between its update and its sweep.
+        if needs_version || manifest.is_erasing || !is_recorded && cohort.has_leftovers()? {
+            let swept = cohort.sweep(None)?;
+            if swept.has_untold_withdrawals {
+                self.carried.warnings.push(crate::sweep::untold_withdrawal(&cohort.url));
+            }
+            if swept.awaits_update {
+                return self.finish(needs_version);
+            }
+        }
+        let is_owed = |(url, link): &(&String, &sluice_protocol::Link)| {
+            *url != self.link && !transcript.roll.withdrawn.is_subset(&link.erased)
+        };
+        self.carried.exports =
+            transcript.links.iter().filter(is_owed).map(|(url, _)| url.clone()).collect();
+        if is_recorded { Ok(()) } else { self.data_set.link(LinkStep::Erased(withdrawn)) }
+    }
+}
