@@ -3,12 +3,13 @@
 use crate::Cohort;
 use crate::input::{Arrival, Source, check_names_differ};
 use crate::place::LOG;
-use crate::register::{Lines, Register};
+use crate::register::{Entry, Lines, Register, Scope};
 use crate::round::{Fate, Round};
 use serde::Serialize;
 use sluice_mapreduce::{Result, Sheet, disk};
 use sluice_plan::merging::MAX_BATCH_MEMBERS;
-use sluice_protocol::Header;
+use sluice_protocol::{Header, name_hash};
+use std::collections::BTreeMap;
 use std::path::PathBuf;
 
 /// A round ends with the file that takes it past this size. That bounds its temporary files, and what a kill costs.
@@ -60,12 +61,17 @@ impl Addition {
 }
 
 impl Register {
-    /// The fate of a source that need not be read.
-    fn fate_unread(&self, source: &Source, addition: &Addition) -> Option<Fate> {
+    /// The fate of a source that need not be read. The cohort may have an `entry` of its name.
+    fn fate_unread(
+        &self,
+        source: &Source,
+        entry: Option<&Entry>,
+        addition: &Addition,
+    ) -> Option<Fate> {
         if self.barred.contains(&source.key()) {
             return Some(Fate::Withdrawn);
         }
-        let entry = self.files.get(&source.name)?;
+        let entry = entry?;
         let mut lines = addition.lines_for(source, &entry.labels.header);
         lines.iter_mut().for_each(|lines| lines.retain(|_, sample| !self.is_withdrawn(sample)));
         let has_same_lines = lines.is_none_or(|lines| lines == entry.lines);
@@ -112,10 +118,12 @@ impl Cohort {
             let folder =
                 tempfile::tempdir_in(&self.work.scratch).map_err(disk(&self.work.scratch))?;
             self.retrying(|snapshot| {
-                let register = snapshot.register_to_edit()?;
+                let register = snapshot.register(&Scope::default())?;
+                let entries =
+                    snapshot.entries(left.iter().map(|source| name_hash(&source.name)))?;
                 let has_sheet = register.persons.has_sheet() || addition.sheet.is_some();
                 left.retain(|source| {
-                    let fate = register.fate_unread(source, addition);
+                    let fate = register.fate_unread(source, entries.get(&source.name), addition);
                     fate.map(|fate| added.note(source, fate)).is_none()
                 });
                 if left.is_empty() {
@@ -124,9 +132,10 @@ impl Cohort {
                 let total_bytes =
                     *total_bytes.get_or_insert(left.iter().map(|source| source.bytes).sum());
                 let arrivals = self.examine(next_round(&left), folder.path())?;
+                let remarks = if has_committed { &BTreeMap::new() } else { remarks };
                 let round = Round { cohort: self, addition, remarks, arrivals };
                 let mapped = |bytes| progress(bytes, total_bytes);
-                let Some(fates) = round.run(snapshot, register, &settings, &mapped)? else {
+                let Some(fates) = round.run(snapshot, &settings, &mapped)? else {
                     return Ok(None);
                 };
                 for (Arrival { source, file, .. }, fate) in round.arrivals.iter().zip(fates) {

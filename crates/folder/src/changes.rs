@@ -6,10 +6,10 @@
 
 use crate::manifest::{Manifest, Version, VersionId};
 use crate::register::Register;
-use crate::{Cohort, log};
+use crate::{Cohort, Snapshot, log};
 use sluice_mapreduce::{Failure, Result};
-use sluice_protocol::{Baseline, FormerMember, JobId, Members, name_hash};
-use std::collections::{BTreeSet, HashMap, HashSet};
+use sluice_protocol::{Baseline, FormerMember, JobId, MemberId, Members, name_hash};
+use std::collections::{BTreeSet, HashMap};
 
 /// The version since which an update is to tell what has changed.
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -26,13 +26,23 @@ impl Cohort {
     /// Every cohort that the reader of the changes may have. They are said to count from the first.
     pub(crate) fn baselines(
         &self,
-        manifest: &Manifest,
+        snapshot: &Snapshot<'_>,
         register: &Register,
         since: Since,
     ) -> Result<Vec<Baseline>> {
+        let manifest = &snapshot.manifest;
+        let named =
+            if let Since::Version(id) = &since { Some(id) } else { manifest.delivered.as_ref() };
+        let told = manifest.offered.iter().chain(named).filter_map(|id| manifest.versions.get(id));
+        let told = told.fold(Members::default(), |all, version| all.union(&version.members));
+        let gone = told.difference(&manifest.current);
+        let successors = snapshot.entries(gone.iter().map(|id| register.former[&id].file))?;
+        let successors = successors.into_values().filter_map(|entry| entry.member);
+        let by_digest = HashMap::from_iter(successors.map(|(id, member)| (member.digest, id)));
         let recall = |id: &VersionId| {
             let version = manifest.versions.get(id).ok_or_else(|| self.no_version(*id))?;
-            remembered(*id, version, manifest, register).ok_or_else(|| self.forgotten(*id))
+            remembered(*id, version, manifest, register, &by_digest)
+                .ok_or_else(|| self.forgotten(*id))
         };
         let offered = manifest.offered.iter().map(recall);
         match (since, &manifest.delivered) {
@@ -87,17 +97,13 @@ fn remembered(
     version: &Version,
     manifest: &Manifest,
     register: &Register,
+    by_digest: &HashMap<u64, MemberId>,
 ) -> Option<Baseline> {
     let gone = version.members.difference(&manifest.current);
-    let digests = HashSet::<_>::from_iter(gone.iter().map(|id| register.former[&id].digest));
-    let present = register.files.values().filter_map(|entry| entry.member.as_ref());
-    let again =
-        present.filter(|(_, member)| !digests.is_empty() && digests.contains(&member.digest));
-    let again = HashMap::<_, _>::from_iter(again.map(|(id, member)| (member.digest, *id)));
     let mut former = Vec::new();
     for member in gone.iter().map(|id| &register.former[&id]) {
         let names = member.labels.iter().map(|label| register.former_names.get(label).cloned());
-        let again = again.get(&member.digest).copied();
+        let again = by_digest.get(&member.digest).copied();
         former.push(FormerMember {
             labels: Option::from_iter(names)?,
             again,

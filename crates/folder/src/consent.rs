@@ -5,7 +5,7 @@
 
 use crate::Cohort;
 use crate::add::lines_for;
-use crate::register::{Member, Register};
+use crate::register::{Member, Register, Scope};
 use sluice_mapreduce::{Failure, Result, Sheet};
 use sluice_protocol::{DataFile, FilePart, Header, Members, Preview, Refusal, Withdraw, name_hash};
 use std::collections::BTreeSet;
@@ -128,7 +128,7 @@ impl Cohort {
     /// Withdraws samples, all or none. From its commit on no version with any of them can be read, and no `add` counts
     /// them. The next update and sweep erase them.
     pub fn withdraw(&self, labels: &BTreeSet<String>, is_confirmed: bool) -> Result<Preview> {
-        let withdrawn = self.edit(|register, _| {
+        let withdrawn = self.edit(&Scope::whole(), |register, _| {
             let request = Withdraw { labels: labels.clone(), is_confirmed, ..Withdraw::default() };
             let preview = register.withdraw(request).map_err(|refusal| self.refused(refusal))?;
             if let Some(label) = preview.strangers.first() {
@@ -149,7 +149,7 @@ impl Cohort {
 
     /// Undoes withdrawals. Their files must be added again.
     pub fn readmit(&self, labels: &BTreeSet<String>) -> Result<()> {
-        let readmitted = self.edit(|register, _| {
+        let readmitted = self.edit(&Scope::whole(), |register, _| {
             if let Some(label) = labels.iter().find(|label| !register.is_withdrawn(label)) {
                 return Err(Failure::Input(format!("{label} is not withdrawn from {}", self.url)));
             }
@@ -176,7 +176,7 @@ impl Cohort {
     /// Gives the reads that a sheet names to its samples, whatever was recorded. Without one, all files go by their
     /// headers. The next update copies their pileups under the new names.
     pub fn relabel(&self, sheet: Option<&Sheet>) -> Result<Preview> {
-        let relabelled = self.edit(|register, _| {
+        let relabelled = self.edit(&Scope::whole(), |register, _| {
             let mut files = register.all_files();
             let preview = register.persons.plan_relabel(&files, sheet);
             let preview = preview.map_err(|refusal| self.refused(refusal))?;
@@ -201,7 +201,7 @@ impl Cohort {
 
     /// Takes files out of the next version. Earlier versions keep them.
     pub fn drop_files(&self, names: &BTreeSet<String>) -> Result<()> {
-        let dropped = self.edit(|register, _| {
+        let dropped = self.edit(&Scope::of_files(names), |register, _| {
             match names.iter().find(|name| !register.files.contains_key(*name)) {
                 None => {
                     register.take_out(names);

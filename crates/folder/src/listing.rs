@@ -2,6 +2,7 @@
 
 use crate::Cohort;
 use crate::manifest::VersionId;
+use crate::register::Scope;
 use serde::Serialize;
 use std::collections::BTreeSet;
 
@@ -57,7 +58,7 @@ impl Cohort {
     pub fn list(&self) -> sluice_mapreduce::Result<Listing> {
         self.retrying(|snapshot| {
             let manifest = &snapshot.manifest;
-            let register = snapshot.register()?;
+            let register = snapshot.register(&Scope::whole())?;
             let mut versions = Vec::new();
             for (id, version) in &manifest.versions {
                 if version.has_sums() && !manifest.is_barred(version) {

@@ -32,7 +32,8 @@ pub struct Manifest {
     /// A random number, by which a writer knows its own manifest.
     pub nonce: u64,
     pub settings: Layers,
-    pub register: Layers,
+    /// Its segments, the newest first.
+    pub register: Vec<Layers>,
     pub next_member: MemberId,
     /// The members of the cohort's present files.
     pub current: Members,
@@ -182,8 +183,9 @@ impl Manifest {
     /// Those that cannot be made again.
     pub fn irreplaceable_packs(&self) -> BTreeSet<&Pack> {
         let batches = self.batches.iter().map(|batch| &batch.layers);
-        [&self.settings, &self.register]
+        [&self.settings]
             .into_iter()
+            .chain(&self.register)
             .chain(batches)
             .flat_map(|layers| &layers.0)
             .collect()
@@ -193,8 +195,9 @@ impl Manifest {
         let batches = self.batches.iter().map(|batch| &batch.layers);
         let sums =
             self.versions.values().flat_map(|version| &version.sums).map(|sums| &sums.layers);
-        [&self.settings, &self.register]
+        [&self.settings]
             .into_iter()
+            .chain(&self.register)
             .chain(batches)
             .chain(sums)
             .chain(self.index.iter().map(|index| &index.layers))

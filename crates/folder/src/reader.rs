@@ -79,11 +79,8 @@ impl<'a> Reader<'a> {
         range: Partition,
         all: impl IntoIterator<Item = &'l Layers>,
     ) -> Result<Joined<'a>> {
-        let lacking = || Failure::Fatal(format!("a manifest has no pack for range {range}"));
         let find = |layers: &Layers| {
-            let pack = *layers.pack_of(range).ok_or_else(lacking)?;
-            let place = (range - pack.first_range) as usize;
-            let extent = *self.index(&pack)?.get(place).ok_or_else(lacking)?;
+            let (pack, extent) = self.find(layers, range)?;
             // A task begins with the end of each layer, one after another.
             if self.place.is_remote() && extent.listed.bytes > 0 {
                 let Listed { bytes, .. } = extent.listed;
@@ -108,10 +105,27 @@ impl<'a> Reader<'a> {
     }
 
     /// All of one layer.
-    pub fn read_layer(&'a self, layers: &Layers, range: Partition) -> Result<Vec<u8>> {
-        let joined = self.join(range, [layers])?;
-        let (pack, Extent { start, listed }, _) = &joined.layers[0];
-        self.read(pack, *start..start + listed.bytes, 0)
+    pub fn read_layer(&self, layers: &Layers, range: Partition) -> Result<Vec<u8>> {
+        let (pack, Extent { start, listed }) = self.find(layers, range)?;
+        self.read(&pack, start..start + listed.bytes, 0)
+    }
+
+    /// Some bytes of one layer.
+    pub fn read_within(
+        &self,
+        layers: &Layers,
+        range: Partition,
+        bytes: Range<u64>,
+    ) -> Result<Vec<u8>> {
+        let (pack, Extent { start, .. }) = self.find(layers, range)?;
+        self.read(&pack, start + bytes.start..start + bytes.end, 0)
+    }
+
+    fn find(&self, layers: &Layers, range: Partition) -> Result<(Pack, Extent)> {
+        let lacking = || Failure::Fatal(format!("a manifest has no pack for range {range}"));
+        let pack = *layers.pack_of(range).ok_or_else(lacking)?;
+        let place = (range - pack.first_range) as usize;
+        Ok((pack, *self.index(&pack)?.get(place).ok_or_else(lacking)?))
     }
 
     pub fn index(&self, pack: &Pack) -> Result<Arc<[Extent]>> {

@@ -7,7 +7,7 @@
 use crate::add::Addition;
 use crate::input::{Arrival, Source};
 use crate::manifest::Batch;
-use crate::register::{Entry, Lines, Register};
+use crate::register::{Entry, Lines, Register, Scope};
 use crate::settings::Settings;
 use crate::{Cohort, Snapshot};
 use sluice_catalog::cohort::MemberKey;
@@ -34,6 +34,16 @@ pub struct Round<'a> {
 }
 
 impl Round<'_> {
+    fn scope(&self) -> Scope {
+        let has_sheet = self.addition.sheet.is_some();
+        let mut scope = Scope::default().with_sheet(has_sheet).with_remarks(self.remarks);
+        for Arrival { source, file, .. } in &self.arrivals {
+            let lines = self.addition.lines_for(source, &file.labels.header);
+            scope.enter(file, &lines.unwrap_or_default(), []);
+        }
+        scope
+    }
+
     /// Enters its files. The new ones are left without a member. Also returns the sheet by which they are to be mapped.
     fn enter(&self, register: &mut Register) -> Result<(Vec<Fate>, Sheet)> {
         let refused = |refusal| self.cohort.refused(refusal);
@@ -177,11 +187,11 @@ impl Round<'_> {
     pub fn run(
         &self,
         snapshot: &Snapshot<'_>,
-        mut register: Register,
         settings: &Settings,
         progress: &(dyn Fn(u64) + Sync),
     ) -> Result<Option<Vec<Fate>>> {
         let Cohort { work, .. } = self.cohort;
+        let mut register = snapshot.register_to_edit(&self.scope())?;
         let (fates, sheet) = self.enter(&mut register)?;
         let new = self.arrivals.iter().zip(&fates).filter(|(_, fate)| **fate == Fate::New);
         let new = Vec::from_iter(new.map(|(arrival, _)| arrival));
@@ -247,7 +257,7 @@ impl Round<'_> {
         if let Some((mut register, first_fates)) = entered {
             let is_whole = self.give_members(&mut register, counted, &members)?;
             assert!(is_whole, "just the new files were mapped");
-            made = Some((&snapshot.manifest.register, register));
+            made = Some(register);
             fates = first_fates;
         }
         let mut applies = true;
@@ -256,7 +266,7 @@ impl Round<'_> {
             applies = self.give_members(register, counted, &members)?;
             Ok(applies)
         };
-        let is_committed = self.cohort.commit_edit(ticket, made, edit, |next| {
+        let is_committed = self.cohort.commit_edit(ticket, &self.scope(), made, edit, |next| {
             let is_of_use = |batch: &Batch| batch.members.intersects(&next.current);
             let batch = batch.clone().filter(is_of_use);
             next.batches.extend(batch);

@@ -5,6 +5,7 @@ use crate::log::{self, Ticket};
 use crate::manifest::{FORMAT, Manifest};
 use crate::pack::Pack;
 use crate::place::{DATA, LOG};
+use crate::reader::Reader;
 use crate::register::Register;
 use crate::{Cohort, Snapshot};
 use serde::{Deserialize, Serialize};
@@ -117,7 +118,11 @@ impl Cohort {
                 (1, &self.work),
                 write,
             )?,
-            register: Register::default().write(&ticket, &self.work)?,
+            register: Register::default().write(
+                &Reader::new(&self.place, &self.cache),
+                &ticket,
+                &self.work,
+            )?,
             ..Manifest::default()
         };
         log::create(&self.place, &mut manifest)

@@ -5,6 +5,7 @@ use crate::changes::has_untold_withdrawals;
 use crate::log::{self, garbage_by};
 use crate::manifest::{Holder, Manifest, VersionId};
 use crate::place::{DATA, LOG};
+use crate::register::Scope;
 use serde::Serialize;
 use sluice_mapreduce::{Failure, Result};
 
@@ -62,7 +63,7 @@ impl Cohort {
             next.prune();
             Ok(*next != before)
         })?;
-        let untold = self.edit(|register, manifest| {
+        let untold = self.edit(&Scope::default(), |register, manifest| {
             let withdrawn = register.persons.withdrawn_names();
             let count = register.former_names.len();
             register
@@ -97,7 +98,7 @@ impl Cohort {
     /// Whether a sweep might erase anything of a withdrawn person. This needs no right to write.
     pub(crate) fn has_leftovers(&self) -> Result<bool> {
         self.retrying(|snapshot| {
-            let register = snapshot.register()?;
+            let register = snapshot.register(&Scope::default())?;
             let withdrawn = register.persons.withdrawn_names();
             let is_garbage = garbage_by(&snapshot.manifest);
             Ok(Some(

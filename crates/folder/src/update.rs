@@ -9,7 +9,7 @@
 use crate::changes::Since;
 use crate::manifest::{Batch, Manifest, Sums, Version, VersionId, unix_s};
 use crate::pack::{Layers, Listed};
-use crate::register::Register;
+use crate::register::{Register, Scope};
 use crate::settings::{Settings, spec_of};
 use crate::{Cohort, Snapshot};
 use serde::Serialize;
@@ -122,7 +122,10 @@ impl Cohort {
 impl<'a> Night<'a> {
     fn new(cohort: &'a Cohort, snapshot: &'a Snapshot<'a>, afresh: bool) -> Result<Night<'a>> {
         let settings = snapshot.settings()?;
-        let register = snapshot.register()?;
+        let mut register = snapshot.register(&Scope::default())?;
+        if register.lacks_description() {
+            register = snapshot.register(&Scope::whole())?;
+        }
         let job = cohort.open_job(snapshot, &settings, register.rules(), register.description())?;
         Ok(Night { cohort, snapshot, settings, register, job, afresh })
     }
@@ -155,7 +158,8 @@ impl<'a> Night<'a> {
         };
         let earlier =
             head.map(|(_, head)| head).filter(|head| distance(head) < manifest.current.len());
-        let baselines = since.map(|since| self.cohort.baselines(manifest, &self.register, since));
+        let baselines =
+            since.map(|since| self.cohort.baselines(self.snapshot, &self.register, since));
         let mut ledger = Vec::new();
         match self.review(earlier, baselines.transpose()?.unwrap_or_default(), &mut ledger)? {
             Review::Sound(findings) => self.sum(earlier, *findings, ledger, summary_key),
@@ -323,8 +327,9 @@ impl<'a> Night<'a> {
     fn copy(&self, members: &Members) -> Result<()> {
         let Snapshot { manifest, reader } = self.snapshot;
         let originals = Members::from_iter(members.iter().take(MAX_BATCH_MEMBERS));
+        let register = self.snapshot.register(&Scope::whole())?;
         let files =
-            self.register.files.iter().filter(|(_, entry)| originals.contains(entry.member_id()));
+            register.files.iter().filter(|(_, entry)| originals.contains(entry.member_id()));
         let files = BTreeMap::from_iter(
             files.map(|(name, entry)| (entry.member_id(), entry.as_file(name))),
         );
@@ -376,20 +381,20 @@ impl<'a> Night<'a> {
             next.batches.push(batch.clone());
             true
         };
-        self.cohort.commit_edit(ticket, None, edit, add_batch).map(drop)
+        self.cohort.commit_edit(ticket, &Scope::whole(), None, edit, add_batch).map(drop)
     }
 
     /// Has the next `add` count the files of these members again. Returns the first of their names.
     fn want_files(&self, members: &Members) -> Result<String> {
         const MAX_NAMED: usize = 10;
-        self.cohort.edit(|register, _| {
+        self.cohort.edit(&Scope::whole(), |register, _| {
             let entries =
                 register.files.values_mut().filter(|entry| members.contains(entry.member_id()));
             let news = entries.filter(|entry| !entry.is_wanted).map(|entry| entry.is_wanted = true);
             Ok((news.count() > 0).then_some(()))
         })?;
-        let files =
-            self.register.files.iter().filter(|(_, entry)| members.contains(entry.member_id()));
+        let register = self.snapshot.register(&Scope::whole())?;
+        let files = register.files.iter().filter(|(_, entry)| members.contains(entry.member_id()));
         let names = Vec::from_iter(files.take(MAX_NAMED).map(|(name, _)| name.as_str())).join(", ");
         Ok(if members.len() > MAX_NAMED { names + " and more" } else { names })
     }

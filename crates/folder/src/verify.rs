@@ -2,6 +2,7 @@
 
 use crate::pack::{BLOCK_BYTES, Pack};
 use crate::place::{DATA, LOG};
+use crate::register::Scope;
 use crate::{Cohort, Snapshot, log};
 use serde::Serialize;
 use sluice_mapreduce::{Failure, Result};
@@ -68,7 +69,7 @@ impl Cohort {
                 return Err(Failure::Fatal(Vec::from_iter(problems).join("\n")));
             }
             snapshot.settings()?;
-            let register = snapshot.register()?;
+            let register = snapshot.register(&Scope::whole())?;
             let broken =
                 |rule: &str| Failure::Fatal(format!("{} breaks the rule that {rule}", self.url));
             manifest.check_invariants().map_err(broken)?;

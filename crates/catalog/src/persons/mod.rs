@@ -10,6 +10,7 @@
 
 mod carrying;
 mod editor;
+mod excerpts;
 mod filling;
 mod listing;
 mod recall;
@@ -21,6 +22,7 @@ mod tests;
 mod withdrawal;
 
 pub use editor::Numbering;
+pub use excerpts::{PersonRecord, Records, TableHead};
 pub use listing::Columns;
 pub use recall::Imported;
 pub use record::NameHash;

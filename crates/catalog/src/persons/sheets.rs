@@ -476,7 +476,7 @@ impl Persons {
         editor.finish()
     }
 
-    pub(super) fn awaits_first_sheet(&self) -> bool {
+    pub fn awaits_first_sheet(&self) -> bool {
         let mut lanes = self.records.iter().flat_map(FileRecord::certain);
         lanes.all(|lane| lane.is_withdrawn || !lane.is_settled())
     }

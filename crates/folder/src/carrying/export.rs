@@ -5,7 +5,7 @@ use super::{Carried, DataSet, Errand};
 use crate::add::lines_for;
 use crate::manifest::Batch;
 use crate::reader::Chained;
-use crate::register::{Entry, Register};
+use crate::register::{Entry, Register, Scope};
 use crate::settings::Settings;
 use crate::{Cohort, Snapshot, log};
 use sluice_mapreduce::cohort::{carve, labels_of, renumber};
@@ -141,8 +141,9 @@ impl Errand<'_> {
     ) -> Result<Option<()>> {
         let cohort = self.cohort;
         let outline = transcript.store.as_ref().ok_or_else(|| self.no_store())?;
-        let (settings, register) =
-            cohort.retrying(|snapshot| Ok(Some((snapshot.settings()?, snapshot.register()?))))?;
+        let (settings, register) = cohort.retrying(|snapshot| {
+            Ok(Some((snapshot.settings()?, snapshot.register(&Scope::whole())?)))
+        })?;
         if (outline.key, &outline.ranges) != (settings.key, &settings.bounds) {
             self.store = WhichStore::Key(settings.key);
             return Err(self.no_store());
@@ -329,7 +330,15 @@ impl Arrival<'_> {
     /// Returns how many files it has stored, unless a withdrawal has come between.
     fn store(&self, snapshot: &Snapshot<'_>, source: &Source<'_>) -> Result<Option<usize>> {
         let Arrival { cohort, settings, wanted, sheet } = *self;
-        let mut register = snapshot.register_to_edit()?;
+        let mut scope = Scope::default().with_sheet(true);
+        for (carried, _) in wanted.values() {
+            let file = carried.as_file();
+            let lines = sheet.map(|sheet| lines_for(sheet, &file.name, &file.labels.header));
+            let names =
+                carried.attribution.lanes.iter().flat_map(|lane| [lane.holder, lane.declared]);
+            scope.enter(&file, &lines.unwrap_or_default(), names.flatten());
+        }
+        let mut register = snapshot.register_to_edit(&scope)?;
         register.enter_exported(wanted, sheet)?;
         let (copied, plain): (Wanted<'_>, Wanted<'_>) = wanted
             .iter()
@@ -393,8 +402,7 @@ impl Arrival<'_> {
             register.enter_exported(wanted, sheet).map(|()| give_members(register))
         };
         let batch = Batch { members, layers };
-        let made = Some((&snapshot.manifest.register, register));
-        let is_committed = cohort.commit_edit(ticket, made, edit, |next| {
+        let is_committed = cohort.commit_edit(ticket, &scope, Some(register), edit, |next| {
             next.batches.push(batch.clone());
             true
         })?;

@@ -6,7 +6,7 @@
 use super::rolls;
 use super::{Carried, DataSet, Errand};
 use crate::pack::Hashing;
-use crate::register::Register;
+use crate::register::{Register, Scope};
 use crate::settings::Settings;
 use crate::{Cohort, Snapshot};
 use sluice_mapreduce::cohort::renumber;
@@ -66,7 +66,7 @@ impl Cohort {
         errand.finish(false)?;
         let transcript = errand.transcript()?;
         let night = self.retrying(|snapshot| {
-            let register = snapshot.register()?;
+            let register = snapshot.register(&Scope::whole())?;
             let is_own = |file: &CarriedFile| register.files.contains_key(&file.name);
             let is_due = transcript.store.as_ref().is_some_and(|store| !store.is_summed)
                 && transcript.unhashed_files == 0
@@ -130,7 +130,7 @@ impl Errand<'_> {
     fn import_files(&mut self, transcript: &Transcript, settings: &Settings) -> Result<Option<()>> {
         let cohort = self.cohort;
         let snapshot = &cohort.snapshot()?;
-        let register = snapshot.register()?;
+        let register = snapshot.register(&Scope::whole())?;
         let roll = register.roll();
         let is_in_step =
             transcript.roll.files.is_empty() || transcript.roll.withdrawn == roll.withdrawn;

@@ -5,7 +5,7 @@
 
 use super::Errand;
 use super::rolls::{self, Contents};
-use crate::register::{Lines, Register};
+use crate::register::{Lines, Register, Scope};
 use sluice_mapreduce::{Failure, Result, Sheet};
 use sluice_protocol::{
     CarriedFile, Consent, DataFile, LinkStep, Roll, Transcript, Withdraw, name_hash,
@@ -93,7 +93,8 @@ impl Errand<'_> {
         let mut sent = Vec::new();
         let mut is_linked = false;
         self.retrying(|errand, transcript| {
-            let register = errand.cohort.retrying(|snapshot| snapshot.register().map(Some))?;
+            let register =
+                errand.cohort.retrying(|snapshot| snapshot.register(&Scope::whole()).map(Some))?;
             let roll = register.roll();
             errand.check_can_be_reconciled(transcript, &register, &roll)?;
             if !std::mem::replace(&mut is_linked, true)
@@ -173,7 +174,7 @@ impl Errand<'_> {
     }
 
     fn update_cohort(&mut self, data_set: &Roll) -> Result<()> {
-        let dropped = self.cohort.edit(|register, _| {
+        let dropped = self.cohort.edit(&Scope::whole(), |register, _| {
             let revision = register.persons.revision();
             let mut dropped = BTreeSet::new();
             if self.is_export {
@@ -197,7 +198,7 @@ impl Errand<'_> {
         let cohort = self.cohort;
         let transcript = self.transcript()?;
         let (manifest, withdrawn) = cohort.retrying(|snapshot| {
-            let withdrawn = snapshot.register()?.persons.withdrawn_names().clone();
+            let withdrawn = snapshot.register(&Scope::default())?.persons.withdrawn_names().clone();
             Ok(Some((snapshot.manifest.clone(), withdrawn)))
         })?;
         if manifest.is_erasing

@@ -64,7 +64,8 @@ fn check_no_garbage(sandbox: &Sandbox) {
         let layers = layers.as_array().unwrap().iter();
         BTreeSet::from_iter(layers.map(|layer| layer[field].to_string())).len()
     };
-    let needed = 2
+    let needed = 1
+        + manifest["register"].as_array().unwrap().len()
         + distinct(&manifest["batches"], "members")
         + head["sums"].as_array().unwrap().len()
         + distinct(&manifest["index"], "covers");
@@ -369,4 +370,45 @@ fn the_tasks_of_an_array_add_each_file_once_and_their_small_batches_end_in_a_few
     let batches = sandbox.ok("cohort ls study")["batches"].as_u64().unwrap() as usize;
     assert!(batches <= 9, "{batches}");
     check_no_garbage(&sandbox);
+}
+
+#[test]
+fn a_change_writes_only_its_own_rows_of_the_register_and_a_withdrawal_leaves_none() {
+    let sandbox = Sandbox::new();
+    five_people(&sandbox, "study", "");
+    for number in 0..1000 {
+        write_sam(
+            &sandbox,
+            &format!("many/{number}.sam"),
+            &[(&format!("Person-{number}-"), 1000 + number)],
+        );
+    }
+    let segments = || {
+        let latest = sandbox.shell("logs=(study/log/*); head -1 ${logs[0]}");
+        let stack = serde_json::from_str::<Value>(&latest).unwrap()["register"].take();
+        let bytes = |segment: &Value| segment[0]["bytes"].as_u64().unwrap();
+        Vec::from_iter(stack.as_array().unwrap().iter().map(bytes))
+    };
+    sandbox.shell("sluice cohort add study many; sluice cohort update study -o night");
+    let whole = segments()[0];
+
+    write_sam(&sandbox, "many/8.sam", &[("Person-8-", 50)]);
+    sandbox.shell("sluice cohort add study ann.sam; sluice cohort drop study 7.sam 9.sam");
+    sandbox.shell("sluice cohort add study --replace many/8.sam many/9.sam");
+    assert!(
+        matches!(segments()[..], [own, old] if old == whole && 50 * own < old),
+        "{:?}",
+        segments()
+    );
+    assert_eq!(changes(&sandbox, "study"), "Ann new Person-7- withdrawn Person-8- changed");
+    sandbox.fails("cohort drop study 7.sam", "has no file 7.sam");
+    sandbox.shell("cp many/10.sam twin.sam");
+    sandbox.fails("cohort add study twin.sam", "10.sam");
+
+    sandbox.shell("sluice cohort withdraw study Person-7- Person-11-; sluice cohort add study bea.sam many/7.sam");
+    assert_eq!(changes(&sandbox, "study"), "Bea new Person-11- withdrawn");
+    check_no_garbage(&sandbox);
+    for name in ["Person-7-", "Person-11-"] {
+        assert_eq!(files_with(&sandbox, name), [""; 0]);
+    }
 }

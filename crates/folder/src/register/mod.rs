@@ -1,21 +1,23 @@
 //! The cohort's files, whose reads they have, and what the user has said of them. This is a stored format.
 //!
-//! Apart from the layers, only the register has names. Each change writes it anew, so a sweep leaves none of those that
-//! it has given up. Who is who, and who is withdrawn, is decided by the same table of [`Persons`] as on a cluster.
+//! Apart from the layers, only the register has names. It is kept in [rows], of which a command loads its [`Scope`].
+//! Who is who, and who is withdrawn, is decided by the same table of [`Persons`] as on a cluster.
 
+mod rows;
+mod scope;
+
+pub use scope::Scope;
+
+use crate::Cohort;
 use crate::log::Ticket;
 use crate::manifest::Manifest;
 use crate::pack::Layers;
 use crate::reader::Reader;
-use crate::{Cohort, Snapshot, Workplace};
-use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use sluice_catalog::persons::{NameHash, Numbering, Persons};
-use sluice_mapreduce::{ContentHash, Description, Failure, LabelRules, Result, Sheet, unwritable};
-use sluice_protocol::Partition;
+use sluice_mapreduce::{ContentHash, Description, LabelRules, Result, Sheet};
 use sluice_protocol::{DataFile, FileLabels, Lanes, Location, MemberId, Members, name_hash};
 use std::collections::{BTreeMap, BTreeSet};
-use std::io::Write;
 
 /// What a sample sheet says of one file: samples by read group. The empty group stands for all others.
 pub type Lines = BTreeMap<Vec<u8>, String>;
@@ -27,7 +29,9 @@ pub struct Register {
     /// See [`Manifest::consents`] and [`Manifest::erased`].
     pub consents: u64,
     pub erased: Members,
-    /// This and the files are each a layer of their own, so that they are read side by side.
+    #[serde(skip)]
+    loaded: scope::Loaded,
+    /// This, the files and the remarks are stored as rows.
     #[serde(skip)]
     pub persons: Persons,
     pub numbering: Numbering,
@@ -42,8 +46,10 @@ pub struct Register {
     /// The names that have ever been readmitted, so that an export does not silently withdraw them again.
     pub readmitted: BTreeSet<NameHash>,
     /// What is said of single labels, such as a sample's sex.
+    #[serde(skip)]
     pub remarks: BTreeMap<String, String>,
     /// The revision in which each label's remark last changed.
+    #[serde(skip)]
     pub remarked: BTreeMap<NameHash, u64>,
     /// Whether this change must close all tickets, since their holders may be writing what it forbids.
     #[serde(skip)]
@@ -75,6 +81,8 @@ pub struct Entry {
 pub struct Member {
     /// Two members with the same digest have the same records.
     pub digest: u64,
+    /// The hash of its file's name.
+    pub file: NameHash,
     /// See [`StoredFile::mark`](sluice_protocol::StoredFile::mark). A copy has that of its original.
     pub mark: u64,
     pub lanes: Lanes,
@@ -95,33 +103,6 @@ impl Entry {
     }
 }
 
-impl Snapshot<'_> {
-    pub fn register(&self) -> Result<Register> {
-        Register::read(&self.reader, &self.manifest.register)
-    }
-
-    /// The register under its next revision.
-    pub fn register_to_edit(&self) -> Result<Register> {
-        self.register().map(Register::revised)
-    }
-}
-
-fn decode<'a, T: DeserializeOwned>(
-    reader: &'a Reader<'a>,
-    layers: &Layers,
-    layer: Partition,
-) -> Result<T> {
-    let coded = zstd::decode_all(&reader.read_layer(layers, layer)?[..]).unwrap_or_default();
-    postcard::from_bytes(&coded).map_err(|error| {
-        Failure::Fatal(format!("this release cannot read the cohort's list of files: {error}"))
-    })
-}
-
-fn encode(value: &impl Serialize, out: &mut dyn Write) -> Result<()> {
-    let coded = postcard::to_stdvec(value).expect("a vector can grow");
-    zstd::stream::copy_encode(&coded[..], out, 1).map_err(unwritable)
-}
-
 /// Freeing the register of a large cohort takes half as long as reading it, and nothing need wait for that.
 impl Drop for Register {
     fn drop(&mut self) {
@@ -134,34 +115,13 @@ impl Drop for Register {
 }
 
 impl Register {
-    fn read<'a>(reader: &'a Reader<'a>, layers: &Layers) -> Result<Register> {
-        let mut register: Register = decode(reader, layers, 0)?;
-        let (persons, files) =
-            rayon::join(|| decode(reader, layers, 1), || decode(reader, layers, 2));
-        register.persons = persons?;
-        register.files = files?;
-        Ok(register)
-    }
-
-    pub fn write(&self, ticket: &Ticket<'_>, work: &Workplace) -> Result<Layers> {
-        assert!(self.files.values().all(|entry| entry.member.is_some()), "each file has a member");
-        ticket.write(3, (work.threads.min(2), work), |layer, out| match layer {
-            0 => encode(self, out),
-            1 => encode(&self.persons, out),
-            _ => encode(&self.files, out),
-        })
-    }
-
     fn revised(mut self) -> Register {
         self.revision += 1;
         self
     }
 
-    pub fn current(&self) -> Members {
-        self.files.values().map(Entry::member_id).collect()
-    }
-
     pub fn all_files(&self) -> Vec<DataFile> {
+        assert!(self.is_whole(), "the command has asked for all rows");
         self.files.iter().map(|(name, entry)| entry.as_file(name)).collect()
     }
 
@@ -220,6 +180,7 @@ impl Register {
             postcard::to_stdvec(&(name, file.hash, &file.labels.withdrawn, &labels, holders));
         let member = Member {
             digest: ContentHash::of(&made_of.expect("a vector can grow")).id().0,
+            file: name_hash(name),
             mark,
             lanes: self.persons.lanes_of_file(&file).difference(self.persons.withdrawn_lanes()),
             labels,
@@ -249,8 +210,8 @@ impl Register {
 
 /// A register that has been written, and what its manifest must say.
 struct Edited {
-    from: Layers,
-    to: Layers,
+    from: Vec<Layers>,
+    to: Vec<Layers>,
     current: Members,
     erased: Members,
     consents: u64,
@@ -260,45 +221,53 @@ struct Edited {
 
 impl Cohort {
     /// Commits an `edit` of the latest register, together with a `change` of the manifest. Says whether the ticket
-    /// was still open, and both still applied. The caller may have `made` that edit already, on the register of these layers.
+    /// was still open, and both still applied. The caller may have `made` that edit already, on the register of its snapshot.
     pub(crate) fn commit_edit(
         &self,
         ticket: Ticket<'_>,
-        mut made: Option<(&Layers, Register)>,
+        scope: &Scope,
+        mut made: Option<Register>,
         mut edit: impl FnMut(&mut Register) -> Result<bool>,
         mut change: impl FnMut(&mut Manifest) -> bool,
     ) -> Result<bool> {
-        let mut edit_anew = |layers: &Layers| match Register::read(
-            &Reader::new(&self.place, &self.cache),
-            layers,
-        ) {
-            // A sweep has deleted it.
-            Err(_) if self.snapshot()?.manifest.register != *layers => Ok(None),
-            register => {
-                let mut register = register?.revised();
-                Result::Ok(edit(&mut register)?.then_some(register))
-            }
+        let reader = &Reader::new(&self.place, &self.cache);
+        let mut write = |ticket: &Ticket<'_>, stack: &[Layers]| {
+            let register = match made.take().filter(|register| register.loaded.stack == stack) {
+                Some(register) => register,
+                None => {
+                    let mut register = Register::read(reader, stack, scope)?.revised();
+                    if !edit(&mut register)? {
+                        return Ok(None);
+                    }
+                    register
+                }
+            };
+            Result::Ok(Some(Edited {
+                from: stack.into(),
+                to: register.write(reader, ticket, &self.work)?,
+                current: register.current(),
+                erased: register.erased.clone(),
+                consents: register.consents,
+                closes_tickets: register.closes_tickets,
+                begins_erasure: register.begins_erasure,
+            }))
         };
         // Most commits that come between only open tickets, and leave this as good as it was.
         let mut last: Option<Edited> = None;
         ticket.commit(|ticket, next| {
             if last.as_ref().is_none_or(|edited| edited.from != next.register) {
-                let register = match made.take().filter(|(from, _)| **from == next.register) {
-                    Some((_, register)) => Some(register),
-                    None => edit_anew(&next.register)?,
+                last = match write(ticket, &next.register) {
+                    // A sweep has deleted a segment.
+                    Err(_)
+                        if reader.has_failed()
+                            && self.snapshot()?.manifest.register != next.register =>
+                    {
+                        None
+                    }
+                    written => written?,
                 };
-                let Some(register) = register else { return Ok(false) };
-                last = Some(Edited {
-                    from: next.register.clone(),
-                    to: register.write(ticket, &self.work)?,
-                    current: register.current(),
-                    erased: register.erased.clone(),
-                    consents: register.consents,
-                    closes_tickets: register.closes_tickets,
-                    begins_erasure: register.begins_erasure,
-                });
             }
-            let edited = last.as_ref().expect("it was made just now");
+            let Some(edited) = &last else { return Ok(false) };
             if edited.closes_tickets || edited.consents != next.consents {
                 next.tickets.clear();
             }
@@ -315,10 +284,11 @@ impl Cohort {
     /// leaves no trace. Nothing is committed if it returns `None`.
     pub(crate) fn edit<T>(
         &self,
+        scope: &Scope,
         edit: impl Fn(&mut Register, &Manifest) -> Result<Option<T>>,
     ) -> Result<Option<T>> {
         self.retrying(|snapshot| {
-            let mut register = snapshot.register_to_edit()?;
+            let mut register = snapshot.register_to_edit(scope)?;
             let mut done = edit(&mut register, &snapshot.manifest)?;
             if done.is_none() {
                 return self.place.sync(crate::place::LOG).map(|()| Some(None));
@@ -328,8 +298,7 @@ impl Cohort {
                 done = edit(register, &snapshot.manifest)?;
                 Ok(done.is_some())
             };
-            let made = Some((&snapshot.manifest.register, register));
-            Ok(self.commit_edit(ticket, made, again, |_| true)?.then_some(done))
+            Ok(self.commit_edit(ticket, scope, Some(register), again, |_| true)?.then_some(done))
         })
     }
 
@@ -338,6 +307,10 @@ impl Cohort {
             let has_news = !register.news_among(remarks).is_empty();
             Ok(has_news.then(|| register.record_remarks(remarks)))
         };
-        if remarks.is_empty() { Ok(()) } else { self.edit(record).map(drop) }
+        if remarks.is_empty() {
+            Ok(())
+        } else {
+            self.edit(&Scope::default().with_remarks(remarks), record).map(drop)
+        }
     }
 }
