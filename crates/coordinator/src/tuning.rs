@@ -180,6 +180,9 @@ pub const MIN_OFFER_TIMEOUT_S: f64 = 5.0;
 
 /// Smaller splits spend too much on finding their first record.
 pub const MIN_SPLIT_BYTES: u64 = 96 << 10;
+/// So much BAM takes a thread about ten times as long as a request to S3. A smaller input is still cut so finely.
+pub const OBJECT_SLICE_BYTES: u64 = 32 << 20;
+pub const OBJECT_SLICES_PER_THREAD: u64 = 4;
 /// If a user asks for smaller splits, and for more than so many in a file, their runs are not kept.
 /// They would push others' runs out, and be slower to use than the file is to map.
 pub const MAX_TINY_KEPT_RUNS: u64 = 1024;

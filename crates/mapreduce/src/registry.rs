@@ -303,8 +303,13 @@ impl Registry {
     /// What the first job that can [tell](JobFactory::inspect) says of a file of this name and length.
     /// Whatever else is wrong with it is left for a job to report.
     pub fn inspect(&self, name: &str, file: &std::fs::File, bytes: u64) -> Inspection {
+        self.inspect_any(name, &Opened(file), bytes)
+    }
+
+    /// The same for what is no ordinary file.
+    pub fn inspect_any(&self, name: &str, file: &dyn ReadAt, bytes: u64) -> Inspection {
         const MAX_LISTED_BYTES: u64 = 64 << 10;
-        self.inspect_within(name, &Opened(file), bytes, MAX_LISTED_BYTES)
+        self.inspect_within(name, file, bytes, MAX_LISTED_BYTES)
     }
 
     fn inspect_within(&self, name: &str, file: &dyn ReadAt, bytes: u64, limit: u64) -> Inspection {

@@ -171,6 +171,13 @@ pub struct Unproved {
 }
 
 impl DataFile {
+    /// Whether it is an object, named by a job or adopted.
+    pub fn is_on_s3(&self) -> bool {
+        let shared = if let Location::Shared(file) = &self.location { Some(file) } else { None };
+        let first = shared.or_else(|| self.proved_copies().first().map(|(_, copy)| copy));
+        first.is_some_and(|file| file.path.starts_with("s3://"))
+    }
+
     /// A file that has no unproved copies.
     pub fn new(name: String, bytes: u64, hash: Option<ContentHash>, location: Location) -> Self {
         DataFile {

@@ -331,7 +331,7 @@ impl AdoptArgs {
     fn options(self, folder: &str, files: FileArgs, registry: &Registry) -> Result<AdoptOptions> {
         Ok(AdoptOptions {
             only: names(folder, files.paths()?),
-            roll_call: roll_call(self.without, self.shared),
+            roll_call: roll_call(self.without, self.shared || folder.starts_with("s3://")),
             kind: self.job.map(|job| registry.file_kind(&job)).transpose()?,
             is_flat: self.flat,
             trust_copies: self.trust_copies,
@@ -354,7 +354,7 @@ pub fn roll_call(without: Vec<String>, is_shared: bool) -> RollCall {
 /// `find` gives it, loses the folder.
 pub fn names(folder: &str, paths: Vec<PathBuf>) -> Arc<BTreeSet<String>> {
     let name = |path: PathBuf| {
-        let start = if path.is_absolute() { folder } else { "." };
+        let start = if path.is_absolute() || path.starts_with("s3://") { folder } else { "." };
         path.strip_prefix(start).unwrap_or(&path).display().to_string()
     };
     Arc::new(paths.into_iter().map(name).collect())

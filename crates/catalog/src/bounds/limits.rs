@@ -168,6 +168,17 @@ pub fn check_request(request: &Request) -> Result<(), Refusal> {
         {
             Err(Refusal::invalid("a lazy adoption makes a new data set, and trusts no copies"))
         }
+        Request::Adopt { folder, options, .. }
+            if folder.starts_with("s3://")
+                && (options.is_lazy
+                    || options.trust_copies
+                    || options.roll_call != sluice_protocol::RollCall::AnyOne) =>
+        {
+            Err(Refusal::invalid(format!(
+                "objects are hashed before they join a data set; run `sluice data adopt NAME {folder:.200}` \
+                 without --lazy, --trust-copies and --without"
+            )))
+        }
         Request::Adopt { folder, .. } => check_path(folder),
         Request::Share(sharing) | Request::Unshare(sharing) => check_sharing(sharing),
         Request::Settle(sluice_protocol::Settlement::SharedOptions {

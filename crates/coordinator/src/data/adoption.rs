@@ -468,6 +468,10 @@ impl Adoption {
     /// Says whether there are any.
     fn map_ahead(&self, cluster: &mut Cluster, request_id: RequestId, orders: &Orders) -> bool {
         let (meta, name) = (cluster.meta(), &self.dataset.name);
+        // An object is not hashed by being mapped.
+        if self.folder.starts_with("s3://") {
+            return false;
+        }
         let has_store = meta.stores_of(name).any(|store| store.is_attached());
         let Some(entry) = meta.datasets.get(name).filter(|_| has_store && !self.is_repeat) else {
             return false;

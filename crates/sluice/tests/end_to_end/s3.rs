@@ -1,5 +1,6 @@
 //! Input, the reference and output on S3, against a real server: SeaweedFS, on loopback.
 
+mod adopted;
 mod cohorts;
 
 use crate::sandbox::{Running, Sandbox, VARIANTS, has_tool, until};

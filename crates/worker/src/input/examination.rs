@@ -2,13 +2,14 @@
 
 use crate::files::plain::open_regular;
 use crate::input::Input;
-use crate::input::{look, set_aside, stamps, undeclared, unproved, watch};
+use crate::input::{look, objects, set_aside, stamps, undeclared, unproved, watch};
 use crate::worker::Worker;
 use sluice_mapreduce::{Host, Result, local_disk};
 use sluice_protocol::{
     AdoptedCopy, ContentHash, CopyState, Examination, Failure, FileId, Finding, Inspection,
     PlainFile, Question, Sighting, Stamp, ToLeader,
 };
+use sluice_storage::is_s3;
 use sluice_wire::Uplink;
 use std::cell::{Cell, RefCell};
 use std::collections::{BTreeMap, BTreeSet};
@@ -73,6 +74,21 @@ fn answer_now(worker: &Arc<Worker>, examination: &Examination, uplink: &Uplink) 
             Question::Proof(copy) => {
                 unproved::report_hash(worker, &copy, &|_| report_if_due()).map(|()| Finding::Proof)
             }
+            Question::Soundness(copy) if is_s3(&copy.listed.path) => objects::find(worker, &copy)
+                .map(|now| {
+                    Finding::Soundness(match now {
+                        Some(now) if now.stamp() == copy.listed.stamp => CopyState::Unchanged,
+                        Some(_) => CopyState::Unsound,
+                        None => CopyState::Deleted,
+                    })
+                }),
+            Question::Rewritten(copy) if is_s3(&copy.listed.path) => objects::find(worker, &copy)
+                .and_then(|now| {
+                    now.map_or(Ok(false), |now| {
+                        objects::is_rewritten(worker, &copy, &now, &report_if_due)
+                    })
+                })
+                .map(Finding::Rewritten),
             Question::Soundness(copy) => {
                 let (mut state, needs_reading) = look::judge(worker, &copy);
                 if state.is_sound() {

@@ -4,7 +4,7 @@
 //! listing: a data set that quietly lacks a file would give wrong answers for ever. If it is the storage
 //! that fails, the worker reports itself absent, as it does when the folder is not mounted.
 
-use super::inspections;
+use super::{inspections, objects};
 use crate::files::file_hashes::FileState;
 use crate::files::plain::{open_regular, unreadable};
 use crate::worker::Worker;
@@ -144,6 +144,9 @@ impl Listing {
     /// The input in the folder, which is not yet hashed, and why there may be more.
     fn find_files(&self) -> Result<(Vec<FoundFile>, Option<String>)> {
         let Listing { folder, options, host, worker, .. } = self;
+        if sluice_storage::is_s3(folder) {
+            return Ok((objects::list(host, folder, options, MAX_ENTRIES)?, None));
+        }
         let mut repeats = 0..MAX_REPEATS;
         loop {
             // A mount may come or go during the walk, which may itself set off an automount.
@@ -230,6 +233,19 @@ impl Listing {
         progress: &Progress,
         is_wanted: &dyn Fn() -> bool,
     ) -> Result<()> {
+        if sluice_storage::is_s3(&found.file.path) {
+            let read = |bytes| {
+                progress.bytes.fetch_add(bytes, Relaxed);
+                is_wanted()
+                    .then_some(())
+                    .ok_or_else(|| Failure::Retryable("the listing has ended".into()))
+            };
+            return if self.options.is_lazy {
+                Ok(())
+            } else {
+                objects::hash(&self.worker, found, &read)
+            };
+        }
         let path = Path::new(&found.file.path);
         let (file, metadata) = open_regular(&self.host, path)?;
         if let Some(why) = hidden_content(&file) {

@@ -5,6 +5,7 @@ pub(crate) mod examination;
 mod inspections;
 pub(crate) mod list;
 pub(crate) mod look;
+mod objects;
 mod set_aside;
 pub(crate) mod shared_input;
 mod stamps;
@@ -81,6 +82,9 @@ impl Input {
                 };
                 opened.map_err(|failure| excuse(listed, failure))?
             }
+            Source::Adopted(listed, _) if sluice_storage::is_s3(&listed.path) => {
+                Backing::Shared(objects::open(worker, listed, bytes)?)
+            }
             Source::Adopted(listed, hash) => Backing::Plain(
                 Plain::open_adopted(&host_with(listed)?, &worker.hashes, listed, bytes, *hash)
                     .inspect_err(|_| crate::files::findings::suspect(&listed.path))
@@ -126,6 +130,12 @@ impl Input {
         bytes: u64,
         hash: ContentHash,
     ) -> Result<Input> {
+        if sluice_storage::is_s3(&copy.path) {
+            return Ok(Input {
+                bytes,
+                backing: Backing::Shared(objects::open(worker, copy, bytes)?),
+            });
+        }
         let host = worker.host.confined_to(&Some(vec![copy.path.clone()]));
         let plain = Plain::open_adopted(&host, &worker.hashes, copy, bytes, hash)
             .inspect_err(|_| crate::files::findings::suspect(&copy.path))?;
@@ -213,7 +223,11 @@ impl Input {
 
     /// The file as it was when it was opened, unless every read of it is checked against a hash.
     pub fn stamp(&self) -> Option<PlainFile> {
-        self.seen().filter(|_| !matches!(&self.backing, Backing::Plain(it) if it.is_hashed()))
+        self.seen().filter(|_| match &self.backing {
+            Backing::Plain(plain) => !plain.is_hashed(),
+            Backing::Shared(shared) => !shared.is_adopted(),
+            Backing::Blobs { .. } => true,
+        })
     }
 
     /// See [`Plain::chunks_read`].

@@ -8,7 +8,7 @@ use crate::lock;
 use sluice_mapreduce::{Host, Result};
 use sluice_protocol::{Failure, PlainFile, StorageAccess};
 use sluice_storage::{Gate, Lease, Object, ReadAhead, is_s3};
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, VecDeque};
 use std::ops::Range;
 use std::sync::{Arc, Mutex};
 
@@ -19,18 +19,23 @@ const MARGIN_BYTES: u64 = 96 << 10;
 /// A job that skips most of its file reads no further than this from the start.
 const HEAD_BYTES: u64 = FIRST_STEP_BYTES;
 const MAX_KNOWN_ETAGS: usize = 4096;
+const MAX_KNOWN_HEADS: usize = 64;
 
 /// The ETags behind the stamps of some objects, by their URLs. Each spares a request for every split.
 static ETAGS: Mutex<BTreeMap<String, (sluice_protocol::Stamp, Option<String>)>> =
     Mutex::new(BTreeMap::new());
 
+/// The starts of the objects that were read last. Each split needs its file's header.
+static HEADS: Mutex<VecDeque<(PlainFile, Arc<Vec<u8>>)>> = Mutex::new(VecDeque::new());
+
 pub struct SharedInput {
     origin: Origin,
     listed: PlainFile,
     bytes: u64,
+    is_adopted: bool,
     slots: Arc<StorageSlots>,
     /// What was read last, and where it begins.
-    window: Mutex<(u64, Vec<u8>)>,
+    window: Mutex<(u64, Arc<Vec<u8>>)>,
     /// What a map is going to read, with the margin.
     split: Mutex<(Range<u64>, Option<ReadAhead>)>,
 }
@@ -62,7 +67,32 @@ impl SharedInput {
             Origin::File(open_file()?.into())
         };
         let (window, split) = Default::default();
-        Ok(SharedInput { origin, listed: listed.clone(), bytes, slots, window, split })
+        Ok(SharedInput {
+            origin,
+            listed: listed.clone(),
+            bytes,
+            is_adopted: false,
+            slots,
+            window,
+            split,
+        })
+    }
+
+    /// Whoever may read its data set may read such an object.
+    pub fn of_adopted_object(
+        host: &Host,
+        slots: Arc<StorageSlots>,
+        listed: &PlainFile,
+        bytes: u64,
+    ) -> Result<SharedInput> {
+        let no_file = || unreachable!("it is an object");
+        let opened = SharedInput::open(&host.confined_to(&None), slots, listed, bytes, no_file)?;
+        Ok(SharedInput { is_adopted: true, ..opened })
+    }
+
+    /// Whether its ETag stands for the hash that the catalog has.
+    pub fn is_adopted(&self) -> bool {
+        self.is_adopted
     }
 
     /// Says which records are about to be read.
@@ -92,12 +122,18 @@ impl SharedInput {
         }
         let split_end = lock(&self.split).0.end;
         let (start, window) = &mut *lock(&self.window);
+        let is_in_head = offset < HEAD_BYTES && self.plain().is_none();
+        if is_in_head
+            && let Some((_, head)) = lock(&HEADS).iter().find(|(object, _)| *object == self.listed)
+        {
+            (*start, *window) = (0, head.clone());
+        }
         let end = *start + window.len() as u64;
         if !(*start..end).contains(&offset) {
             let step = if offset == end { 2 * window.len() as u64 } else { 0 };
             let limit = if offset < split_end { split_end } else { self.bytes };
             let step = step.clamp(FIRST_STEP_BYTES, MAX_STEP_BYTES).min(limit - offset);
-            (*start, *window) = (offset, Vec::new());
+            (*start, *window) = (offset, Arc::default());
             let mut content = Vec::with_capacity(step as usize);
             let read = self.slots.pass(StorageAccess::Read, step, &mut |lease| {
                 self.origin.read_on(lease, offset, step, &mut content)
@@ -106,7 +142,12 @@ impl SharedInput {
             read.map_err(
                 |it| if let Failure::Retryable(why) = it { Failure::Outage(why) } else { it },
             )?;
-            *window = content;
+            *window = content.into();
+            if is_in_head && offset == 0 && step == HEAD_BYTES.min(self.bytes) {
+                let mut heads = lock(&HEADS);
+                heads.truncate(MAX_KNOWN_HEADS - 1);
+                heads.push_front((self.listed.clone(), window.clone()));
+            }
         }
         let ahead = &window[(offset - *start) as usize..];
         let bytes = ahead.len().min(buffer.len());
@@ -125,6 +166,12 @@ impl SharedInput {
 
     pub fn check_unchanged(&self) -> Result<()> {
         self.plain().map_or(Ok(()), Plain::check_unchanged)
+    }
+}
+
+impl sluice_mapreduce::ReadAt for SharedInput {
+    fn read_at(&self, offset: u64, buffer: &mut [u8]) -> Result<usize> {
+        if offset < self.bytes { SharedInput::read_at(self, offset, buffer) } else { Ok(0) }
     }
 }
 
@@ -163,5 +210,8 @@ fn look_at(object: &Object, listed: &PlainFile, bytes: u64) -> Result<Option<Str
 }
 
 fn changed(object: &Object) -> Failure {
-    Failure::Fatal(format!("{} has changed since it was listed; submit it again", object.url()))
+    Failure::Fatal(format!(
+        "{} has changed since it was listed; submit or adopt it again",
+        object.url()
+    ))
 }

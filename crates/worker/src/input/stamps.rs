@@ -4,6 +4,7 @@
 //! old content, the new stamp is remembered. The lists are only in memory, since the leader can send them again.
 
 use super::examination::{is_cut_short, is_deleted, is_relinked, is_rewritten};
+use super::objects;
 use crate::lock;
 use crate::worker::Worker;
 use rustix::fs::{AtFlags, CWD, StatxFlags, StatxTimestamp, statx};
@@ -11,6 +12,7 @@ use rustix::io::Errno;
 use sluice_protocol::{
     Alteration, KeptCopy, KeptList, ListedCopy, MAX_SUSPECTS, Stamp, StampCheck, StampsChecked,
 };
+use sluice_storage::{ObjectInfo, REQUESTS_AT_ONCE, is_s3, side_by_side};
 use std::collections::BTreeMap;
 use std::path::{Path, PathBuf};
 use std::sync::{Arc, Mutex};
@@ -18,6 +20,9 @@ use std::time::{Duration, Instant};
 
 /// A list that no night has asked for in so long is dropped.
 const KEEP_UNUSED_FOR: Duration = Duration::from_secs(8 * 24 * 3600);
+
+/// So many objects are asked about between two signs of life.
+const OBJECTS_PER_STEP: usize = 256;
 
 type SharedList = Arc<Mutex<KeptList>>;
 
@@ -48,9 +53,20 @@ pub fn check(
     let mut suspects = Vec::new();
     let mut has_blind_spots = false;
     let mut folders_in_use = BTreeMap::new();
-    for entry in &entries {
+    let (on_s3, files): (Vec<&Arc<KeptCopy>>, Vec<_>) =
+        entries.iter().partition(|entry| is_s3(&entry.listed.copy.listed.path));
+    let sights =
+        files.into_iter().map(|entry| (entry, look(entry, worker, &mut folders_in_use, beat)));
+    let of_objects = on_s3.chunks(OBJECTS_PER_STEP).flat_map(|step| {
+        let find = |entry: &&Arc<KeptCopy>| Ok(objects::find(worker, &entry.listed.copy));
+        let found = side_by_side(REQUESTS_AT_ONCE, step, find).expect("each keeps its own failure");
+        step.iter()
+            .zip(found)
+            .map(|(entry, now)| (*entry, look_at_object(entry, worker, now, beat)))
+    });
+    for (entry, sight) in sights.chain(of_objects) {
         beat();
-        match look(entry, worker, &mut folders_in_use, beat) {
+        match sight {
             Sight::Unchanged => {}
             Sight::Changed(how) => suspects.push((entry.listed.name.clone(), how)),
             Sight::Unseen => has_blind_spots = true,
@@ -100,6 +116,29 @@ fn look(
         Ok(false) => {
             // Had it been touched during the hashing, it would never have this stamp again.
             *lock(&entry.later_stamp) = Some(now.stamp);
+            Sight::Unchanged
+        }
+        Err(_) => Sight::Unseen,
+    }
+}
+
+fn look_at_object(
+    entry: &KeptCopy,
+    worker: &Worker,
+    now: sluice_mapreduce::Result<Option<ObjectInfo>>,
+    beat: &dyn Fn(),
+) -> Sight {
+    let now = match now {
+        Ok(Some(now)) if !is_untouched(entry, &State { bytes: now.bytes, stamp: now.stamp() }) => {
+            now
+        }
+        Ok(_) => return Sight::Unchanged,
+        Err(_) => return Sight::Unseen,
+    };
+    match objects::is_rewritten(worker, &entry.listed.copy, &now, beat) {
+        Ok(true) => Sight::Changed(Alteration::Rewritten),
+        Ok(false) => {
+            *lock(&entry.later_stamp) = Some(now.stamp());
             Sight::Unchanged
         }
         Err(_) => Sight::Unseen,

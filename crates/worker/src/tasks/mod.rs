@@ -91,7 +91,7 @@ impl Runner<'_> {
             let checked =
                 Input::open(self.worker, self.job, source, file_bytes).and_then(|input| {
                     // A key may be good for looking at an object, and not for reading it.
-                    if matches!(source, Source::Plain(it, _) if sluice_storage::is_s3(&it.path)) {
+                    if matches!(source, Source::Plain(it, _) | Source::Adopted(it, _) if sluice_storage::is_s3(&it.path)) {
                         input.read_at(file_bytes.saturating_sub(1), &mut [0], None)?;
                     }
                     self.read::<()>((file, content), name, &input, Call::Check)

@@ -160,6 +160,9 @@ impl Client {
     ) -> Result<NewNotes> {
         let AdoptOptions { only, is_lazy, .. } = options.clone();
         let mut new = NewNotes { dataset: name.into(), only, is_lazy, ..NewNotes::default() };
+        if sluice_storage::is_s3(folder) {
+            return Ok(new);
+        }
         let (top, options) = (PathBuf::from(folder), options.clone());
         let is_relative = top.is_relative();
         let delivered =
@@ -225,7 +228,7 @@ impl Client {
     /// user can write there.
     pub async fn note_adoption(&mut self, name: &str, folder: &str, options: &AdoptOptions) {
         // After a lazy adoption the catalog has no files yet.
-        if options.is_lazy {
+        if options.is_lazy || sluice_storage::is_s3(folder) {
             return;
         }
         // A cohort's whole list may be long, so it is not fetched for a folder that has no output in it.

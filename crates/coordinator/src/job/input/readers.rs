@@ -212,12 +212,10 @@ impl MapStage {
         let mut oldest = None;
         for (_, attempt) in self.attempts.iter_running() {
             attempt.mapping_since().filter(|since| now - *since > LONG_MAP_FROM_S3)?;
-            match &self.locality.file(attempt.split.file).location {
-                Location::Shared(it) if it.path.starts_with("s3://") => {
-                    oldest = oldest.or(Some(attempt.worker))
-                }
-                _ => return None,
+            if !self.locality.file(attempt.split.file).is_on_s3() {
+                return None;
             }
+            oldest = oldest.or(Some(attempt.worker));
         }
         oldest
     }
