@@ -79,6 +79,7 @@ These ten, in this order, explain most of the design. They use today's names and
 - [Mates in a store](mates-in-a-store.md): counting a fragment once without a record for each pair
 - [Layers](store-layers.md): sums that cost what changed, the index of calls, and why old versions keep their sums
 - [A cohort in a folder or on S3](cohort-in-a-folder.md)
+- [Exports, imports and adopted objects](exports.md)
 - [Pileups by person](pileups-by-person.md): pooling when they are read, renaming without the files, and the stored format
 - [A cohort's sums are stored, and its cells are not](sums-and-cells.md)
 - [The homes of a cohort store's ranges](homes.md)

@@ -37,9 +37,23 @@ The folder's first fix left the withheld groups out of its notes. A cluster cann
 A cluster keeps such a file in its data set and withholds its reads. Here the file's name and header would be the leak. So `add` repeats the withdrawal for each withdrawn name that it meets,
 before it maps. One rule then drops the file or takes the person out of its header.
 
+### The register costs what changed
+
+It had 21 MB at 100,000 files, and each command read and wrote all of it. Now it is a stack of sorted segments, with a row for each file, content, person and remark. A command
+loads the rows that it names, those that they point to, and the few that bear on all files. From these it makes an ordinary table of persons, so there is one set of rules.
+Writing a row that was not sought is a panic.
+
+| What lost | Why |
+|---|---|
+| A log of changes over a checkpoint | Every command would still read the checkpoint. |
+| Fixed shards by hash | 500 new files touch all of them. |
+| Withdrawals by rows | They are rare, and older segments would keep the name. A withdrawal loads all rows and writes one segment. So does an `add` that meets a withdrawn person. |
+
+An `update` still reads all rows if any file has a sheet's lines or any sample a sex, since the job takes those as whole tables. It writes none.
+
 ## How it is tested
 
-The model's random histories are played on a real folder, with real read files (`crates/folder/tests/histories.rs`). A reader applies all changes, some of whose deliveries are never
+The model's random histories are played on a real folder, with real read files (`crates/folder/tests/histories/`). A reader applies all changes, some of whose deliveries are never
 confirmed. Erasure is checked by a search that undoes checksums, compression and base64, since `grep` finds no name in a compressed register whether or not it is there.
 Other tests kill, pause or fail a command at each of its syncs, and check the order of syncs and links that a loss of power needs. No power was really cut, and no NFS, Lustre or Amazon was tried.
 
@@ -89,8 +103,3 @@ asking for the next split's first pieces early, would hide that. Without a clust
 
 The night grows with the register, which has 21 MB at 100,000 files and is read and written whole. An `add` there took 1.6 s of CPU when it still decoded the register twice. That is nothing beside
 500 genomes, and most of a night of tiny files. A log of additions over a checkpoint would end it, at the price of a second path into the table of persons.
-
-## What an export will need
-
-`data export` and `data import` are not built. Each pack's index has its layers' hashes as a cluster knows them, members have the cluster's keys and identities, and a cohort has a random id.
-The register has the catalog's own table of persons.

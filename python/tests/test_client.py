@@ -139,6 +139,13 @@ class Client(unittest.TestCase):
             self.assertEqual(sum(not line.startswith("#") for line in vcf), len(alleles(whole)))
         self.assertTrue((cohort.fetch("piece-of-newest", regions="chr1", format="bcf") / "variants.bcf").exists())
 
+    def test_a_data_set_is_exported_and_imported_under_another_name(self):
+        data = self.cluster.put("exported", sorted(Path("cohort").glob("*.bam")))
+        whole = self.cluster.submit("variants", data, reference="cohort/reference.fa").to_pandas()
+        self.assertEqual(self.cluster.export_data("exported", Path("backup"))["new_files"], 3)
+        self.assertEqual(self.cluster.import_data("imported", "backup")["new_files"], 3)
+        self.assertTrue(self.cluster.output("imported").to_pandas().equals(whole))
+
     def test_genes_and_families_are_asked_about_by_keywords(self):
         files = self.cluster.put("genes", Path("cohort").glob("*.bam"))
         job = self.cluster.submit("variants", files, reference="cohort/reference.fa", genotypes=True, deliver="changes")
