@@ -50,8 +50,9 @@ pub struct Extent {
 /// The layers that one task reads, as one file.
 pub struct Joined<'a> {
     reader: &'a Reader<'a>,
-    /// Each with the place in the file at which it ends.
-    layers: Vec<(Pack, Extent, u64)>,
+    layers: Vec<(Pack, Extent)>,
+    /// The place in the file at which each ends.
+    ends: Vec<u64>,
 }
 
 fn locked<T>(lock: &Mutex<T>) -> MutexGuard<'_, T> {
@@ -88,15 +89,16 @@ impl<'a> Reader<'a> {
                 let end = extent.start + bytes;
                 self.load(&pack, end - tail_bytes..end, end)?;
             }
-            Ok((pack, extent, 0))
+            Ok((pack, extent))
         };
-        let mut layers = side_by_side(self.threads_or(1), all, find)?;
+        let layers = side_by_side(self.threads_or(1), all, find)?;
         let mut sum = 0;
-        for (_, extent, end) in &mut layers {
+        let end_of = |(_, extent): &(Pack, Extent)| {
             sum += extent.listed.bytes;
-            *end = sum;
-        }
-        Ok(Joined { reader: self, layers })
+            sum
+        };
+        let ends = layers.iter().map(end_of).collect();
+        Ok(Joined { reader: self, layers, ends })
     }
 
     /// Reads the indexes of some packs side by side, before several threads ask for each.
@@ -230,25 +232,29 @@ impl Pages {
 
 impl Joined<'_> {
     pub fn part(&self) -> PartBytes<'_> {
-        PartBytes { file: self, bytes: self.layers.last().map_or(0, |(.., end)| *end) }
+        PartBytes { file: self, bytes: self.ends.last().copied().unwrap_or(0) }
     }
 
     /// What the indexes say of its layers.
     pub fn listed(&self) -> impl Iterator<Item = Listed> {
-        self.layers.iter().map(|(_, extent, _)| extent.listed)
+        self.layers.iter().map(|(_, extent)| extent.listed)
     }
 }
 
 impl ReadAt for Joined<'_> {
     fn read_at(&self, offset: u64, buffer: &mut [u8]) -> Result<usize> {
-        let place = self.layers.partition_point(|(.., end)| *end <= offset);
-        let Some((pack, extent, end)) = self.layers.get(place) else { return Ok(0) };
+        let place = self.ends.partition_point(|end| *end <= offset);
+        let Some((pack, extent)) = self.layers.get(place) else { return Ok(0) };
         let limit = extent.start + extent.listed.bytes;
-        let start = limit - (end - offset);
+        let start = limit - (self.ends[place] - offset);
         let content =
             self.reader.read(pack, start..limit.min(start + buffer.len() as u64), limit)?;
         buffer[..content.len()].copy_from_slice(&content);
         Ok(content.len())
+    }
+
+    fn blob_ends(&self) -> &[u64] {
+        &self.ends
     }
 }
 

@@ -400,7 +400,10 @@ fn a_change_writes_only_its_own_rows_of_the_register_and_a_withdrawal_leaves_non
         "{:?}",
         segments()
     );
-    assert_eq!(changes(&sandbox, "study"), "#since job-1 Ann added Person-7- withdrawn Person-8- changed");
+    assert_eq!(
+        changes(&sandbox, "study"),
+        "#since job-1 Ann added Person-7- withdrawn Person-8- changed"
+    );
     sandbox.fails("cohort drop study 7.sam", "has no file 7.sam");
     sandbox.shell("cp many/10.sam twin.sam");
     sandbox.fails("cohort add study twin.sam", "10.sam");
