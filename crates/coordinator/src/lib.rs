@@ -31,7 +31,7 @@ mod strategy;
 mod transfers;
 mod tuning;
 
-pub use cluster::{Command, Effort, LeaderInit, Policies, SessionId};
+pub use cluster::{Command, Computation, Effort, LeaderInit, Policies, SessionId};
 pub use job::end_of_culprit;
 pub use leader::{Event, Leader};
 pub use lobby::Lobby;

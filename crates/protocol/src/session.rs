@@ -154,6 +154,8 @@ pub enum ToLeader {
     },
     /// The answer to [`FromLeader::FindKept`].
     Offered(JobId, Offer),
+    /// The answer to [`FromLeader::TellReads`] for one map output, by file. It is empty if the worker has lost that.
+    Reads(JobId, MapOutputId, BTreeMap<u32, FileReads>),
     /// The answer to [`FromLeader::Sample`].
     Sampled(JobId, PartitionSample),
     /// Takes the place of [`ToLeader::Request`] for a request that changes something.
@@ -276,6 +278,8 @@ pub enum FromLeader {
     /// Delete the kept runs of these files. If a user is named, delete only those that serve nobody
     /// else.
     DropKept(Vec<FileKey>, Option<String>),
+    /// Tell the sampled reads of these map outputs, which their descriptions leave out.
+    TellReads(JobId, Vec<MapOutputId>),
     /// Sample the keys that this worker's map outputs have for a partition. A failure is not
     /// reported.
     Sample(JobId, Partition),
@@ -336,6 +340,7 @@ impl ToLeader {
             | ToLeader::BorrowForStorage { .. } => Subject::Nobody,
             ToLeader::Mapped(job, _)
             | ToLeader::Flushed(job, _)
+            | ToLeader::Reads(job, ..)
             | ToLeader::Reduced(job, _)
             | ToLeader::StageDone(job, _) => Subject::Job(job),
             _ => Subject::Private,
@@ -366,6 +371,7 @@ impl FromLeader {
             | FromLeader::Loan(..)
             | FromLeader::Abandon(..)
             | FromLeader::Flush(..)
+            | FromLeader::TellReads(..)
             | FromLeader::Delivered(_) => Subject::Nobody,
             FromLeader::Open(job, ..)
             | FromLeader::Plan(job, _)

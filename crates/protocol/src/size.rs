@@ -113,6 +113,7 @@ impl ToLeader {
         match self {
             ToLeader::Mapped(job, _)
             | ToLeader::Flushed(job, _)
+            | ToLeader::Reads(job, ..)
             | ToLeader::Failed(job, ..)
             | ToLeader::StageDone(job, _)
             | ToLeader::Checked(job, _)
@@ -200,6 +201,7 @@ impl FromLeader {
             }
             // The blobs then cannot say whose they are.
             FromLeader::Label(_) => Instead::Send(Vec::new()),
+            FromLeader::TellReads(job, ids) => halves(ids, |ids| FromLeader::TellReads(job, ids)),
             FromLeader::AbandonAll(all) => halves(all, FromLeader::AbandonAll),
             FromLeader::DropDamaged(blobs) => halves(blobs, FromLeader::DropDamaged),
             FromLeader::ReadBlobs((number, all)) => {

@@ -353,7 +353,8 @@ pub struct MapOutput {
     pub segments: Vec<Segment>,
     /// What its mappers learned.
     pub accumulators: Accumulators,
-    /// The [`Accumulators::reads`] of its splits, by their files.
+    /// The [`Accumulators::reads`] of its splits, by their files. A worker reports only
+    /// [their sums](FileReads::keep_only_sums), and the rest [when it is asked](crate::FromLeader::TellReads).
     pub reads: BTreeMap<u32, FileReads>,
 }
 

@@ -9,7 +9,7 @@ use crate::session::{Link, NewSession};
 use anyhow::{Context, Result};
 use futures_util::FutureExt;
 use sluice_consensus::{LeaderEvent, LeaderTerm, Member};
-use sluice_coordinator::{Change, Leader, MetaState, Policies, Settings, SpareTime};
+use sluice_coordinator::{Change, Computation, Leader, MetaState, Policies, Settings, SpareTime};
 use sluice_wire::{Role, Security};
 use std::convert::Infallible;
 use std::io;
@@ -27,6 +27,8 @@ const REVOCATIONS_INTERVAL: Duration = Duration::from_millis(250);
 const MAX_WAITING_MESSAGES: usize = 4096;
 /// The most messages that are handled before what they cause is sent.
 const MESSAGES_PER_ROUND: usize = 128;
+/// The most threads that one of the leader's long computations gets.
+const MAX_THREADS_ASIDE: usize = 8;
 
 pub struct Leadership {
     pub handle: Handle,
@@ -91,7 +93,7 @@ impl Leadership {
             term: leader_term.term(),
             meta,
             settings: self.settings.clone(),
-            policies: sluice_coordinator::Policies { entropy: from_kernel, ..self.policies },
+            policies: Policies { entropy: from_kernel, run_aside, ..self.policies },
             seed: rand::random(),
             now: sluice_wire::now(),
             unix_ms: unix_ms(),
@@ -207,6 +209,13 @@ async fn next_term_with_cluster_id(
         }
         return Ok((leader_term, meta));
     }
+}
+
+/// If no thread can be had, the work is dropped, and the leader then does it itself.
+fn run_aside(work: Computation) {
+    let cores = std::thread::available_parallelism().map_or(1, usize::from);
+    let threads = (cores / 2).clamp(1, MAX_THREADS_ASIDE);
+    _ = std::thread::Builder::new().name("aside".into()).spawn(move || work(threads));
 }
 
 /// A clone of this process shares the state of its generators, but not what the kernel gives it.

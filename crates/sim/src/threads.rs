@@ -6,7 +6,7 @@
 use crate::stages::MAP_SPEED;
 use crate::worker::{Lanes, Worker};
 use crate::world::World;
-use sluice_protocol::{JobId, MapTask, Precedence, Time};
+use sluice_protocol::{HASH_CHUNK_BYTES, JobId, MapTask, Precedence, Source, Time};
 use sluice_worker::state::TaskKey;
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
@@ -23,6 +23,29 @@ pub(crate) struct MapThreads {
     pub running: BTreeMap<TaskKey, RunningMap>,
     /// Each with the time of its order.
     waiting: VecDeque<(TaskKey, MapTask, Time)>,
+    /// For each hashed file of a job, where its last split here ended, and up to where that was read.
+    read_last: BTreeMap<(JobId, u32), (u64, u64)>,
+}
+
+impl MapThreads {
+    /// What a split reads of a file that is checked chunk by chunk, if it needs so many bytes after its end. The
+    /// worker still holds the header and the last chunks of a file with a hash.
+    pub fn bytes_in_chunks(&mut self, job: JobId, task: &MapTask, beyond_bytes: u64) -> f64 {
+        let (chunk_bytes, range) = (HASH_CHUNK_BYTES as u64, &task.split.range);
+        let until = (range.end + beyond_bytes).next_multiple_of(chunk_bytes).min(task.file_bytes);
+        let last = match task.source {
+            Source::Adopted(..) => {
+                self.read_last.insert((job, task.split.file), (range.end, until))
+            }
+            _ => None,
+        };
+        let from = match last {
+            Some((end, read)) if end == range.start => read,
+            _ => range.start - range.start % chunk_bytes,
+        };
+        let header_bytes = if last.is_none() && from > 0 { chunk_bytes } else { 0 };
+        (header_bytes + until.saturating_sub(from)) as f64
+    }
 }
 
 pub(crate) struct RunningMap {

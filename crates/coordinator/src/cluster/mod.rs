@@ -131,11 +131,21 @@ pub struct Policies {
     pub strategy: fn(&JobSpec) -> &'static dyn Strategy,
     /// Draws bits that even a clone of the running process would not. A simulation needs none.
     pub entropy: fn() -> u128,
+    /// Runs a long computation that reads nothing of the leader's, now or on another thread.
+    pub run_aside: fn(Computation),
 }
+
+/// It is told how many threads it may use, and hands its result over by its own means.
+pub type Computation = Box<dyn FnOnce(usize) + Send>;
 
 impl Default for Policies {
     fn default() -> Policies {
-        Policies { admission: || Box::new(Slotted), strategy: |_| &Installments, entropy: || 0 }
+        Policies {
+            admission: || Box::new(Slotted),
+            strategy: |_| &Installments,
+            entropy: || 0,
+            run_aside: |work| work(1),
+        }
     }
 }
 
@@ -353,6 +363,10 @@ impl Cluster {
 
     pub fn is_settled(&self) -> bool {
         self.term.is_settled(self.now)
+    }
+
+    pub fn run_aside(&self, work: Computation) {
+        (self.policies.run_aside)(work)
     }
 
     /// Whether a worker that has not been heard from in this term may merely be slow to find its

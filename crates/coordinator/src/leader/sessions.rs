@@ -90,6 +90,9 @@ impl Leader {
             ToLeader::Flushed(job, flushed) if is_worker => {
                 self.jobs.task_ended(cluster, job, node, TaskEvent::Flushed(flushed.into()))
             }
+            ToLeader::Reads(job, output, reads) if is_worker => {
+                self.jobs.task_ended(cluster, job, node, TaskEvent::Reads(output, reads))
+            }
             ToLeader::StageDone(job, output) if is_worker => {
                 self.jobs.task_ended(cluster, job, node, TaskEvent::StageDone(output))
             }

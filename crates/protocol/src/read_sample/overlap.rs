@@ -8,6 +8,7 @@ use super::keys::pairs_to_compare;
 use super::suspects::share_reads;
 use super::{ABSENT, Anchors, Owned, ReadPlace, ReadSample, SampledRead, trimmed};
 use crate::FileReads;
+use crate::fingerprint::share_out;
 use std::collections::HashSet;
 use std::ops::Range;
 
@@ -35,8 +36,11 @@ const MIN_CONTIG_BASES: u64 = 1000;
 const ASSEMBLY_DEPTHS: Range<f64> = 0.75..4.0;
 
 /// The numbers of two files that have the same reads.
-pub fn find_overlap(files: &[&FileReads]) -> Option<[usize; 2]> {
-    pairs_to_compare(files).into_iter().find(|pair| overlap(pair.map(|file| files[file])))
+pub fn find_overlap(files: &[&FileReads], threads: usize) -> Option<[usize; 2]> {
+    let first_of = |pairs: &[[usize; 2]]| {
+        pairs.iter().copied().find(|pair| overlap(pair.map(|file| files[file])))
+    };
+    share_out(&pairs_to_compare(files), threads, first_of).into_iter().flatten().next()
 }
 
 /// The verdict on two files, which depends on nothing else.

@@ -40,6 +40,7 @@ pub fn run_executor(registry: &Registry) -> io::Result<()> {
         let Ok((order, _)) = lock(&worker.0).receive() else { return Ok(()) };
         match order {
             Order::Open { job: folder, program, host } => {
+                crate::files::plain::forget_held_chunks();
                 let workspace = Workspace {
                     folder: folder.clone(),
                     memory_bytes: budget.task_bytes,
@@ -54,7 +55,10 @@ pub fn run_executor(registry: &Registry) -> io::Result<()> {
             Order::Bounds { job, bounds } => {
                 jobs.entry(job).and_modify(|job| job.bounds = Some(bounds));
             }
-            Order::Close { job } => _ = jobs.remove::<PathBuf>(&job),
+            Order::Close { job } => {
+                jobs.remove::<PathBuf>(&job);
+                crate::files::plain::forget_held_chunks();
+            }
             Order::Call { job, call } => jobs[&job].call(*call, &worker),
             Order::Format { kind, format, call, part_bytes, shortcut, threads } => {
                 worker.answer(|| {

@@ -175,16 +175,32 @@ impl Drop for Draft {
 }
 
 /// Reads a file in whole chunks, so that each can be checked before any of it is used.
+///
+/// It holds the file's first chunk and the last two of which a part was read. Those are what the file's next
+/// split begins with: the header, the chunk in which this one ended, and the one with the rest of its last record.
+#[derive(Default)]
 pub struct ChunkReader {
     file_bytes: u64,
-    /// The chunk of which a part was read last, unless it is empty.
+    /// The latest comes last.
+    held: Vec<HeldChunk>,
+}
+
+struct HeldChunk {
     start: u64,
-    chunk: Vec<u8>,
+    hash: ChunkHash,
+    bytes: Vec<u8>,
 }
 
 impl ChunkReader {
     pub fn new(file_bytes: u64) -> ChunkReader {
-        ChunkReader { file_bytes, start: 0, chunk: Vec::new() }
+        ChunkReader { file_bytes, held: Vec::new() }
+    }
+
+    /// Goes on with a file that has this length and these hashes. It keeps only the chunks that have them.
+    pub fn reused_for(mut self, file_bytes: u64, hashes: &ChunkHashes) -> ChunkReader {
+        let is_as_long = self.file_bytes == file_bytes;
+        self.held.retain(|chunk| is_as_long && hashes.get(chunk.start) == Some(chunk.hash));
+        ChunkReader { file_bytes, ..self }
     }
 
     /// Fills the start of `buffer`, and returns how much of it. A chunk that is not sound is an error
@@ -197,37 +213,93 @@ impl ChunkReader {
         is_sound: impl Fn(u64, ChunkHash) -> bool,
     ) -> io::Result<usize> {
         let start = offset - offset % CHUNK_BYTES;
+        // Returns the hash of the last chunk.
         let read = |bytes: &mut [u8]| {
             file.read_exact_at(bytes, start)?;
-            let mut chunks =
-                (start..).step_by(HASH_CHUNK_BYTES).zip(bytes.chunks(HASH_CHUNK_BYTES));
-            let are_sound = chunks.all(|(at, chunk)| is_sound(at, ContentHash::of_chunk(chunk)));
-            are_sound.then_some(()).ok_or(io::Error::from(io::ErrorKind::InvalidData))
+            let mut hash = ChunkHash::default();
+            for (at, chunk) in
+                (start..).step_by(HASH_CHUNK_BYTES).zip(bytes.chunks(HASH_CHUNK_BYTES))
+            {
+                hash = ContentHash::of_chunk(chunk);
+                if !is_sound(at, hash) {
+                    return Err(io::Error::from(io::ErrorKind::InvalidData));
+                }
+            }
+            Ok(hash)
         };
         if offset >= self.file_bytes {
             return Err(io::ErrorKind::UnexpectedEof.into());
         }
-        let is_held = self.start == start && !self.chunk.is_empty();
         let whole = (buffer.len() as u64).min(self.file_bytes - offset) / CHUNK_BYTES * CHUNK_BYTES;
-        if offset == start && whole > 0 && !is_held {
-            return read(&mut buffer[..whole as usize]).map(|()| whole as usize);
-        }
-        if !is_held {
-            let mut chunk = std::mem::take(&mut self.chunk);
-            chunk.resize(CHUNK_BYTES.min(self.file_bytes - start) as usize, 0);
-            read(&mut chunk)?;
-            (self.start, self.chunk) = (start, chunk);
-        }
-        let rest = &self.chunk[(offset - start) as usize..];
+        let at = match self.held.iter().position(|chunk| chunk.start == start) {
+            Some(at) => at,
+            None if offset == start && whole > 0 => {
+                return read(&mut buffer[..whole as usize]).map(|_| whole as usize);
+            }
+            None => {
+                let mut bytes = self.make_room();
+                bytes.resize(CHUNK_BYTES.min(self.file_bytes - start) as usize, 0);
+                let hash = read(&mut bytes)?;
+                self.held.push(HeldChunk { start, hash, bytes });
+                self.held.len() - 1
+            }
+        };
+        let rest = &self.held[at].bytes[(offset - start) as usize..];
         let bytes = rest.len().min(buffer.len());
         buffer[..bytes].copy_from_slice(&rest[..bytes]);
         Ok(bytes)
+    }
+
+    /// Returns a buffer for a further chunk.
+    fn make_room(&mut self) -> Vec<u8> {
+        let mut later = (0..self.held.len()).filter(|at| self.held[*at].start > 0);
+        match (later.next(), later.next()) {
+            (Some(oldest), Some(_)) => self.held.remove(oldest).bytes,
+            _ => Vec::new(),
+        }
     }
 }
 
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn the_splits_of_a_file_read_each_chunk_once() {
+        let dir = tempfile::tempdir().unwrap();
+        let content = Vec::from_iter((0..2_000_000u32).map(|at| (at % 251) as u8));
+        let (path, file_bytes) = (dir.path().join("reads"), content.len() as u64);
+        fs::write(&path, &content).unwrap();
+        let rest = content.chunks(HASH_CHUNK_BYTES).flat_map(ContentHash::of_chunk).collect();
+        let hashes = ChunkHashes { rest, ..ChunkHashes::default() };
+        let (file, chunks_read) = (File::open(path).unwrap(), std::cell::Cell::new(0));
+        let read = |reader: &mut ChunkReader, hashes: &ChunkHashes, mut at: usize, end: usize| {
+            let is_sound = |at, hash| {
+                chunks_read.set(chunks_read.get() + 1);
+                hashes.get(at) == Some(hash)
+            };
+            while at < end {
+                let mut buffer = vec![0; (end - at).min(100_000)];
+                let bytes = reader.read_at(&file, at as u64, &mut buffer, is_sound)?;
+                assert_eq!(buffer[..bytes], content[at..at + bytes]);
+                at += bytes;
+            }
+            io::Result::Ok(())
+        };
+        let mut reader = ChunkReader::default();
+        for start in (0..content.len()).step_by(250_000) {
+            reader = reader.reused_for(file_bytes, &hashes);
+            let (end, last_record_end) = (start + 250_000, content.len().min(start + 280_000));
+            for (from, to) in [(0, 100), (start, end), (end, last_record_end)] {
+                read(&mut reader, &hashes, from, to).unwrap();
+            }
+        }
+        assert_eq!(chunks_read.get(), file_bytes.div_ceil(CHUNK_BYTES));
+
+        let other = ChunkHashes { rest: vec![1; hashes.rest.len()], ..ChunkHashes::default() };
+        let refusal = read(&mut reader.reused_for(file_bytes, &other), &other, 0, 100);
+        assert_eq!(refusal.unwrap_err().kind(), io::ErrorKind::InvalidData);
+    }
 
     #[test]
     fn hashes_are_found_again_whether_or_not_the_disk_takes_them() {

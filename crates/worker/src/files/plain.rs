@@ -11,6 +11,7 @@ use serde::{Deserialize, Serialize};
 use sluice_mapreduce::{Host, Result, shows_next_write};
 use sluice_protocol::{ContentHash, Failure, Inspection, PlainFile, StorageAccess};
 use sluice_storage::Gate;
+use std::collections::VecDeque;
 use std::fs::{File, Metadata};
 use std::io;
 use std::os::unix::fs::{FileExt, MetadataExt, OpenOptionsExt};
@@ -335,8 +336,21 @@ pub struct FileIdentity {
     chunks: Option<ChunkHashes>,
 }
 
+/// An executor keeps the readers of so many files, each with at most three chunks.
+const MAX_IDLE_READERS: usize = 32;
+
+/// The readers of the files that this process has read last, by their inodes. Without them each split
+/// would read and hash about 150 kB besides its own bytes.
+static IDLE_READERS: Mutex<VecDeque<((u64, u64), ChunkReader)>> = Mutex::new(VecDeque::new());
+
+/// Has every chunk read afresh, so that each job notices a copy's damage by itself.
+pub fn forget_held_chunks() {
+    lock(&IDLE_READERS).clear();
+}
+
 pub struct Reopened {
     file: File,
+    inode: (u64, u64),
     checked: Option<(ChunkReader, ChunkHashes)>,
 }
 
@@ -345,7 +359,25 @@ impl FileIdentity {
         let is_same =
             |file: &File| file.metadata().is_ok_and(|it| (it.dev(), it.ino()) == self.inode);
         let file = open_without_waiting(&self.path).ok().filter(is_same)?;
-        Some(Reopened { file, checked: self.chunks.map(|it| (ChunkReader::new(self.bytes), it)) })
+        let with_reader = |chunks: ChunkHashes| {
+            let mut idle = lock(&IDLE_READERS);
+            let place = idle.iter().position(|(inode, _)| *inode == self.inode);
+            let (_, reader) = place.and_then(|place| idle.remove(place)).unwrap_or_default();
+            drop(idle);
+            (reader.reused_for(self.bytes, &chunks), chunks)
+        };
+        Some(Reopened { file, inode: self.inode, checked: self.chunks.map(with_reader) })
+    }
+}
+
+impl Drop for Reopened {
+    fn drop(&mut self) {
+        let Some((reader, _)) = self.checked.take() else { return };
+        let mut idle = lock(&IDLE_READERS);
+        if idle.len() == MAX_IDLE_READERS {
+            idle.pop_front();
+        }
+        idle.push_back((self.inode, reader));
     }
 }
 

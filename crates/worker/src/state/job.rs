@@ -1,7 +1,7 @@
 //! What a worker holds for one job, and the tasks that it runs for it.
 
-use super::reported_reads::ReportedReads;
 use super::running::RunningTasks;
+use super::sampled_reads::SampledReads;
 use super::segments::{Description, SegmentTable};
 use super::slices::SlicedMap;
 use super::{Audience, Disk, KeptRun, MappedRun, MergeInputs, Product, SegmentId, TaskKey};
@@ -32,7 +32,7 @@ pub struct OpenJob<D: Disk> {
     /// The kept runs that it has taken up, and that have not been checked since.
     pub(super) reused: Vec<KeptRun>,
     pub(super) segments: SegmentTable<D>,
-    reported_reads: ReportedReads,
+    pub(super) sampled_reads: SampledReads,
     pub(super) parts: BTreeMap<BlobId, Part>,
     /// Declared last, so that the job's folder is dropped after the files in it.
     context: D::Context,
@@ -77,7 +77,7 @@ impl<D: Disk> OpenJob<D> {
             offers: VecDeque::new(),
             reused: Vec::new(),
             segments: SegmentTable::default(),
-            reported_reads: ReportedReads::default(),
+            sampled_reads: SampledReads::default(),
             parts: BTreeMap::new(),
             context,
         }
@@ -212,7 +212,7 @@ impl<D: Disk> OpenJob<D> {
                 Some(report)
             }
             Product::MapOutput(mut output, file) => {
-                self.reported_reads.narrow(&mut output);
+                self.sampled_reads.take_from(&mut output);
                 self.segments.add_output(
                     output.id,
                     Description::Flushed(output.clone().into()),

@@ -21,8 +21,8 @@ mod job;
 mod kept;
 mod lost;
 mod outbox;
-mod reported_reads;
 mod running;
+mod sampled_reads;
 mod segments;
 mod slices;
 mod task;
@@ -219,6 +219,7 @@ impl<D: Disk> WorkerState<D> {
                 all.into_iter().for_each(|(job, it)| self.abandon(job, it))
             }
             FromLeader::Flush(job, id, attempts) => self.flush(job, id, &attempts),
+            FromLeader::TellReads(job, outputs) => self.tell_reads(job, outputs),
             FromLeader::Reduce(job, task) => self.reduce(job, task, disk),
             FromLeader::FindKept(job, queries) => self.find_kept(job, queries),
             FromLeader::Reuse(job, splits) => self.reuse(job, splits),
@@ -383,6 +384,13 @@ impl<D: Disk> WorkerState<D> {
         match self.jobs.get(&job).and_then(|state| state.parts.get(&task.blob)) {
             Some(part) if disk.has_blob(part.blob) => self.report(ToLeader::Reduced(job, *part)),
             _ => self.start(job, Work::Reduce(task)),
+        }
+    }
+
+    fn tell_reads(&mut self, job: JobId, outputs: Vec<MapOutputId>) {
+        for id in outputs {
+            let reads = self.jobs.get(&job).map(|state| state.sampled_reads.of(id));
+            self.report(ToLeader::Reads(job, id, reads.unwrap_or_default()));
         }
     }
 

@@ -86,6 +86,7 @@ impl MapStage {
         let Some(output) = logged.output() else { return };
         let id = output.id;
         self.flushed(cx, maker, output);
+        self.same_reads.forget_holder(id);
         self.outputs.entry(id).and_modify(|output| output.reads.are_abridged = logged.is_abridged);
         if logged.is_remainder {
             self.recompute(id);

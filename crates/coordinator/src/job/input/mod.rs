@@ -89,8 +89,7 @@ pub(super) struct MapStage {
     lost: Rechecked<BTreeMap<MapOutputId, Lineage>>,
     labels: Labels,
     label_files: exclusive::LabelFiles,
-    /// Whether [`same_reads`] has seen all of the map outputs in use.
-    are_reads_compared: bool,
+    same_reads: same_reads::SameReads,
     /// Present until the plan is chosen.
     sample: Option<KeySample>,
     strata: Strata,
@@ -106,7 +105,7 @@ impl MapStage {
             order: Rechecked::new(InputOrder::new(files.iter().map(|file| file.bytes))),
             labels: Labels::default(),
             label_files: Default::default(),
-            are_reads_compared: false,
+            same_reads: Default::default(),
             checks: InputChecks::new(files.len()),
             locality: InputLocality::new(files, cluster),
             readers: Readers::default(),
@@ -253,6 +252,7 @@ impl MapStage {
         self.attempts.ids_on(worker).into_iter().for_each(|id| self.abandon(cx, id));
         self.stop_waiting_for(worker);
         self.readers.worker_left(worker);
+        self.same_reads.worker_left(worker);
     }
 
     pub fn worker_joined(&mut self, cx: &mut Context, worker: NodeId) {

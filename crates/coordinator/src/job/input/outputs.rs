@@ -131,9 +131,9 @@ impl MapStage {
     /// either a replacement or has nothing of a lost map output.
     pub fn flushed(&mut self, cx: &mut Context, worker: NodeId, output: MapOutput) {
         let MapOutput { id, splits, segments, accumulators, reads } = output;
-        if let Some(known) = self.outputs.get_mut(&id) {
+        if let Some(known) = self.outputs.get(&id) {
             if known.reads.are_abridged {
-                known.reads = PackedReads::new(&reads);
+                self.same_reads.note_holder(id, worker);
             }
             return self.events.push(MapEvent::Returned { id, holder: worker });
         }
@@ -190,7 +190,14 @@ impl MapStage {
         let splits = Vec::from_iter(splits.into_iter().map(take));
         let files = Vec::from_iter(splits.iter().map(|split| split.file));
         accumulators.labels.iter().for_each(|label| self.labels.add(label));
-        let reads = PackedReads::new(&reads);
+        let reads = PackedReads::sums(&reads, worker);
+        if reads.are_abridged {
+            self.same_reads.note_holder(id, worker);
+        }
+        // In a plan of one stage, the reducers may have all of it in a moment.
+        if !cx.job.is_staged() || segments.is_empty() {
+            self.want_reads(id);
+        }
         if self.labels.weight > Accumulators::MAX_LABEL_BYTES {
             cx.job.fail(Accumulators::too_many_labels());
         }
@@ -198,7 +205,7 @@ impl MapStage {
         let lineage =
             Lineage { splits, accumulators, labellings, are_foreign, reads, is_remainder: false };
         self.outputs.insert(id, lineage);
-        self.are_reads_compared = false;
+        self.same_reads.begin_afresh();
         self.measured.map_outputs += 1;
         self.measured.segments += segments.len() as u64;
         if replaces == Some(id) {
