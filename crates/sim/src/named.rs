@@ -182,6 +182,7 @@ impl NightlyJob {
             racks: 0,
             uplink_slots: None,
             keeps_runs: false,
+            compares_reads: false,
             hot_share: 0.0,
             unsampled_share: 0.0,
             staged: Some(StagedWork {

@@ -40,3 +40,14 @@ fn finished_waves_outlive_a_worker_and_then_the_leader() {
 fn finished_waves_outlive_a_worker_that_is_lost_with_the_leader() {
     assert!(copied_by_the_next_leader(Duration::ZERO) < 0.4, "finished waves are made again");
 }
+
+/// The sampled reads lie in each file's first split, which no wave needs any more when the worker is lost.
+#[test]
+fn nothing_is_mapped_again_for_the_sake_of_a_lost_workers_sampled_reads() {
+    let night = NightlyJob::named("customer").unwrap().scaled_to(11);
+    let [plain, comparing] = [false, true].map(|compares_reads| {
+        let disturbance = Some(Disturbance::WorkerLost(0.98));
+        NightlyJob { disturbance, compares_reads, ..night.clone() }.run(1).report.remapped_bytes
+    });
+    assert!(plain > 0 && comparing <= plain, "{comparing} bytes against {plain}");
+}

@@ -34,6 +34,11 @@ pub(crate) const CALIBRATION_PORT: u16 = 7399;
 /// The ring is emptied on a timer, so that no packet has to wake a thread.
 const DRAIN_EVERY: Duration = Duration::from_millis(20);
 
+/// The ring has room for so many packets, which is some seconds of the most that the core can pass.
+const FRAMES: usize = 1 << 18;
+/// More workers keep every core busy, and the thread that empties the ring may have to wait for one.
+const MANY_WORKERS: usize = 500;
+
 pub(crate) struct Meter {
     shape: Arc<Shape>,
     tap: Mutex<Tap>,
@@ -49,8 +54,9 @@ struct Tap {
 impl Meter {
     /// Watches what `device` sends, for the life of the process.
     pub fn start(device: &str, shape: Arc<Shape>, pcap: &Path) -> Result<Arc<Meter>> {
-        let ring =
-            Ring::open(device).context("cannot capture packets: the meter needs AF_PACKET")?;
+        let frames = if shape.workers.len() > MANY_WORKERS { 8 * FRAMES } else { FRAMES };
+        let ring = Ring::open(device, frames)
+            .context("cannot capture packets: the meter needs AF_PACKET")?;
         let mut ports = shape.data_ports.clone();
         ports.push(CALIBRATION_PORT..=CALIBRATION_PORT);
         let (count, pcap) = (Count::new(ports, shape.clone()), Pcap::create(pcap)?);
@@ -58,6 +64,8 @@ impl Meter {
         let meter = Arc::new(Meter { shape, tap });
         let drained = meter.clone();
         std::thread::spawn(move || {
+            // SAFETY: it takes only numbers. On Linux it concerns this thread alone, and only root may do it.
+            unsafe { libc::setpriority(libc::PRIO_PROCESS, 0, -20) };
             loop {
                 std::thread::sleep(DRAIN_EVERY);
                 drop(drained.up_to_date());

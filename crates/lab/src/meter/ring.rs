@@ -10,14 +10,12 @@ use std::sync::atomic::{AtomicU32, Ordering};
 /// Room for the kernel's header and for the longest Ethernet, IP and TCP headers.
 const FRAME_BYTES: usize = 256;
 const BLOCK_BYTES: usize = 1 << 16;
-/// Some seconds of the most packets that the core can pass.
-const FRAMES: usize = 1 << 18;
-const RING_BYTES: usize = FRAMES * FRAME_BYTES;
 
 /// Lives as long as its process, and so is never unmapped.
 pub struct Ring {
     socket: OwnedFd,
     frames: *mut u8,
+    frame_count: usize,
     next: usize,
 }
 
@@ -25,13 +23,15 @@ pub struct Ring {
 unsafe impl Send for Ring {}
 
 impl Ring {
-    pub fn open(device: &str) -> io::Result<Ring> {
+    /// It has room for so many packets, which must be a power of two.
+    pub fn open(device: &str, frame_count: usize) -> io::Result<Ring> {
+        let ring_bytes = frame_count * FRAME_BYTES;
         let socket = socket(AddressFamily::Packet, SockType::Raw, SockFlag::SOCK_CLOEXEC, None)?;
         let request = libc::tpacket_req {
             tp_block_size: BLOCK_BYTES as u32,
-            tp_block_nr: (RING_BYTES / BLOCK_BYTES) as u32,
+            tp_block_nr: (ring_bytes / BLOCK_BYTES) as u32,
             tp_frame_size: FRAME_BYTES as u32,
-            tp_frame_nr: FRAMES as u32,
+            tp_frame_nr: frame_count as u32,
         };
         set_option(&socket, libc::PACKET_VERSION, &(libc::tpacket_versions::TPACKET_V2 as c_int))?;
         set_option(&socket, libc::PACKET_RX_RING, &request)?;
@@ -39,7 +39,7 @@ impl Ring {
         let (fd, access) = (socket.as_raw_fd(), libc::PROT_READ | libc::PROT_WRITE);
         // SAFETY: a new mapping, at an address of the kernel's choice.
         let frames = unsafe {
-            libc::mmap(std::ptr::null_mut(), RING_BYTES, access, libc::MAP_SHARED, fd, 0)
+            libc::mmap(std::ptr::null_mut(), ring_bytes, access, libc::MAP_SHARED, fd, 0)
         };
         if frames == libc::MAP_FAILED {
             return Err(io::Error::last_os_error());
@@ -57,13 +57,13 @@ impl Ring {
         Errno::result(unsafe {
             libc::bind(fd, (&raw const address).cast(), size_of_val(&address) as socklen_t)
         })?;
-        Ok(Ring { socket, frames: frames.cast(), next: 0 })
+        Ok(Ring { socket, frames: frames.cast(), frame_count, next: 0 })
     }
 
     /// Gives `see` the time, the length and the first bytes of each waiting packet, in order.
     /// Returns how many packets found the ring full since the last call.
     pub fn drain(&mut self, mut see: impl FnMut(u64, u32, &[u8])) -> u64 {
-        for _ in 0..FRAMES {
+        for _ in 0..self.frame_count {
             // SAFETY: the frame lies in the mapping and begins with an aligned status word. From
             // when that says `USER` until it is set back, the kernel leaves the frame alone, and
             // its header describes it.
@@ -85,7 +85,7 @@ impl Ring {
                 );
                 status.store(libc::TP_STATUS_KERNEL, Ordering::Release);
             }
-            self.next = (self.next + 1) % FRAMES;
+            self.next = (self.next + 1) % self.frame_count;
         }
         // If the kernel will not say, assume the worst.
         let mut counts = libc::tpacket_stats { tp_packets: 0, tp_drops: u32::MAX };

@@ -1,8 +1,10 @@
 //! Workers that are paused, cut off or killed in the midst of a shuffle.
 
 use crate::scenario::{PAST_THE_LEASE, PAST_THE_SESSION, PORT_RATE, Scenario, until};
+use sluice_lab::rivals::Policy;
 use sluice_lab::{Fault, Node, Shape};
 use sluice_protocol::JobState;
+use std::collections::{BTreeMap, BTreeSet};
 use std::fs;
 use std::thread::sleep;
 
@@ -107,35 +109,74 @@ fn a_port_that_always_loses_a_fifth_of_its_packets_costs_only_time() {
     all_goes_round(|_| Fault::Loss(Node::Worker(0), 0.2));
 }
 
-/// The mapper gives each line a key at random, so reducers that used different tries would lose or
-/// double it.
+/// It gives each line a key at random, so reducers that used different tries would lose or double it.
+const SCATTER: &str = r#"awk -v seed=$RANDOM "BEGIN { srand(seed) } { print rand() \"\t\" \$0 }""#;
+
+/// Writes the file `lines`, and returns its lines in order.
+fn random_lines(scenario: &Scenario, count: usize) -> Vec<String> {
+    let mut lines: Vec<_> =
+        (0..count).map(|_| format!("{:032x}", rand::random::<u128>())).collect();
+    fs::write(scenario.path("lines"), lines.join("\n")).unwrap();
+    lines.sort_unstable();
+    lines
+}
+
+fn has_scattered_each_once(scenario: &Scenario, lines: &[String]) {
+    scenario.ok("wait 1 -o out");
+    let output = String::from_utf8(scenario.parts("out")).unwrap();
+    let mut found: Vec<_> = output.lines().map(|line| line.split_once('\t').unwrap().1).collect();
+    found.sort_unstable();
+    assert!(found == lines, "{} lines came out of {}, or others", found.len(), lines.len());
+    scenario.kept_to_the_slots();
+}
+
 #[test]
 fn a_mapper_that_left_with_half_of_its_segments_sent_is_counted_once() {
-    let scatter = r#"awk -v seed=$RANDOM "BEGIN { srand(seed) } { print rand() \"\t\" \$0 }""#;
     for (leave, come_back) in
         [(Fault::Kill as fn(_) -> _, Fault::Restart as fn(_) -> _), (Fault::Pause, Fault::Resume)]
     {
         let scenario = Scenario::with_rivals(Shape::new(5, 2, PORT_RATE));
-        let mut lines: Vec<_> =
-            (0..200_000).map(|_| format!("{:032x}", rand::random::<u128>())).collect();
-        fs::write(scenario.path("lines"), lines.join("\n")).unwrap();
+        let lines = random_lines(&scenario, 200_000);
         scenario
-            .ok(&format!("submit stream --mapper '{scatter}' --reducers 5 --token equal:1 lines"));
+            .ok(&format!("submit stream --mapper '{SCATTER}' --reducers 5 --token equal:1 lines"));
         scenario.await_bytes(1_000_000);
         let [mapper, _] = scenario.a_fresh_transfer();
         scenario.inflict([leave(mapper)]);
         until("its input is mapped again", || scenario.status(1).report.remapped_bytes > 0);
         scenario.inflict([come_back(mapper)]);
-
-        scenario.ok("wait 1 -o out");
-        let output = String::from_utf8(scenario.parts("out")).unwrap();
-        let mut found: Vec<_> =
-            output.lines().map(|line| line.split_once('\t').unwrap().1).collect();
-        found.sort_unstable();
-        lines.sort_unstable();
-        assert!(found == lines, "{} lines came out of {}, or others", found.len(), lines.len());
-        scenario.kept_to_the_slots();
+        has_scattered_each_once(&scenario, &lines);
     }
+}
+
+/// A port carries each segment in about 12 ms, and the two slots need ten seconds for all.
+#[test]
+fn a_mapper_that_dies_when_sweeps_have_taken_half_of_its_partitions_is_counted_once() {
+    const WORKERS: usize = 40;
+    let scheduler_program = Some(Policy::Sweeps.scheduler().unwrap());
+    let scenario =
+        Scenario::of(Shape { scheduler_program, ..Shape::new(WORKERS, 2, PORT_RATE / 4) });
+    let lines = random_lines(&scenario, 110_000);
+    scenario.ok(&format!(
+        "submit stream --mapper '{SCATTER}' --reducers {WORKERS} --token equal:1 lines"
+    ));
+    let receivers = || {
+        let mut receivers = BTreeMap::<Node, BTreeSet<Node>>::new();
+        for transfer in scenario.lab.transfers().unwrap() {
+            receivers.entry(transfer.from).or_default().insert(transfer.to);
+        }
+        receivers
+    };
+    let mut mapper = None;
+    until("a mapper has reached half of the reducers", || {
+        mapper = receivers().into_iter().find(|(_, to)| to.len() >= WORKERS / 2);
+        mapper.is_some()
+    });
+    let (mapper, _) = mapper.unwrap();
+    scenario.inflict([Fault::Kill(mapper)]);
+    assert!(scenario.lab.meter().unwrap().swept_transfers > 0);
+    until("its input is mapped again", || scenario.status(1).report.remapped_bytes > 0);
+    scenario.inflict([Fault::Restart(mapper)]);
+    has_scattered_each_once(&scenario, &lines);
 }
 
 #[test]
