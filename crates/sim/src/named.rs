@@ -183,6 +183,7 @@ impl NightlyJob {
             uplink_slots: None,
             keeps_runs: false,
             compares_reads: false,
+            reads_chunks: false,
             hot_share: 0.0,
             unsampled_share: 0.0,
             staged: Some(StagedWork {
@@ -255,6 +256,7 @@ impl NightlyJob {
             cores: Cores::Alike(MAP_SPEED),
             switch: Switch { port_rate: port_rate as f64 * PAYLOAD_SHARE, ..job.switch },
             overheads: LAB,
+            reads_chunks: true,
             replaced_share: benchmark.replaced_share,
             copies,
             ..job

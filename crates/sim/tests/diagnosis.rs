@@ -189,7 +189,7 @@ fn a_slow_port_is_the_limit_only_if_the_job_waits_for_it() {
 #[test]
 fn a_worker_that_is_lost_late_is_charged_what_it_costs() {
     // In one wave, all that it has mapped is lost with it.
-    let night = NightlyJob { forced_plan: (Some(2), Some(1)), ..staged() };
+    let night = NightlyJob { forced_plan: (Some(2), Some(1)), reads_chunks: false, ..staged() };
     let run =
         Run::of(&NightlyJob { disturbance: Some(Disturbance::WorkerLost(0.98)), ..night.clone() });
     run.would_save(run.seconds(Cause::LostWork), night);

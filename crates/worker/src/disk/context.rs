@@ -6,6 +6,7 @@
 
 use crate::disk::inbox::Inbox;
 use crate::disk::remote_ranges::RemoteRanges;
+use crate::files::held_chunks::HeldChunks;
 use sluice_mapreduce::{Host, Result, remove_tree};
 use sluice_protocol::{BlobId, Failure, Program};
 use sluice_store::{Store, Use, Volume};
@@ -18,6 +19,7 @@ use tokio::task::spawn_blocking;
 pub struct JobContext {
     pub inbox: Inbox,
     pub remote_ranges: RemoteRanges,
+    pub held_chunks: HeldChunks,
     pub user: Arc<str>,
     program: Arc<Program>,
     store: Store,
@@ -27,9 +29,9 @@ pub struct JobContext {
 
 impl JobContext {
     pub fn new(program: Arc<Program>, store: Store, name: String) -> JobContext {
-        let (inbox, remote_ranges) = Default::default();
+        let (inbox, remote_ranges, held_chunks) = Default::default();
         let user = program.user.as_str().into();
-        JobContext { inbox, remote_ranges, user, program, store, name }
+        JobContext { inbox, remote_ranges, held_chunks, user, program, store, name }
     }
 
     /// The job's folder on the disk whose turn it is. This creates it if need be.

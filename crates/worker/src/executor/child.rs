@@ -1,5 +1,6 @@
 //! The executor's side: a process that does as its worker says, until that hangs up.
 
+use super::borders::{Borders, WithBorders};
 use super::channel::Channel;
 use super::read_step::ReadStep;
 use super::{
@@ -40,7 +41,6 @@ pub fn run_executor(registry: &Registry) -> io::Result<()> {
         let Ok((order, _)) = lock(&worker.0).receive() else { return Ok(()) };
         match order {
             Order::Open { job: folder, program, host } => {
-                crate::files::plain::forget_held_chunks();
                 let workspace = Workspace {
                     folder: folder.clone(),
                     memory_bytes: budget.task_bytes,
@@ -55,10 +55,7 @@ pub fn run_executor(registry: &Registry) -> io::Result<()> {
             Order::Bounds { job, bounds } => {
                 jobs.entry(job).and_modify(|job| job.bounds = Some(bounds));
             }
-            Order::Close { job } => {
-                jobs.remove::<PathBuf>(&job);
-                crate::files::plain::forget_held_chunks();
-            }
+            Order::Close { job } => _ = jobs.remove::<PathBuf>(&job),
             Order::Call { job, call } => jobs[&job].call(*call, &worker),
             Order::Format { kind, format, call, part_bytes, shortcut, threads } => {
                 worker.answer(|| {
@@ -155,13 +152,22 @@ impl OpenJob {
         };
         match call {
             Call::Check(file) => self.answer(worker, || {
+                let borders = Borders::of(&file, &(0..0));
                 let file = SplitFile::new(file, worker);
-                code.check_input(&file.split(0..file.bytes, None, workspace))
+                let from_worker = &|offset, buffer: &mut [u8]| file.read_border(offset, buffer);
+                let reader = &WithBorders { file: &file, borders, from_worker };
+                code.check_input(&InputSplit {
+                    file: reader,
+                    ..file.split(0..file.bytes, None, workspace)
+                })
             }),
             Call::Map { file, range, first, keep } => self.answer(worker, || {
+                let borders = Borders::of(&file, &range);
                 let file = SplitFile::new(file, worker);
-                let (split, bounds) =
-                    (&file.split(range, first, workspace), self.bounds.as_deref());
+                let from_worker = &|offset, buffer: &mut [u8]| file.read_border(offset, buffer);
+                let reader = &WithBorders { file: &file, borders, from_worker };
+                let split = &InputSplit { file: reader, ..file.split(range, first, workspace) };
+                let bounds = self.bounds.as_deref();
                 let (result, kept) = match keys().first().filter(|_| keep) {
                     Some(key) => {
                         let (result, contents) = kept::map_to_keep(code, split, bounds)?;
@@ -393,6 +399,13 @@ impl<'a> SplitFile<'a> {
         workspace: &'a Workspace,
     ) -> InputSplit<'a> {
         InputSplit { name: &self.name, file: self, file_bytes: self.bytes, range, first, workspace }
+    }
+
+    fn read_border(&self, offset: u64, buffer: &mut [u8]) -> Result<usize> {
+        let began = Instant::now();
+        let read = self.read_from_worker(offset, buffer);
+        *lock(&self.reading) += began.elapsed();
+        read
     }
 
     fn read_from_worker(&self, offset: u64, buffer: &mut [u8]) -> Result<usize> {

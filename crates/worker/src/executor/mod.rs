@@ -18,6 +18,7 @@
 //!
 //! This contains faults, not attacks: an executor has all the rights of its worker.
 
+mod borders;
 mod channel;
 mod child;
 mod parent;

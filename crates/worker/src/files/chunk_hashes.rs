@@ -176,8 +176,8 @@ impl Drop for Draft {
 
 /// Reads a file in whole chunks, so that each can be checked before any of it is used.
 ///
-/// It holds the file's first chunk and the last two of which a part was read. Those are what the file's next
-/// split begins with: the header, the chunk in which this one ended, and the one with the rest of its last record.
+/// Of the chunks that are read singly, it holds the file's first and last, and the latest two. Those are what the file's next
+/// split needs: the header, the end, the chunk in which this split ended, and the one with the rest of its last record.
 #[derive(Default)]
 pub struct ChunkReader {
     file_bytes: u64,
@@ -194,6 +194,10 @@ struct HeldChunk {
 impl ChunkReader {
     pub fn new(file_bytes: u64) -> ChunkReader {
         ChunkReader { file_bytes, held: Vec::new() }
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.held.is_empty()
     }
 
     /// Goes on with a file that has this length and these hashes. It keeps only the chunks that have them.
@@ -233,7 +237,7 @@ impl ChunkReader {
         let whole = (buffer.len() as u64).min(self.file_bytes - offset) / CHUNK_BYTES * CHUNK_BYTES;
         let at = match self.held.iter().position(|chunk| chunk.start == start) {
             Some(at) => at,
-            None if offset == start && whole > 0 => {
+            None if offset == start && whole > CHUNK_BYTES => {
                 return read(&mut buffer[..whole as usize]).map(|_| whole as usize);
             }
             None => {
@@ -252,8 +256,9 @@ impl ChunkReader {
 
     /// Returns a buffer for a further chunk.
     fn make_room(&mut self) -> Vec<u8> {
-        let mut later = (0..self.held.len()).filter(|at| self.held[*at].start > 0);
-        match (later.next(), later.next()) {
+        let is_inner = |start: u64| start > 0 && start + CHUNK_BYTES < self.file_bytes;
+        let mut inner = (0..self.held.len()).filter(|at| is_inner(self.held[*at].start));
+        match (inner.next(), inner.next()) {
             (Some(oldest), Some(_)) => self.held.remove(oldest).bytes,
             _ => Vec::new(),
         }

@@ -5,6 +5,7 @@ pub(crate) mod chunks_read;
 pub(crate) mod doubts;
 pub(crate) mod file_hashes;
 pub(crate) mod findings;
+pub(crate) mod held_chunks;
 pub(crate) mod mounts;
 pub(crate) mod plain;
 pub(crate) mod shortcut;

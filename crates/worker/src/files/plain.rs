@@ -4,6 +4,7 @@
 use crate::files::chunk_hashes::{ChunkHashes, ChunkReader};
 use crate::files::chunks_read::ChunksRead;
 use crate::files::file_hashes::{FileHashes, FileState, ReadHasher, read_directly};
+use crate::files::held_chunks::HeldChunks;
 use crate::files::storage_slots::StorageSlots;
 use crate::lock;
 use rustix::fs::OFlags;
@@ -11,7 +12,6 @@ use serde::{Deserialize, Serialize};
 use sluice_mapreduce::{Host, Result, shows_next_write};
 use sluice_protocol::{ContentHash, Failure, Inspection, PlainFile, StorageAccess};
 use sluice_storage::Gate;
-use std::collections::VecDeque;
 use std::fs::{File, Metadata};
 use std::io;
 use std::os::unix::fs::{FileExt, MetadataExt, OpenOptionsExt};
@@ -203,6 +203,22 @@ impl Plain {
         self.checked.as_ref().map(|checked| &checked.against)
     }
 
+    /// Lets `work` read it, beginning with the chunks that the job's earlier tasks have left, if it has a hash.
+    pub fn read_with<T>(&self, held: &HeldChunks, work: impl FnOnce() -> T) -> T {
+        let Some(Checked { against: Against::Hash(hashes, _), reader, .. }) =
+            self.checked.as_deref()
+        else {
+            return work();
+        };
+        if let Some(earlier) = held.take(&self.path) {
+            *lock(reader) = earlier.reused_for(self.opened.bytes, hashes);
+        }
+        let result = work();
+        let used = std::mem::replace(&mut *lock(reader), ChunkReader::new(self.opened.bytes));
+        held.leave(&self.path, used);
+        result
+    }
+
     /// A split of an unproved copy has been mapped. Returns the file's hash, if that is now known, and what `inspect` sees in it.
     pub fn finish_hashing(
         &self,
@@ -336,48 +352,21 @@ pub struct FileIdentity {
     chunks: Option<ChunkHashes>,
 }
 
-/// An executor keeps the readers of so many files, each with at most three chunks.
-const MAX_IDLE_READERS: usize = 32;
-
-/// The readers of the files that this process has read last, by their inodes. Without them each split
-/// would read and hash about 150 kB besides its own bytes.
-static IDLE_READERS: Mutex<VecDeque<((u64, u64), ChunkReader)>> = Mutex::new(VecDeque::new());
-
-/// Has every chunk read afresh, so that each job notices a copy's damage by itself.
-pub fn forget_held_chunks() {
-    lock(&IDLE_READERS).clear();
-}
-
 pub struct Reopened {
     file: File,
-    inode: (u64, u64),
     checked: Option<(ChunkReader, ChunkHashes)>,
 }
 
 impl FileIdentity {
+    pub fn is_checked(&self) -> bool {
+        self.chunks.is_some()
+    }
+
     pub fn reopen(self) -> Option<Reopened> {
         let is_same =
             |file: &File| file.metadata().is_ok_and(|it| (it.dev(), it.ino()) == self.inode);
         let file = open_without_waiting(&self.path).ok().filter(is_same)?;
-        let with_reader = |chunks: ChunkHashes| {
-            let mut idle = lock(&IDLE_READERS);
-            let place = idle.iter().position(|(inode, _)| *inode == self.inode);
-            let (_, reader) = place.and_then(|place| idle.remove(place)).unwrap_or_default();
-            drop(idle);
-            (reader.reused_for(self.bytes, &chunks), chunks)
-        };
-        Some(Reopened { file, inode: self.inode, checked: self.chunks.map(with_reader) })
-    }
-}
-
-impl Drop for Reopened {
-    fn drop(&mut self) {
-        let Some((reader, _)) = self.checked.take() else { return };
-        let mut idle = lock(&IDLE_READERS);
-        if idle.len() == MAX_IDLE_READERS {
-            idle.pop_front();
-        }
-        idle.push_back((self.inode, reader));
+        Some(Reopened { file, checked: self.chunks.map(|it| (ChunkReader::new(self.bytes), it)) })
     }
 }
 

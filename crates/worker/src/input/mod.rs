@@ -15,6 +15,7 @@ pub(crate) mod watch;
 
 use crate::disk::remote_ranges::{FileContent, RemoteRange, RemoteRanges};
 use crate::files::chunks_read::ChunksRead;
+use crate::files::held_chunks::HeldChunks;
 use crate::files::plain::Plain;
 use crate::files::shortcut::{Extent, OpenBlobs, Shortcut, clip};
 use crate::input::shared_input::SharedInput;
@@ -187,6 +188,11 @@ impl Input {
     pub fn blobs(&self) -> Vec<BlobId> {
         let Backing::Blobs { extents, .. } = &self.backing else { return Vec::new() };
         extents.iter().map(|extent| extent.blob).collect()
+    }
+
+    /// See [`Plain::read_with`].
+    pub fn read_with<T>(&self, held: &HeldChunks, work: impl FnOnce() -> T) -> T {
+        if let Backing::Plain(plain) = &self.backing { plain.read_with(held, work) } else { work() }
     }
 
     pub fn shortcut(&self) -> Option<Shortcut> {

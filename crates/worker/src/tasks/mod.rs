@@ -209,7 +209,8 @@ impl Runner<'_> {
         );
         let call = call(InputFile { name: name.into(), bytes, identity, stamp, shortcut });
         self.thread.will_read(input.blobs());
-        let result = self.call(call, Services { read: Some(&read), ..Services::default() });
+        let services = Services { read: Some(&read), ..Services::default() };
+        let result = input.read_with(&context.held_chunks, || self.call(call, services));
         // This failure comes first, because a file that is being rewritten also looks damaged.
         input.check_unchanged().and(result)
     }
