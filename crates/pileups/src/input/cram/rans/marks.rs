@@ -1,11 +1,11 @@
-//! Decodes qualities of at most eight levels in rANS 4x8 straight to their marks, with sixteen states in a vector.
+//! Decodes qualities of at most eight levels in rANS of four states straight to their marks, with sixteen states in a vector.
 //!
-//! This is over a third of a map's time, so it has a decoder of its own. Twice a state has 32 bits, which are held as a
+//! This is over a third of a map's time, so it has a decoder of its own. A state is held as a
 //! high and a low word. Each stream has one quad of a vector, and two streams share the sixteen bytes in which a
 //! [key](super::model::Model::half_keys) is looked up. See journal/real-genomes.md.
 
 use super::model::Search;
-use super::stream::{NARROW_INPUT, ROUND_STEPS, Stream};
+use super::stream::{NARROW_INPUT, ROUND_STEPS, Stream, Unit};
 use super::words::Words;
 use crate::input::cram::vector::{Avx2, Instructions};
 use std::array::from_fn;
@@ -18,15 +18,83 @@ const WORD_STEPS: usize = 16;
 /// For each word, where the bytes of its stream begin in its half.
 const OWN_BYTES: [u16; 16] = [0, 0, 0, 0, 8, 8, 8, 8, 0, 0, 0, 0, 8, 8, 8, 8];
 
-/// Four streams.
+/// The states of four streams.
 #[derive(Clone, Copy)]
-struct Quartet {
+struct States {
     high: Words,
     low: Words,
+}
+
+/// Four streams. During a round their states are in registers, and all else stays here.
+#[derive(Clone, Copy)]
+struct Quartet {
+    states: States,
     /// The bytes of the keys that the last symbol leads to.
     context: Words,
     /// The highest slot so far, in the high twelve bits.
     highest: Words,
+    /// The marks of the last steps, the latest highest.
+    marks: Words,
+}
+
+/// Operands that are cheaper to read from memory than to keep in registers, or to broadcast.
+struct Constants {
+    /// The low bits of a slot as it is compared with the keys.
+    first_tag: Words,
+    /// Factors that move a slot to the highest bits of a word, and back.
+    up: Words,
+    down: Words,
+    above_slot: Words,
+    one: Words,
+    low_four: Words,
+    high_twelve: Words,
+    /// What makes a context of the least difference.
+    context: [Words; 3],
+    /// A state needs a byte if its high word is under this.
+    least_high: Words,
+    /// See [`Inputs::deal`].
+    counting: Words,
+    last_of_stream: Words,
+    none_taken: Words,
+    /// For each of two quartets, picks a byte of each of its streams as the number of that stream's quad.
+    to_quads: [Words; 2],
+}
+
+impl Constants {
+    fn new<const SYMBOLS: usize>(cpu: Avx2, unit: Unit, bits: u32) -> Constants {
+        let all = |word: u16| Words::splat(cpu, word);
+        let to_quads = |quartet: usize| {
+            let own = |byte: usize| (8 * quartet + byte % 16 / 2) as u8;
+            Words::of_bytes(cpu, from_fn(|byte| if byte % 8 == 0 { own(byte) } else { u8::MAX }))
+        };
+        // The product with 0x0101_0101 adds up bytes that are 0 or 1. This is that number divided by 255, modulo 2³².
+        let counting = 0xfbfc_fdff_u32 << u32::from(unit == Unit::Word);
+        Constants {
+            // With four symbols the low bits of a difference are already the second byte of its context.
+            first_tag: Words::new(cpu, OWN_BYTES.map(|own| if SYMBOLS == 4 { own + 7 } else { 7 })),
+            up: all(1 << (16 - bits)),
+            down: all(1 << bits),
+            above_slot: all(u16::MAX << bits),
+            one: all(1),
+            low_four: all(15),
+            high_twelve: all(0xfff0),
+            context: match SYMBOLS {
+                4 => {
+                    [Words::new(cpu, from_fn(|word| word as u16 % 8 * 0x0202)), all(0x0f0e), all(0)]
+                }
+                _ => [
+                    all(7),
+                    Words::new(cpu, from_fn(|word| context::<SYMBOLS>(0, word))),
+                    all(0x80),
+                ],
+            },
+            least_high: all(1 << 7),
+            counting: Words::new(cpu, bytemuck::must_cast([counting; 8])),
+            last_of_stream: Words::of_bytes(cpu, from_fn(|byte| (byte as u8 % 16) | 3)),
+            none_taken: Words::of_bytes(cpu, from_fn(|byte| 15 + OWN_BYTES[byte % 8] as u8)),
+            to_quads: [to_quads(0), to_quads(1)],
+        }
+    }
 }
 
 /// What stays the same for a [`Quartet`].
@@ -47,29 +115,32 @@ pub fn advance<I: Instructions>(
     streams: &mut [&mut Stream<'_>],
     steps: usize,
 ) {
-    fn of<I: Instructions, const SYMBOLS: usize>(
+    fn of<I: Instructions, const SYMBOLS: usize, const WORDS: bool>(
         cpu: I,
         streams: &mut [&mut Stream<'_>],
         steps: usize,
     ) {
         match streams.len().div_ceil(4) {
-            1 => advance_quartets::<I, SYMBOLS, 1>(cpu, streams, steps),
-            2 => advance_quartets::<I, SYMBOLS, 2>(cpu, streams, steps),
-            3 => advance_quartets::<I, SYMBOLS, 3>(cpu, streams, steps),
-            _ => advance_quartets::<I, SYMBOLS, 4>(cpu, streams, steps),
+            1 => advance_quartets::<I, SYMBOLS, WORDS, 1>(cpu, streams, steps),
+            2 => advance_quartets::<I, SYMBOLS, WORDS, 2>(cpu, streams, steps),
+            3 => advance_quartets::<I, SYMBOLS, WORDS, 3>(cpu, streams, steps),
+            _ => advance_quartets::<I, SYMBOLS, WORDS, 4>(cpu, streams, steps),
         }
     }
     assert!(streams.len() <= STREAMS && steps.is_multiple_of(WORD_STEPS));
     #[cfg(test)]
     crate::input::cram::large_tests::MARKED_SYMBOLS
         .with(|symbols| symbols.update(|symbols| symbols + 4 * steps * streams.len()));
-    match search {
-        Search::FourMarks => of::<I, 4>(cpu, streams, steps),
-        _ => of::<I, 8>(cpu, streams, steps),
+    match (search, streams[0].unit) {
+        (Search::FourMarks, Unit::Byte) => of::<I, 4, false>(cpu, streams, steps),
+        (Search::FourMarks, Unit::Word) => of::<I, 4, true>(cpu, streams, steps),
+        (_, Unit::Byte) => of::<I, 8, false>(cpu, streams, steps),
+        (_, Unit::Word) => of::<I, 8, true>(cpu, streams, steps),
     }
 }
 
-fn advance_quartets<I: Instructions, const SYMBOLS: usize, const N: usize>(
+/// `WORDS` says that the streams' [`Unit`] is a word.
+fn advance_quartets<I: Instructions, const SYMBOLS: usize, const WORDS: bool, const N: usize>(
     cpu: I,
     streams: &mut [&mut Stream<'_>],
     steps: usize,
@@ -80,6 +151,7 @@ fn advance_quartets<I: Instructions, const SYMBOLS: usize, const N: usize>(
     let tables = places.map(|four| Tables::of::<SYMBOLS>(avx2, four.map(|place| &*streams[place])));
     let mut quartets =
         places.map(|four| Quartet::of::<SYMBOLS>(avx2, four.map(|place| &*streams[place])));
+    let constants = Constants::new::<SYMBOLS>(avx2, streams[0].unit, streams[0].model.bits);
     let mut marks = [[Words::splat(avx2, 0); _]; N];
     for done in (0..steps).step_by(ROUND_STEPS) {
         let steps = ROUND_STEPS.min(steps - done);
@@ -88,7 +160,16 @@ fn advance_quartets<I: Instructions, const SYMBOLS: usize, const N: usize>(
         let inputs = places.map(|four| four.map(input));
         let used = cpu.run(
             #[inline(always)]
-            || round::<SYMBOLS, N>(avx2, &tables, inputs, steps, &mut quartets, &mut marks),
+            || {
+                round::<SYMBOLS, WORDS, N>(
+                    avx2,
+                    (&constants, &tables),
+                    inputs,
+                    steps,
+                    &mut quartets,
+                    &mut marks,
+                )
+            },
         );
         cpu.run(
             #[inline(always)]
@@ -165,190 +246,322 @@ impl Quartet {
             context::<SYMBOLS>(tag::<SYMBOLS>(streams[word / 4].previous[word % 4]), word)
         };
         Quartet {
-            high: Words::new(cpu, states.map(|state| (state >> 15) as u16)),
-            low: Words::new(cpu, states.map(|state| (state << 1) as u16)),
+            states: States {
+                high: Words::new(cpu, states.map(|state| (state >> 16) as u16)),
+                low: Words::new(cpu, states.map(|state| state as u16)),
+            },
+            marks: Words::splat(cpu, 0),
             context: Words::new(cpu, from_fn(context)),
             highest: Words::splat(cpu, 0),
         }
     }
 
     fn store<const SYMBOLS: usize>(&self, quad: usize, stream: &mut Stream<'_>) {
+        let (high, low) = (self.states.high.words(), self.states.low.words());
         for (state, word) in (4 * quad..4 * quad + 4).enumerate() {
-            stream.states[state] =
-                u32::from(self.high.words()[word]) << 15 | u32::from(self.low.words()[word] >> 1);
+            stream.states[state] = u32::from(high[word]) << 16 | u32::from(low[word]);
             stream.previous[state] =
                 ((tag::<SYMBOLS>(0) - self.context.words()[word] % 8) / (8 / SYMBOLS as u16)) as u8;
             stream.saw_last_slot |= self.highest.words()[word] >> 4 == 0xfff;
         }
     }
+}
 
-    /// Takes a symbol out of each state, and returns which are marked.
+impl States {
+    /// Takes a symbol out of each, and notes which are marked. Only streams of `WORDS` may have slots of other than twelve
+    /// bits, and only the others may lack the last.
     #[inline(always)]
-    fn take_symbol<const SYMBOLS: usize>(&mut self, cpu: Avx2, tables: &Tables) -> Words {
-        let all = |word: u16| Words::splat(cpu, word);
-        let slot = self.low.left(3) | all(tag::<SYMBOLS>(0));
-        self.highest = self.highest.max(slot);
-        let high_context = self.context.left(8) | all(0x80);
-        let mut past = [slot; SYMBOLS];
-        for (number, past) in past.iter_mut().enumerate() {
-            *past = match SYMBOLS {
-                4 => slot - tables.keys[number].pick_bytes(self.context),
+    fn take_symbol<const SYMBOLS: usize, const WORDS: bool>(
+        &mut self,
+        (constants, tables): (&Constants, &Tables),
+        quartet: &mut Quartet,
+    ) {
+        let slot =
+            if WORDS { self.low * constants.up } else { self.low.left(4) } | constants.first_tag;
+        if !WORDS {
+            quartet.highest = quartet.highest.max(slot).pinned();
+        }
+        let (context, high_context) =
+            (quartet.context, quartet.context.left(8) | constants.context[2]);
+        let past = {
+            #[inline(always)]
+            |number: usize| match SYMBOLS {
+                4 => slot - tables.keys[number].pick_bytes(context),
                 _ => {
-                    slot - tables.keys[2 * number].pick_bytes(self.context)
+                    slot - tables.keys[2 * number].pick_bytes(context)
                         - tables.keys[2 * number + 1].pick_bytes(high_context)
                 }
-            };
-        }
-        // The first key is the end of the last range, and the slot itself is its place in the first.
-        let (mut least, mut most) = (slot, past[0]);
-        for past in &past[1..] {
-            (least, most) = (least.min(*past), most.max(*past));
-        }
-        let frequency_times_16 = ((least | all(15)) - most) & all(0xfff0);
-        // Twice the state is to be twice the place, plus the frequency times twice the 19 bits above the slot.
-        let small = frequency_times_16.mul_high(self.low & all(0xe000)) + least.right(3);
-        let product = frequency_times_16 * self.high;
-        self.high = frequency_times_16.mul_high(self.high) + product.mean(small).right(15);
-        self.low = product + small;
-
-        let tags = match SYMBOLS {
-            4 => {
-                least.pick_bytes(Words::new(cpu, from_fn(|word| word as u16 % 8 * 0x0202)))
-                    & all(0x0606)
             }
-            _ => least & all(7),
         };
-        self.context = tags | Words::new(cpu, from_fn(|word| context::<SYMBOLS>(0, word)));
-        self.context.exceeds(tables.limit)
+        // The first key is the end of the last range, and the slot itself is its place in the first.
+        let (mut least, mut most) = (slot, past(0));
+        for number in 1..SYMBOLS {
+            let past = past(number);
+            (least, most) = (least.min(past).pinned(), most.max(past).pinned());
+        }
+        quartet.context = match SYMBOLS {
+            4 => least.pick_bytes(constants.context[0]) & constants.context[1],
+            _ => least & constants.context[0] | constants.context[1],
+        };
+        // The mean moves the marks so far down, and puts the new one on top.
+        quartet.marks = quartet.marks.mean(quartet.context.exceeds(tables.limit)).pinned();
+
+        // The state is to be the place, plus the frequency times the bits above the slot. The frequency is in the highest bits.
+        let frequency = ((least | constants.low_four) - most) & constants.high_twelve;
+        let place = if WORDS { least.mul_high(constants.down) } else { least.right(4) };
+        let small = frequency.mul_high(self.low & constants.above_slot) + place;
+        self.low = (frequency * self.high + small).pinned();
+        let carry = small.excess_over(self.low).min(constants.one);
+        self.high = (frequency.mul_high(self.high) + carry).pinned();
     }
 
-    /// Shifts a byte of the window into each state that `needs` one.
+    /// Those that are under 2¹⁵, and so need two bytes.
     #[inline(always)]
-    fn shift_in(&mut self, cpu: Avx2, needs: Words, window: Words, bytes: Words) {
+    fn need_two(&self, cpu: Avx2) -> Words {
+        (self.high | self.low.right(15)).equals(Words::splat(cpu, 0))
+    }
+
+    /// Shifts a byte of the window into each that `needs` one.
+    #[inline(always)]
+    fn shift_in_byte(&mut self, cpu: Avx2, needs: Words, window: Words, bytes: Words) {
         let low_byte = needs.right(8);
         let (byte, factor) = (window.pick_bytes(bytes) & low_byte, low_byte + Words::splat(cpu, 1));
-        self.high = (self.high * factor) | self.low.mul_high(factor);
-        self.low = self.low * factor + (byte + byte);
+        self.high = ((self.high * factor) | self.low.mul_high(factor)).pinned();
+        self.low = ((self.low * factor) | byte).pinned();
+    }
+
+    /// The same for a word, given its last byte.
+    #[inline(always)]
+    fn shift_in_word(&mut self, cpu: Avx2, needs: Words, window: Words, bytes: Words) {
+        self.high = (self.high | self.low & needs).pinned();
+        self.low =
+            self.low.replace(needs, window.pick_bytes(bytes - Words::splat(cpu, 1))).pinned();
     }
 }
 
-/// Where the four streams of a quartet stand in their inputs.
+/// Where the streams of two quartets stand in their inputs. Their bytes are dealt out together, with a byte of a vector
+/// for each state, as [`Words::narrow`] orders them.
 #[derive(Clone, Copy)]
 struct Inputs {
-    /// For each quad, the address of its window.
-    addresses: Words,
+    /// For each stream, the address of its window.
+    addresses: [[u64; 4]; 2],
     /// Eight bytes of each stream, which last for two usual steps or for one of any kind.
-    window: Words,
-    /// The last byte of the window that has been taken, plus 16.
+    windows: [Words; 2],
+    /// The last byte of the stream's window that has been taken, plus 16.
     taken: Words,
 }
 
 impl Inputs {
-    /// # Safety
-    /// Each quad must be the address of eight bytes.
+    /// Moves the addresses to the first bytes that have not been taken.
     #[inline(always)]
-    unsafe fn at(cpu: Avx2, addresses: Words) -> Inputs {
-        let mut window = [0; 4];
-        // Loading the addresses from memory is cheaper than extracting them from a register.
-        for (window, address) in window.iter_mut().zip(std::hint::black_box(&addresses.quads())) {
-            // SAFETY: the caller has promised it.
-            *window = unsafe {
-                std::ptr::with_exposed_provenance::<u64>(*address as usize).read_unaligned()
-            };
+    fn pass_taken(&mut self, cpu: Avx2, constants: &Constants) {
+        let counts = self.taken - constants.none_taken;
+        for (addresses, picks) in self.addresses.iter_mut().zip(constants.to_quads) {
+            *addresses =
+                Words::of_quads(cpu, *addresses).add_quads(counts.pick_bytes(picks)).quads();
         }
-        let taken = Words::new(cpu, OWN_BYTES) + Words::splat(cpu, 15);
-        Inputs { addresses, window: Words::of_quads(cpu, window), taken }
+        self.taken = constants.none_taken;
     }
 
-    /// The addresses of the first bytes that have not been taken.
+    /// Loads the windows anew, from the first bytes that have not been taken.
+    ///
+    /// # Safety
+    /// Each stream must have eight more.
     #[inline(always)]
-    fn next(&self, cpu: Avx2) -> Words {
-        let bytes = self.taken - Words::new(cpu, OWN_BYTES) - Words::splat(cpu, 15);
-        self.addresses.add_quads(bytes.last_of_quads())
+    unsafe fn move_windows(&mut self, cpu: Avx2, constants: &Constants) {
+        self.pass_taken(cpu, constants);
+        for (window, addresses) in self.windows.iter_mut().zip(&self.addresses) {
+            let mut quads = [0; 4];
+            for (quad, address) in quads.iter_mut().zip(addresses) {
+                // SAFETY: the address is a reference's, and the caller has promised the bytes that it leads to.
+                // Loading it from memory is cheaper than extracting it from a register.
+                *quad = unsafe {
+                    let address = std::ptr::read_volatile(address) as usize;
+                    std::ptr::with_exposed_provenance::<u64>(address).read_unaligned()
+                };
+            }
+            *window = Words::of_quads(cpu, quads).pinned();
+        }
     }
 
-    /// Deals out bytes, of which each state needs minus `needs`. Returns the last that each is given.
+    /// For each state, the bytes that it and those before it in its stream are given, if these get a [`Unit`].
     #[inline(always)]
-    fn deal(&mut self, cpu: Avx2, needs: Words) -> Words {
-        let bytes = self.taken - needs.running_sums();
-        self.taken =
-            bytes.pick_bytes(Words::new(cpu, OWN_BYTES.map(|first| first * 0x0101 + 0x0706)));
-        bytes
+    fn count(constants: &Constants, needs: [Words; 2]) -> Words {
+        Words::narrow(needs).mul_pairs(constants.counting)
     }
+
+    /// Deals out [so many](Inputs::count) bytes. Returns the last that each state is given.
+    #[inline(always)]
+    fn deal(&mut self, constants: &Constants, counts: Words) -> [Words; 2] {
+        let bytes = self.taken + counts;
+        self.taken = bytes.pick_bytes(constants.last_of_stream).pinned();
+        bytes.widen()
+    }
+}
+
+/// Visits the numbers under `count`, which is at most four. In a loop, the states would be kept in memory.
+#[inline(always)]
+fn unrolled(count: usize, mut visit: impl FnMut(usize)) {
+    macro_rules! visit {
+        ($($index:literal)+) => { $(if $index < count { visit($index) })+ };
+    }
+    visit!(0 1 2 3);
+}
+
+/// The quartets that share an [`Inputs`]. A last one that is left over is paired with itself.
+const fn members<const N: usize>(pair: usize) -> [usize; 2] {
+    [2 * pair, if 2 * pair + 1 < N { 2 * pair + 1 } else { 2 * pair }]
 }
 
 /// Makes at most [`ROUND_STEPS`], and returns the bytes that each stream has used.
 #[inline(always)]
-fn round<const SYMBOLS: usize, const N: usize>(
+fn round<const SYMBOLS: usize, const WORDS: bool, const N: usize>(
     cpu: Avx2,
-    tables: &[Tables; N],
+    (constants, tables): (&Constants, &[Tables; N]),
     bytes: [[&[u8; NARROW_INPUT]; 4]; N],
     steps: usize,
-    stored: &mut [Quartet; N],
+    quartets: &mut [Quartet; N],
     marks: &mut [Marks; N],
 ) -> [[usize; 4]; N] {
-    let (mut quartets, zeros) = (*stored, Words::splat(cpu, 0));
+    let (mut states, pairs) = (quartets.each_ref().map(|quartet| quartet.states), N.div_ceil(2));
     let starts = bytes.map(|four| four.map(|input| input.as_ptr().expose_provenance() as u64));
-    let open = {
+    let mut inputs = [0, pairs - 1].map(|pair| Inputs {
+        addresses: members::<N>(pair).map(|index| starts[index]),
+        windows: [constants.none_taken; 2],
+        taken: constants.none_taken,
+    });
+    let move_windows = {
         #[inline(always)]
-        |addresses: Words| {
+        |inputs: &mut Inputs, constants: &Constants| {
             // SAFETY: whatever a stream holds, a step takes at most eight of its bytes. So a round looks at no more
             // than `NARROW_INPUT`, and the addresses stay within those.
-            unsafe { Inputs::at(cpu, addresses) }
+            unsafe { inputs.move_windows(cpu, constants) }
         }
     };
-    let mut inputs = [open(Words::of_quads(cpu, starts[0])); N];
-    for index in 0..N {
-        inputs[index] = open(Words::of_quads(cpu, starts[index]));
-    }
-    #[expect(clippy::needless_range_loop, reason = "it is the inner index")]
     for word in 0..steps.min(ROUND_STEPS) / WORD_STEPS {
-        let mut collected = [zeros; N];
+        quartets.iter_mut().for_each(|quartet| quartet.marks = Words::splat(cpu, 0));
         for _ in 0..WORD_STEPS / 2 {
-            for input in &mut inputs {
-                *input = open(input.next(cpu));
-            }
-            super::lanes::twice(
+            unrolled(
+                2,
                 #[inline(always)]
-                || {
-                    let mut least = Words::splat(cpu, u16::MAX);
-                    for index in 0..N {
-                        // The mean moves the marks so far down, and puts the new one on top.
-                        collected[index] = collected[index]
-                            .mean(quartets[index].take_symbol::<SYMBOLS>(cpu, &tables[index]));
-                        least = least.min(quartets[index].high);
+                |step| {
+                    // This keeps the compiler from copying all of these to the stack.
+                    std::hint::black_box((constants, tables, &mut *quartets, &mut inputs));
+                    unrolled(
+                        if step == 0 { pairs } else { 0 },
+                        #[inline(always)]
+                        |pair| move_windows(&mut inputs[pair], constants),
+                    );
+                    unrolled(
+                        N,
+                        #[inline(always)]
+                        |index| {
+                            let given = (constants, &tables[index]);
+                            states[index]
+                                .take_symbol::<SYMBOLS, WORDS>(given, &mut quartets[index]);
+                        },
+                    );
+                    let mut least = states[0].high;
+                    for states in &states[1..] {
+                        least = least.min(states.high);
                     }
-                    if least.has_zero() {
-                        // Only after a rare symbol does a state need two bytes.
+                    // Only after a rare symbol does a state need two bytes.
+                    let is_rare = !WORDS && least.has_zero();
+                    macro_rules! refill {
+                        ($refill:ident, $($more:expr),+) => {
+                            unrolled(
+                                pairs,
+                                #[inline(always)]
+                                |pair| {
+                                    let [first, second] = members::<N>(pair);
+                                    let both = [states[first], states[second]];
+                                    [states[first], states[second]] =
+                                        $refill(cpu, constants, both, &mut inputs[pair], $($more),+);
+                                },
+                            )
+                        };
+                    }
+                    if WORDS {
+                        refill!(refill_words, step > 0, move_windows);
+                    } else if is_rare {
                         std::hint::cold_path();
-                        for (quartet, input) in quartets.iter_mut().zip(&mut inputs) {
-                            let (one, two) =
-                                (quartet.high.right(8).equals(zeros), quartet.high.equals(zeros));
-                            *input = open(input.next(cpu));
-                            let last = input.deal(cpu, one + two);
-                            quartet.shift_in(cpu, two, input.window, last + two);
-                            quartet.shift_in(cpu, one, input.window, last);
-                            *input = open(input.next(cpu));
-                        }
-                        return;
-                    }
-                    for (quartet, input) in quartets.iter_mut().zip(&mut inputs) {
-                        let needs = quartet.high.right(8).equals(zeros);
-                        let bytes = input.deal(cpu, needs);
-                        quartet.shift_in(cpu, needs, input.window, bytes);
+                        refill!(refill_bytes, true, move_windows);
+                    } else {
+                        refill!(refill_bytes, false, move_windows);
                     }
                 },
             );
         }
-        for index in 0..N {
-            marks[index][word] = collected[index];
+        for (marks, quartet) in marks.iter_mut().zip(&*quartets) {
+            marks[word] = quartet.marks;
         }
     }
-    *stored = quartets;
     let mut used = [[0; 4]; N];
     for index in 0..N {
-        let ends = inputs[index].next(cpu).quads();
+        inputs[index / 2].pass_taken(cpu, constants);
+        let ends = inputs[index / 2].addresses[index % 2];
         used[index] = from_fn(|quad| (ends[quad] - starts[index][quad]) as usize);
+        quartets[index].states = states[index];
     }
     used
+}
+
+/// Gives the states of two quartets the bytes that they need. Unless some `may_need_two`, the windows must have four left.
+#[inline(always)]
+fn refill_bytes(
+    cpu: Avx2,
+    constants: &Constants,
+    mut states: [States; 2],
+    inputs: &mut Inputs,
+    may_need_two: bool,
+    move_windows: impl Fn(&mut Inputs, &Constants),
+) -> [States; 2] {
+    let one = [
+        constants.least_high.exceeds(states[0].high),
+        constants.least_high.exceeds(states[1].high),
+    ];
+    let two = [states[0].need_two(cpu), states[1].need_two(cpu)];
+    let mut counts = Inputs::count(constants, one);
+    if may_need_two {
+        move_windows(inputs, constants);
+        counts = counts + Inputs::count(constants, two);
+    }
+    let last = inputs.deal(constants, counts);
+    for own in 0..2 {
+        if may_need_two {
+            states[own].shift_in_byte(cpu, two[own], inputs.windows[own], last[own] + two[own]);
+        }
+        states[own].shift_in_byte(cpu, one[own], inputs.windows[own], last[own]);
+    }
+    if may_need_two {
+        move_windows(inputs, constants);
+    }
+    states
+}
+
+/// The same for streams of words. Windows that `are_used` may have too few left, but seldom do.
+#[inline(always)]
+fn refill_words(
+    cpu: Avx2,
+    constants: &Constants,
+    mut states: [States; 2],
+    inputs: &mut Inputs,
+    are_used: bool,
+    move_windows: impl Fn(&mut Inputs, &Constants),
+) -> [States; 2] {
+    let needs = [states[0].need_two(cpu), states[1].need_two(cpu)];
+    let counts = Inputs::count(constants, needs);
+    // A count of over eight then reaches 128.
+    if are_used
+        && (inputs.taken + counts - constants.none_taken + Words::splat(cpu, 0x7777))
+            .has_high_byte()
+    {
+        std::hint::cold_path();
+        move_windows(inputs, constants);
+    }
+    let last = inputs.deal(constants, counts);
+    for own in 0..2 {
+        states[own].shift_in_word(cpu, needs[own], inputs.windows[own], last[own]);
+    }
+    states
 }

@@ -41,6 +41,11 @@ impl Words {
     }
 
     #[inline(always)]
+    pub fn of_bytes(_: Avx2, bytes: [u8; 32]) -> Words {
+        Words(cast(bytes))
+    }
+
+    #[inline(always)]
     pub fn splat(cpu: Avx2, word: u16) -> Words {
         Words::new(cpu, [word; 16])
     }
@@ -55,6 +60,22 @@ impl Words {
         cast(self.0)
     }
 
+    /// Has the compiler compute these words here. It would otherwise put that off, and keep what they are made of in memory.
+    #[inline(always)]
+    pub fn pinned(self) -> Words {
+        #[inline]
+        #[target_feature(enable = "avx2")]
+        fn pin(mut vector: x86::__m256i) -> x86::__m256i {
+            // SAFETY: it is only a comment.
+            unsafe {
+                std::arch::asm!("/* {} */", inout(ymm_reg) vector, options(nomem, nostack, preserves_flags))
+            };
+            vector
+        }
+        // SAFETY: `self` proves that the processor has AVX2.
+        Words(unsafe { pin(self.0) })
+    }
+
     binary! {
         min _mm256_min_epu16,
         max _mm256_max_epu16,
@@ -62,6 +83,8 @@ impl Words {
         mul_high _mm256_mulhi_epu16,
         /// Half of the sum, rounded up.
         mean _mm256_avg_epu16,
+        /// The difference, or zero if that would be negative.
+        excess_over _mm256_subs_epu16,
         equals _mm256_cmpeq_epi16,
         /// Compares signed numbers.
         exceeds _mm256_cmpgt_epi16,
@@ -73,12 +96,13 @@ impl Words {
 
     methods! {
         pub fn of_quads(_cpu: Avx2, quads: [u64; 4]) -> Self {
-            let [a, b, c, d] = quads;
-            let (a, b) = (x86::_mm256_set1_epi64x(a as i64), x86::_mm256_set1_epi64x(b as i64));
-            let (c, d) = (x86::_mm256_set1_epi64x(c as i64), x86::_mm256_set1_epi64x(d as i64));
-            let (low, high) = (x86::_mm256_blend_epi32::<0x0c>(a, b), x86::_mm256_blend_epi32::<0xc0>(c, d));
-            Self(x86::_mm256_blend_epi32::<0xf0>(low, high))
+            let [a, b, c, d] = quads.map(u64::cast_signed);
+            Self(x86::_mm256_setr_epi64x(a, b, c, d))
         }
+        /// Takes the words of `other` where a comparison has given ones.
+        pub fn replace(self, mask: Self, other: Self) -> Self { Self(x86::_mm256_blendv_epi8(self.0, other.0, mask.0)) }
+        /// Whether any byte is over 127.
+        pub fn has_high_byte(self) -> bool { x86::_mm256_movemask_epi8(self.0) != 0 }
         pub fn left(self, bits: i32) -> Self {
             Self(x86::_mm256_sll_epi16(self.0, x86::_mm_cvtsi32_si128(bits)))
         }
@@ -88,13 +112,14 @@ impl Words {
         pub fn has_zero(self) -> bool {
             x86::_mm256_movemask_epi8(x86::_mm256_cmpeq_epi16(self.0, x86::_mm256_setzero_si256())) != 0
         }
-        /// Adds to each word those before it in its quad.
-        pub fn running_sums(self) -> Self {
-            let pairs = self + Self(x86::_mm256_slli_epi64::<16>(self.0));
-            pairs + Self(x86::_mm256_slli_epi64::<32>(pairs.0))
+        /// A byte for each word of two comparisons. Each half has those of the first, and then those of the second.
+        pub fn narrow(both: [Self; 2]) -> Self { Self(x86::_mm256_packs_epi16(both[0].0, both[1].0)) }
+        /// The reverse, for any bytes. A word has its byte twice.
+        pub fn widen(self) -> [Self; 2] {
+            [Self(x86::_mm256_unpacklo_epi8(self.0, self.0)), Self(x86::_mm256_unpackhi_epi8(self.0, self.0))]
         }
-        /// The last word of each quad, as the number of that quad.
-        pub fn last_of_quads(self) -> Self { Self(x86::_mm256_srli_epi64::<48>(self.0)) }
+        /// Takes each two words for one number.
+        pub fn mul_pairs(self, other: Self) -> Self { Self(x86::_mm256_mullo_epi32(self.0, other.0)) }
         /// For each of the sixteen places, the words that four vectors have there as one number, the first lowest.
         pub fn join(four: [Self; 4]) -> [u64; 16] {
             let [Self(a), Self(b), Self(c), Self(d)] = four;
