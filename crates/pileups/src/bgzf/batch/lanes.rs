@@ -60,11 +60,46 @@ struct Group<V> {
     /// The bits that follow those.
     reserve: [V; 2],
     entry: V,
+    /// What that entry holds. It is looked up a step ahead, so that the wait overlaps with the other group's step.
+    found: V,
     length: V,
     rest: V,
     source: V,
     target: V,
     reach: V,
+}
+
+/// The operands of a step that are the same in all lanes. Two groups leave no registers for them, and they are cheaper to
+/// read from memory than to broadcast.
+struct Constants<V> {
+    before_length: V,
+    distance: V,
+    base_mask: V,
+    five_bits: V,
+    four_bits: V,
+    word_bits: V,
+    distances: V,
+    index_mask: V,
+    literals: V,
+    copy_bytes: V,
+}
+
+impl<V: Vector> Constants<V> {
+    #[inline(always)]
+    fn new() -> Constants<V> {
+        Constants {
+            before_length: V::splat(entry::LENGTH - 1),
+            distance: V::splat(entry::DISTANCE),
+            base_mask: V::splat(0x7fff),
+            five_bits: V::splat(31),
+            four_bits: V::splat(15),
+            word_bits: V::splat(32),
+            distances: V::splat(DISTANCES),
+            index_mask: V::splat((1 << SYMBOL_BITS) - 1),
+            literals: V::splat(LITERALS as u32),
+            copy_bytes: V::splat(COPY_BYTES as u32),
+        }
+    }
 }
 
 impl Lanes {
@@ -136,20 +171,28 @@ impl Lanes {
         let mut groups = [self.group::<V>(0); GROUPS];
         for (number, group) in groups.iter_mut().enumerate() {
             *group = self.group(number * V::LANES);
+            group.found = group.entry.look_up(self.tables.as_flattened());
+            group.refill(input);
         }
         let ((last_queue, due), [even, odd]) = (self.queued, &mut self.queues);
         let (old, new) = if last_queue == 0 { (even, odd) } else { (odd, even) };
         let (tables, mut made, mut queued) = (self.tables.as_flattened(), 0, 0);
+        let constants = Constants::new();
         for _ in 0..ROUND_STEPS / STEPS_PER_REFILL {
             // Written out, since the compiler would not unroll so long a loop.
             macro_rules! steps {
-                ($($number:literal $refills:literal),+) => {$(
-                    if let Some(group) = groups.get_mut($number) {
-                        let found = group.entry.look_up(tables);
-                        if $refills {
+                ($($number:literal $words:literal),+) => {$(
+                    if $number < GROUPS {
+                        if GROUPS > 1 {
+                            // Each group stays in its place in memory. The compiler would move its parts around the stack.
+                            std::hint::black_box((&mut groups, &constants));
+                        }
+                        let group = &mut groups[$number % GROUPS];
+                        queued = group.step::<$words>(&constants, new, queued);
+                        group.found = group.entry.look_up(tables);
+                        if $words == 0 {
                             group.refill(input);
                         }
-                        queued = group.step(found, new, queued);
                         if made + COPIES <= due {
                             old.make::<COPIES>(made, room);
                             made += COPIES;
@@ -158,7 +201,7 @@ impl Lanes {
                 )+};
             }
             const { assert!(GROUPS <= 2 && STEPS_PER_REFILL == 3) };
-            steps!(0 true, 1 true, 0 false, 1 false, 0 false, 1 false);
+            steps!(0 2, 1 2, 0 1, 1 1, 0 0, 1 0);
         }
         old.make_rest(made, due, room);
         self.queued = (1 - last_queue, queued);
@@ -184,6 +227,7 @@ impl Lanes {
             bits: V::load(&self.bits[first..]),
             reserve: [V::splat(0); 2],
             entry: V::load(&self.entries[first..]).add(V::load(&tables[first..])),
+            found: V::splat(0),
             length: V::load(&self.lengths[first..]),
             rest: V::load(&self.rests[first..]),
             source: V::load(&self.sources[first..]),
@@ -198,41 +242,58 @@ impl<V: Vector> Group<V> {
     fn refill(&mut self, input: &[u8]) {
         let [low, high] = self.position.shift_right(V::splat(3)).add(V::splat(4)).read_words(input);
         let within = self.position.and(V::splat(7));
-        self.reserve = [low.shift_right_from(high, within), high.shift_right(within)];
+        self.reserve = [
+            low.shift_right_from(high, [within, V::splat(32).subtract(within)]),
+            high.shift_right(within),
+        ];
     }
 
-    /// Adds this step's copies to the `queued` ones, and returns how many there are then.
+    /// Adds this step's copies to the `queued` ones, and returns how many there are then. So many `WORDS` of the reserve
+    /// are needed after it.
     #[inline(always)]
-    fn step(&mut self, found: V, copies: &mut Copies, queued: usize) -> usize {
+    fn step<const WORDS: usize>(
+        &mut self,
+        constants: &Constants<V>,
+        copies: &mut Copies,
+        queued: usize,
+    ) -> usize {
         // An entry of zero consumes nothing, and leads back to where a lane is after a match.
         let zero = V::splat(0);
-        let found = found.and_not(self.rest.exceeds(zero));
-        let is_length = found.exceeds(V::splat(entry::LENGTH - 1));
-        let is_literal = V::splat(entry::DISTANCE).exceeds(found);
+        let found = self.found.and_not(self.rest.exceeds(zero));
+        let is_length = found.exceeds(constants.before_length);
+        let is_literal = constants.distance.exceeds(found);
         let begins_copy = zero.exceeds(found);
-        let base = found.shift_right(V::splat(entry::BASE)).and(V::splat(0x7fff));
-        let consumed = zero.shift_right_from(self.bits, found);
-        let value = base.add(consumed.top_bits(found.shift_right(V::splat(entry::EXTRA_BITS))));
+        let base = found.shift_right(V::splat(entry::BASE)).and(constants.base_mask);
+        let used = found.and(constants.five_bits);
+        let shift = [used, constants.word_bits.subtract(used)];
+        let extra = found.shift_right(V::splat(entry::EXTRA_BITS)).and(constants.five_bits);
+        let consumed = zero.shift_right_from(self.bits, shift);
+        let value = base.add(consumed.top_bits([extra, constants.word_bits.subtract(extra)]));
 
-        let (used, [low, high]) = (found.and(V::splat(31)), self.reserve);
-        let part = is_length.select(V::splat(DISTANCES), base.and_not(begins_copy));
-        let narrowing = found.shift_right(V::splat(entry::NARROWING)).and(V::splat(15));
+        let part = is_length.select(constants.distances, base.and_not(begins_copy));
+        let narrowing = found.shift_right(V::splat(entry::NARROWING)).and(constants.four_bits);
         // Enough bits are left for the next index, so it need not wait for a refill.
         let ahead = self.bits.shift_right(used);
-        let index = ahead.and(V::splat((1 << SYMBOL_BITS) - 1).shift_right(narrowing));
-        self.entry = self.table.add(index).add(part);
+        let index = ahead.and(constants.index_mask.shift_right(narrowing));
+        self.entry = self.table.add(part).add(index);
         self.position = self.position.add(used);
-        self.bits = self.bits.shift_right_from(low, found);
-        self.reserve = [low.shift_right_from(high, found), high.shift_right(used)];
+        let [low, high] = self.reserve;
+        self.bits = self.bits.shift_right_from(low, shift);
+        if WORDS > 0 {
+            self.reserve[0] = low.shift_right_from(high, shift);
+        }
+        if WORDS > 1 {
+            self.reserve[1] = high.shift_right(used);
+        }
 
         // A mask is minus one, and a literal's length is one.
         let due = self.rest.or(self.length.and(begins_copy)).subtract(is_literal);
         self.length = self.length.and_not(begins_copy).or(value.and(is_length));
-        let (target, literal) = (self.target, base.add(V::splat(LITERALS as u32)));
+        let (target, literal) = (self.target, base.add(constants.literals));
         let source = is_literal.select(literal, target.subtract(value));
         let source = begins_copy.select(source, self.source);
         let distance = target.subtract(source);
-        let piece = due.min(V::splat(COPY_BYTES as u32)).min(distance);
+        let piece = due.min(constants.copy_bytes).min(distance);
         // Once a whole period has been copied, twice as much can be taken from the same place.
         self.source = source.add(piece.and(distance.exceeds(piece)));
         (self.rest, self.target) = (due.subtract(piece), target.add(piece));

@@ -19,10 +19,10 @@ pub trait Vector: Copy {
     fn and_not(self, other: Self) -> Self;
     fn or(self, other: Self) -> Self;
     fn shift_right(self, counts: Self) -> Self;
-    /// Shifts right by the counts modulo 32, and fills up with the low bits of `above`.
-    fn shift_right_from(self, above: Self, counts: Self) -> Self;
-    /// The highest bits, as many as the counts modulo 32.
-    fn top_bits(self, counts: Self) -> Self;
+    /// Shifts right, and fills up with the low bits of `above`. These two take counts under 32, and 32 less each of those.
+    fn shift_right_from(self, above: Self, counts: [Self; 2]) -> Self;
+    /// So many of the highest bits.
+    fn top_bits(self, counts: [Self; 2]) -> Self;
     /// The entries at these indexes. An index that is too large gives the last one.
     fn look_up(self, entries: &[u32]) -> Self;
     /// The low and high halves of the eight bytes at these offsets, or else of the last eight.

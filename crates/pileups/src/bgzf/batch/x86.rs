@@ -101,11 +101,11 @@ impl Vector for Avx512 {
             Self(arch::_mm512_mask_blend_epi32(mask, if_clear.0, if_set.0))
         }
 
-        fn shift_right_from(self, above: Self, counts: Self) -> Self {
+        fn shift_right_from(self, above: Self, [counts, _]: [Self; 2]) -> Self {
             Self(arch::_mm512_shrdv_epi32(self.0, above.0, counts.0))
         }
 
-        fn top_bits(self, counts: Self) -> Self {
+        fn top_bits(self, [counts, _]: [Self; 2]) -> Self {
             Self(arch::_mm512_shldv_epi32(Self::splat(0).0, self.0, counts.0))
         }
 
@@ -173,15 +173,12 @@ impl<const GATHERS: bool> Vector for Avx2<GATHERS> {
             Self(arch::_mm256_blendv_epi8(if_clear.0, if_set.0, self.0))
         }
 
-        fn shift_right_from(self, above: Self, counts: Self) -> Self {
-            let counts = counts.and(Self::splat(31));
-            let filling = arch::_mm256_sllv_epi32(above.0, Self::splat(32).subtract(counts).0);
-            self.shift_right(counts).or(Self(filling))
+        fn shift_right_from(self, above: Self, [counts, others]: [Self; 2]) -> Self {
+            self.shift_right(counts).or(Self(arch::_mm256_sllv_epi32(above.0, others.0)))
         }
 
-        fn top_bits(self, counts: Self) -> Self {
-            let dropped = Self::splat(32).subtract(counts.and(Self::splat(31)));
-            Self(arch::_mm256_srlv_epi32(self.0, dropped.0))
+        fn top_bits(self, [_, others]: [Self; 2]) -> Self {
+            Self(arch::_mm256_srlv_epi32(self.0, others.0))
         }
 
         fn look_up(self, entries: &[u32]) -> Self {
