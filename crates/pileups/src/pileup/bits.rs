@@ -60,6 +60,33 @@ impl<'a> Writer<'a> {
         self.pending_bits %= 8;
     }
 
+    /// Writes codes as [`Writer::put`] does, until one has more than [`STEP`] bits. Returns how many it has written. The loop
+    /// calls nothing, so all of it stays in registers.
+    #[inline(always)]
+    pub fn put_while_short(&mut self, codes: impl ExactSizeIterator<Item = (u64, u32)>) -> usize {
+        let (count, room) = (codes.len(), self.full + 8 * codes.len() + 8);
+        if self.bytes.len() < room {
+            self.bytes.resize(room, 0);
+        }
+        let (mut rest, mut pending, mut pending_bits) =
+            (&mut self.bytes[self.full..room], self.pending, self.pending_bits);
+        let mut written = count;
+        for (number, (code, bits)) in codes.enumerate() {
+            if bits > STEP || rest.len() < 8 {
+                written = number;
+                break;
+            }
+            pending |= code << pending_bits;
+            pending_bits += bits;
+            rest[..8].copy_from_slice(&pending.to_le_bytes());
+            rest = &mut rest[pending_bits as usize / 8 % 8..];
+            pending >>= pending_bits & 56;
+            pending_bits %= 8;
+        }
+        (self.full, self.pending, self.pending_bits) = (room - rest.len(), pending, pending_bits);
+        written
+    }
+
     /// A Rice code, for gaps between random events: the low `shift` bits as they are, the rest in
     /// unary.
     #[inline(always)]

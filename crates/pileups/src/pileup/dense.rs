@@ -1,4 +1,4 @@
-//! Writes a [`Multiset`] straight from a counter for each cell, eight cells at a time.
+//! Writes a [`Multiset`] straight from a counter for each cell, sixteen cells at a time.
 //!
 //! At an ordinary depth nearly half of the holes' cells are occupied, and listing them would take longer than all else
 //! in a pileup. The bytes are the same either way.
@@ -50,7 +50,8 @@ impl Part {
 }
 
 const QUADS: usize = 1 << 12;
-const LENGTH_BITS: u32 = 6;
+/// The sum of four lengths fits too.
+const LENGTH_BITS: u32 = 8;
 static TABLES: [[u32; QUADS]; 3] = [Part::Cells.table(), Part::Pairs.table(), Part::Lows.table()];
 
 /// The counts of a track that has two cells a position.
@@ -116,18 +117,24 @@ impl DenseColumn<'_> {
         let parts: &[Part] = if shift == 0 { &[Part::Cells] } else { &[Part::Lows, Part::Pairs] };
         for &part in parts {
             // No zero follows the last member.
-            let (eights, rest) = all[..all.len() - 1].as_chunks::<8>();
-            let table = &TABLES[part as usize];
-            for (counts, pair) in eights.iter().zip(quads.as_chunks::<2>().0) {
-                let [early, late] = pair.map(|quad| table[usize::from(quad) % QUADS]);
-                let [early_bits, late_bits] = [early, late].map(|entry| entry % (1 << LENGTH_BITS));
-                if early_bits + late_bits <= STEP {
-                    let code = u64::from(early >> LENGTH_BITS)
-                        | u64::from(late >> LENGTH_BITS) << early_bits;
-                    out.put(code, early_bits + late_bits);
-                } else {
-                    out.lend(|out| write_cells(part, counts, true, out));
+            let (sixteens, rest) = all[..all.len() - 1].as_chunks::<16>();
+            let (table, mut done) = (&TABLES[part as usize], 0);
+            let code_of = |four: &[u16; 4]| {
+                // Only the lowest byte of this sum means anything.
+                let (mut code, mut bits) = (0, 0u32);
+                for quad in four {
+                    let entry = table[usize::from(*quad) % QUADS];
+                    code |= u64::from(entry >> LENGTH_BITS).wrapping_shl(bits);
+                    bits = bits.wrapping_add(entry);
                 }
+                (code, bits % (1 << LENGTH_BITS))
+            };
+            loop {
+                done += out
+                    .put_while_short(quads.as_chunks().0[done..sixteens.len()].iter().map(code_of));
+                let Some(counts) = sixteens.get(done) else { break };
+                out.lend(|out| write_cells(part, counts, true, out));
+                done += 1;
             }
             let rest = &all[all.len() - 1 - rest.len()..];
             out.lend(|out| write_cells(part, rest, false, out));
