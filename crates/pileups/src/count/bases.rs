@@ -7,7 +7,7 @@ use std::ops::Range;
 
 /// From this many on, low bases at an interval's end take fewer bits as a shorter interval than as
 /// holes.
-const MIN_TRIM_BASES: usize = 4;
+pub const MIN_TRIM_BASES: usize = 4;
 
 #[derive(Clone, Copy)]
 pub struct Bases<'r, L> {
@@ -61,6 +61,12 @@ impl<'r, L: Lanes> Bases<'r, L> {
             Qualities::Bytes([u8::MAX, ..]) => Bases { lanes, packed, qualities, threshold: 0 },
             _ => Bases { lanes, packed, qualities, threshold: min_baseq },
         }
+    }
+
+    /// Bases of which only the codes are needed.
+    #[inline(always)]
+    pub fn of_codes(packed: &'r [u8], lanes: L) -> Bases<'r, L> {
+        Bases { lanes, packed, qualities: Qualities::Bytes(&[]), threshold: 0 }
     }
 
     /// The bases from `index` on, which must be even, if so many masks of them can be read in place.

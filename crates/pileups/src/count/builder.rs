@@ -88,12 +88,34 @@ pub struct PileupBuilder {
 impl PileupBuilder {
     /// Adds an interval of bases, which may be empty.
     #[inline(always)]
-    pub fn add_interval(&mut self, Range { start, end }: Range<usize>, strand: usize) {
-        let is_whole = end - start == usize::from(self.usual_length);
+    pub fn add_interval(&mut self, offsets: Range<usize>, strand: usize) {
+        let (cells, count) = Self::cells_of(offsets, strand, self.usual_length);
+        append(&mut self.logs.cells, cells, count);
+    }
+
+    /// The cells that stand for an interval, and how many of the two those are.
+    #[inline(always)]
+    pub fn cells_of(
+        Range { start, end }: Range<usize>,
+        strand: usize,
+        usual_length: u16,
+    ) -> ([u16; 2], usize) {
+        let is_whole = end - start == usize::from(usual_length);
         let track = if is_whole { Track::Whole } else { Track::Open };
         let cells = [track.cell(2 * start + strand), Track::Close.cell(2 * end + strand)];
-        let count = usize::from(start < end) << usize::from(!is_whole & (end < WIDTH as usize));
-        append(&mut self.logs.cells, cells, count);
+        (cells, usize::from(start < end) << usize::from(!is_whole & (end < WIDTH as usize)))
+    }
+
+    #[inline(always)]
+    pub fn usual_length(&self) -> u16 {
+        self.usual_length
+    }
+
+    /// Adds the [cells](Self::cells_of) and the holes of some reads.
+    #[inline(always)]
+    pub fn add_all(&mut self, cells: &[u16], holes: &[ReadHoles]) {
+        self.logs.cells.extend_from_slice(cells);
+        self.logs.read_holes.extend_from_slice(holes);
     }
 
     /// Adds a hole at `offset + n` for each bit `n` of these masks in a row.

@@ -58,6 +58,25 @@ enum LanesBy {
     File,
 }
 
+impl LanesBy {
+    #[inline(always)]
+    fn lane_of(self, group: Group) -> usize {
+        match self {
+            LanesBy::Group => group.number as usize,
+            LanesBy::Sample => group.sample as usize,
+            LanesBy::File => 0,
+        }
+    }
+}
+
+/// What a read at this place adds to its lane, given the hash of its sample.
+#[inline(always)]
+fn totals_of(read: &Read<'_>, place: u64, of_sample: u64) -> RecordTotals {
+    let flags = REVERSE | FIRST_OF_PAIR | SECOND_OF_PAIR;
+    let checksum = hash_of_content(read, flags, read.packed, place ^ of_sample);
+    RecordTotals { records: 1, checksum }
+}
+
 pub struct Fingerprints<'a> {
     samples: &'a Samples,
     by: LanesBy,
@@ -86,11 +105,7 @@ impl<'a> Fingerprints<'a> {
         counts: bool,
         details: impl FnOnce() -> Result<Details, E>,
     ) -> Result<(), E> {
-        let (lane, sample) = &mut self.lanes[match self.by {
-            LanesBy::Group => group.number as usize,
-            LanesBy::Sample => group.sample as usize,
-            LanesBy::File => 0,
-        }];
+        let (lane, sample) = &mut self.lanes[self.by.lane_of(group)];
         let of_sample = match *sample {
             Some((number, hash)) if number == group.sample => hash,
             _ => {
@@ -100,9 +115,7 @@ impl<'a> Fingerprints<'a> {
             }
         };
         let place = u64::from(contig) << 32 | u64::from(position);
-        let flags = REVERSE | FIRST_OF_PAIR | SECOND_OF_PAIR;
-        let checksum = hash_of_content(read, flags, read.packed, place ^ of_sample);
-        let totals = RecordTotals { records: 1, checksum };
+        let totals = totals_of(read, place, of_sample);
         let earliest = if counts { &lane.counted.first } else { &lane.mapped.first };
         if earliest.as_ref().is_none_or(|earliest| place <= earliest.place) {
             add_first(lane, read, (place, totals), counts, &details()?);
@@ -113,6 +126,27 @@ impl<'a> Fingerprints<'a> {
             }
         }
         Ok(())
+    }
+
+    /// The same for a read that counts, but only if its lane has an earlier one of its sample. Returns whether it has.
+    #[inline(always)]
+    pub fn add_later(
+        &mut self,
+        read: &Read<'_>,
+        (contig, position): (u32, u32),
+        group: Group,
+    ) -> bool {
+        let place = u64::from(contig) << 32 | u64::from(position);
+        if let Some((lane, Some((sample, of_sample)))) = self.lanes.get_mut(self.by.lane_of(group))
+            && *sample == group.sample
+            && lane.counted.first.as_ref().is_some_and(|earliest| earliest.place < place)
+        {
+            let totals = totals_of(read, place, *of_sample);
+            lane.mapped.totals += totals;
+            lane.counted.totals += totals;
+            return true;
+        }
+        false
     }
 
     /// Adds the sums to what was `sampled`.

@@ -4,7 +4,6 @@
 use super::bases::{Bases, first_lanes};
 use super::builder::PileupBuilder;
 use super::lanes::{LANES, Lanes};
-use super::plain::Substitution;
 use super::planes::{ReadHoles, WORDS};
 use crate::pileup::{Allele, Change, MAX_SHORT_DELETION, MAX_SHORT_INSERTION, ShortIndel};
 use crate::reference::{PAGE_LEAD, Page};
@@ -160,6 +159,17 @@ impl<'i, L: Lanes> Interval<'i, L> {
         self.builder.add_holes(in_page as i16 - PAGE_LEAD as i16, [holes], self.strand);
     }
 
+    /// Logs the mismatches in one of the masks that [`Interval::compare`] would make, and nothing else.
+    #[inline(always)]
+    pub fn add_mismatches_of(mut self, mask: usize, different: u64) {
+        let skipped = (mask * LANES).wrapping_sub(self.index % 2);
+        let in_page = (PAGE_LEAD + self.offset).wrapping_add(skipped);
+        let holes = self.add_mismatches((self.index.wrapping_add(skipped), in_page), different);
+        if holes != 0 {
+            self.builder.add_holes(in_page as i16 - PAGE_LEAD as i16, [holes], self.strand);
+        }
+    }
+
     /// Logs some bases whose codes are not the reference's, and returns those that become holes.
     #[inline(always)]
     fn add_mismatches(&mut self, (index, in_page): (usize, usize), mut different: u64) -> u64 {
@@ -180,16 +190,14 @@ impl<'i, L: Lanes> Interval<'i, L> {
     }
 }
 
-/// Counts an interval as [`Interval::close_after`] does, for a read that differs from the reference only by these
-/// substitutions. It needs neither's bases.
+/// Counts an interval as [`Interval::close_after`] does, but for its mismatches. It needs no bases.
 #[inline(always)]
-pub fn add_substituted(
+pub fn add_uncompared(
     bases: &Bases<'_, impl Lanes>,
     strand: usize,
     builder: &mut PileupBuilder,
     (offset, first): (usize, usize),
     length: usize,
-    substitutions: &[Substitution],
 ) {
     let length = length - bases.low_tail(first..first + length);
     match bases.marks(first).and_then(|marks| ReadHoles::of_marks(marks, offset, length, strand)) {
@@ -200,16 +208,6 @@ pub fn add_substituted(
                 builder.add_holes((offset + done) as i16, [holes], strand);
             }
         }
-    }
-    for &Substitution { index, code } in substitutions {
-        let step = usize::from(index).wrapping_sub(first);
-        let counts = (step < length) & (bases.few_low(index.into()) & 1 == 0);
-        builder.add_snv_if(
-            counts,
-            offset.wrapping_add(step) % (1 << 12),
-            code.trailing_zeros() as usize % 4,
-            strand,
-        );
     }
     builder.add_interval(offset..offset + length, strand);
 }

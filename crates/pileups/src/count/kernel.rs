@@ -5,10 +5,11 @@
 
 use super::bases::Bases;
 use super::builder::PileupBuilders;
-use super::interval::{Interval, add_substituted};
+use super::interval::{Interval, add_uncompared};
 use super::lanes::{Lanes, with_lanes};
-use super::plain::{PlainRead, Run};
+use super::plain::{PlainRead, Run, Substitution};
 use super::read::{Operation, Qualities, Read};
+use super::staging::{Placed, Staged, Staging};
 use crate::options::PileupOptions;
 use crate::reference::PageCache;
 use crate::window::{WIDTH, Window};
@@ -29,10 +30,11 @@ pub struct Kernel<'a> {
     exclude_spliced: bool,
     pub usual_length: UsualLength,
     cigar: Vec<(Operation, u32)>,
+    staging: Box<Staging>,
 }
 
 /// The leading candidate of a running majority vote on the reads' length.
-#[derive(Default)]
+#[derive(Clone, Copy, Default)]
 pub struct UsualLength {
     bases: u16,
     lead: u32,
@@ -76,6 +78,7 @@ impl<'a> Kernel<'a> {
             exclude_spliced,
             usual_length: UsualLength::default(),
             cigar: vec![],
+            staging: Staging::new(),
         }
     }
 
@@ -169,22 +172,19 @@ impl<'a> Kernel<'a> {
     }
 
     #[inline(always)]
-    fn add_plain(&mut self, lanes: impl Lanes, run: Run<'_>, reads: u64) -> Result<()> {
-        let mut reads = run.among(reads);
-        let mut next = reads.next();
-        while let Some(mut plain) = next {
+    fn add_plain(&mut self, lanes: impl Lanes, run: Run<'_>, mut reads: u64) -> Result<()> {
+        let (mut substitutions, min_baseq) =
+            (run.substitutions.unwrap_or_default(), self.min_baseq);
+        while let Some((number, plain)) = run.numbered(reads).next() {
             let (window, sample) =
                 (Window::of(run.precedent.contig, plain.position), plain.group.sample);
-            let offset_of = |plain: &PlainRead| (plain.position - window.start() as u32) as usize;
-            let fits = |plain: &PlainRead| {
-                offset_of(plain) + (plain.stretch.end - plain.stretch.start) as usize
-                    <= WIDTH as usize
-            };
-            if !fits(plain) {
+            let start = window.start() as u32;
+            let place = |number: usize, plain| Placed::within(start, number, plain);
+            let Some(mut read) = place(number, plain) else {
                 self.add_one_of(&{ run }, plain)?;
-                next = reads.next();
+                reads &= reads - 1;
                 continue;
-            }
+            };
             self.builders.advance(window)?;
             self.usual_length.vote(plain.length as usize);
             let builder = self.builders.get((window, sample), self.usual_length.bases)?;
@@ -192,29 +192,65 @@ impl<'a> Kernel<'a> {
                 Some(_) => None,
                 None => Some(self.pages.get(window)?),
             };
+
+            // This and the following reads share the builder.
+            let (before, mut unusual, mut staged) = (reads, 0, Staged::default());
+            let (staging, mut votes) = (&mut *self.staging, self.usual_length);
+            let usual_length = builder.usual_length();
             loop {
-                let read = run.without_cigar(plain);
-                let (bases, strand) = (&Bases::of(&read, self.min_baseq, lanes), read.strand());
-                let (start, end) = (plain.stretch.start as usize, plain.stretch.end as usize);
-                let head = bases.low_head(start..end);
-                let (first, length) = ((offset_of(plain) + head, start + head), end - start - head);
-                if let Some(all) = run.substitutions {
-                    let own =
-                        &all[plain.substitutions.start.into()..plain.substitutions.end.into()];
-                    add_substituted(bases, strand, builder, first, length, own);
-                } else if let Some(page) = page {
-                    Interval::open(bases, strand, builder, page, first).close_after_read(length);
+                let holes = match (run.qualities, page) {
+                    (Qualities::Low { bits, first }, None) => Staging::marked((bits, first), read),
+                    (Qualities::Bytes(bytes), Some(page)) => staging.compared(
+                        (lanes, &mut staged),
+                        (run.packed, bytes, min_baseq),
+                        page,
+                        read,
+                    ),
+                    _ => None,
+                };
+                match holes {
+                    Some(holes) => staging.add(&mut staged, read, holes, usual_length),
+                    None => unusual |= 1 << read.number,
                 }
-                next = reads.next();
-                match next {
-                    Some(other)
-                        if other.group.sample == sample && fits(other) && builder.has_room() =>
-                    {
-                        plain = other
-                    }
+                reads &= reads - 1;
+                let Some((number, plain)) = run.numbered(reads).next() else { break };
+                match place(number, plain) {
+                    Some(next) if plain.group.sample == sample => read = next,
                     _ => break,
                 }
-                self.usual_length.vote(plain.length as usize);
+                votes.vote(plain.length as usize);
+            }
+            self.usual_length = votes;
+            staging.log(&staged, builder);
+            if let Some(page) = page {
+                staging.log_mismatches((lanes, &staged), &run, (start, page), builder);
+            } else if let Qualities::Low { bits, first } = run.qualities {
+                // A base that has been trimmed is low, so only its own quality decides.
+                while let [substitution, rest @ ..] = substitutions
+                    && usize::from(substitution.read) <= read.number
+                {
+                    let Substitution { position, quality, read, base, strand } = *substitution;
+                    let bit = first + quality as usize;
+                    let counts =
+                        (before ^ reads) >> read & !u64::from(bits[bit / 8] >> (bit % 8)) & 1 == 1;
+                    let offset = position.wrapping_sub(start) % (1 << 12);
+                    builder.add_snv_if(counts, offset as usize, base.into(), strand.into());
+                    substitutions = rest;
+                }
+            }
+            for plain in run.among(unusual) {
+                let (bases, strand) =
+                    (&Bases::of(&run.without_cigar(plain), min_baseq, lanes), plain.strand());
+                let (offset, first) =
+                    ((plain.position - start) as usize, plain.stretch.start as usize);
+                let head = bases.low_head(first..plain.stretch.end as usize);
+                let (first, length) = ((offset + head, first + head), plain.stretch.len() - head);
+                match page {
+                    Some(page) => {
+                        Interval::open(bases, strand, builder, page, first).close_after_read(length)
+                    }
+                    None => add_uncompared(bases, strand, builder, first, length),
+                }
             }
         }
         Ok(())

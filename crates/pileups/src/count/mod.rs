@@ -14,12 +14,14 @@ mod plain;
 mod planes;
 mod read;
 mod sampling;
+mod staging;
 mod tally;
 
+pub use bases::first_lanes;
 pub use fingerprints::Details;
 pub(crate) use lanes::with_lanes;
 pub use lanes::{LANES, prefetch, zeros};
-pub use plain::{MAX_RUN, PlainRead, Precedent, Run, Substitution};
+pub use plain::{Copied, MAX_RUN, PlainRead, Precedent, Run, Substitution};
 pub use read::{
     GroupTag, MATE_REVERSE, MATE_UNMAPPED, Mate, OPERATIONS, PAIRED, Qualities, REVERSE, Read,
     UNMAPPED, pack, pack_pair,

@@ -11,11 +11,14 @@ use super::{Counter, Details, Outcome};
 use crate::input::{Group, Samples};
 use crate::options::PileupOptions;
 use crate::simd::Simd;
-use sluice_mapreduce::Result;
+use sluice_mapreduce::{AnchorSampler, Result};
 use std::ops::Range;
 
 /// The most reads of a run. A word has a bit for each.
 pub const MAX_RUN: usize = u64::BITS as usize;
+
+/// The most bases of a read that may be [unremarkable](Counter::add_unremarkable). The hashes of longer ones take a loop.
+const SHORT_BASES: u32 = 257;
 
 /// What a plain read has in common with the last one counted, whose contig has been found to be the reference's.
 #[derive(Clone, Copy)]
@@ -42,10 +45,16 @@ impl Precedent {
 }
 
 /// A base of a read that is one of `ACGT`, and not the reference's.
-#[derive(Clone, Copy, Default)]
+#[derive(Clone, Copy)]
 pub struct Substitution {
-    pub index: u16,
-    pub code: u8,
+    pub position: u32,
+    /// Where its quality lies among the run's.
+    pub quality: u32,
+    /// Its read's place in the run.
+    pub read: u8,
+    /// Its index in `ACGT`, and its read's [strand](Read::strand).
+    pub base: u8,
+    pub strand: u8,
 }
 
 /// A mapped read of a [`Run`].
@@ -61,9 +70,37 @@ pub struct PlainRead {
     /// Where its parts lie among the run's.
     pub packed: u32,
     pub qualities: u32,
-    pub substitutions: Range<u16>,
     /// By this its reader finds its name.
     pub name: u32,
+}
+
+impl PlainRead {
+    /// Fills a place that a reader has yet to use.
+    pub const NONE: PlainRead = PlainRead {
+        position: 0,
+        flags: 0,
+        mapq: 0,
+        group: Group::UNKNOWN,
+        length: 0,
+        stretch: 0..0,
+        packed: 0,
+        qualities: 0,
+        name: 0,
+    };
+
+    /// See [`Read::strand`].
+    #[inline(always)]
+    pub fn strand(&self) -> usize {
+        Read::bare(self.flags, 0).strand()
+    }
+}
+
+/// Some reads of a [`Run`] that are copies of a part of these bases, which saves searching each.
+#[derive(Clone, Copy)]
+pub struct Copied<'a> {
+    pub reads: u64,
+    pub packed: &'a [u8],
+    pub bases: usize,
 }
 
 /// At most [`MAX_RUN`] plain reads, in order.
@@ -73,7 +110,9 @@ pub struct Run<'a> {
     pub reads: &'a [PlainRead],
     pub packed: &'a [u8],
     pub qualities: Qualities<'a>,
+    pub copied: Option<Copied<'a>>,
     /// A reader that knows how the reads differ from the reference saves their comparison with it. None has `=` then.
+    /// They are in the order of their reads.
     pub substitutions: Option<&'a [Substitution]>,
 }
 
@@ -88,16 +127,12 @@ impl<'a> Run<'a> {
             }
         };
         Read {
-            name: b"*",
-            flags: read.flags,
             mapq: read.mapq,
             place: Some((self.precedent.listed, read.position)),
-            mate: None,
-            cigar: &[],
-            length: read.length as usize,
             packed: &self.packed[read.packed as usize..],
             qualities,
             group: GroupTag::Listed(read.group),
+            ..Read::bare(read.flags, read.length as usize)
         }
     }
 
@@ -152,7 +187,10 @@ impl Counter<'_> {
             }
         }
         let counted = self.filter(run.reads, wanted);
-        with_lanes!(self.simd(), |_lanes| self.add_counted_reads(run, counted, details))?;
+        let remarkable = with_lanes!(self.simd(), |_lanes| self.add_unremarkable(run, counted));
+        if remarkable != 0 {
+            with_lanes!(self.simd(), |_lanes| self.add_counted_reads(run, remarkable, details))?;
+        }
         with_lanes!(self.simd(), |_lanes| self.add_dropped_reads(run, wanted & !counted, details))?;
         self.kernel.add_run(run, counted)
     }
@@ -175,6 +213,46 @@ impl Counter<'_> {
             self.outcomes[outcome as usize] += u64::from(reads.count_ones());
         }
         counted
+    }
+
+    /// Adds the hashes of those reads that no sample can want, as nearly all of a large file are. Returns the others.
+    #[inline(always)]
+    fn add_unremarkable(&mut self, run: &Run<'_>, reads: u64) -> u64 {
+        let (Some(first), Some(last)) = (run.reads.first(), run.reads.last()) else { return reads };
+        let (contig, end) = (run.precedent.contig, last.position.saturating_add(SHORT_BASES));
+        let Some(mut settled) = self.sampling.settled(contig, first.position..end) else {
+            return reads;
+        };
+        let (run, mut others) = (*run, 0);
+        let read_of = |plain: &PlainRead| Read {
+            packed: &run.packed[plain.packed as usize..],
+            ..Read::bare(plain.flags, plain.length as usize)
+        };
+        // A reader that knows the substitutions has no `=`.
+        let copied = run.copied.filter(|copied| {
+            run.substitutions.is_some()
+                && !AnchorSampler::may_have_rare(copied.packed, copied.bases)
+        });
+        for (index, plain) in run.numbered(reads & !copied.map_or(0, |copied| copied.reads)) {
+            let read = read_of(plain);
+            let is_remarkable = plain.length > SHORT_BASES
+                || AnchorSampler::may_have_rare(read.packed, read.length)
+                    | (run.substitutions.is_none() && has_equals_sign(&read));
+            others |= u64::from(is_remarkable) << index;
+        }
+        for (index, plain) in run.numbered(reads & !others) {
+            let (read, place) = (read_of(plain), (contig, plain.position));
+            if plain.length <= SHORT_BASES
+                && let Some(content) = settled.pass_over(&read, place, plain.group)
+                && self.fingerprints.add_later(&read, place, plain.group)
+            {
+                settled.count(&content);
+            } else {
+                std::hint::cold_path();
+                others |= 1 << index;
+            }
+        }
+        others
     }
 
     /// Does what [`Counter::add_counted`] does, and leaves to it only the reads that need more than their bases.
@@ -240,14 +318,23 @@ impl Counter<'_> {
 impl<'a> Run<'a> {
     /// The reads whose bits are set.
     #[inline(always)]
-    pub(super) fn among(&self, mut bits: u64) -> impl Iterator<Item = &'a PlainRead> {
+    pub(super) fn among(&self, bits: u64) -> impl Iterator<Item = &'a PlainRead> + use<'a> {
+        self.numbered(bits).map(|(_, read)| read)
+    }
+
+    /// The same, with their places in the run.
+    #[inline(always)]
+    pub(super) fn numbered(
+        &self,
+        mut bits: u64,
+    ) -> impl Iterator<Item = (usize, &'a PlainRead)> + use<'a> {
         let reads = self.reads;
         std::iter::from_fn(
             #[inline(always)]
             move || {
-                let read = reads.get(bits.trailing_zeros() as usize);
+                let index = bits.trailing_zeros() as usize;
                 bits &= bits.wrapping_sub(1);
-                read
+                Some((index, reads.get(index)?))
             },
         )
     }

@@ -19,6 +19,17 @@ const MAX_PLANES: usize = 32;
 /// The most that [`Planes::take`] adds to a counter.
 pub const MAX_TAKEN: u8 = (1 << BYTE_PLANES) - 1 + (MAX_PLANES - BYTE_PLANES) as u8;
 
+/// For each number, a mask of so many bits.
+pub static FIRST_BITS: [[u64; WORDS]; WORDS * LANES + 1] = {
+    let (mut masks, mut bits) = ([[0; WORDS]; WORDS * LANES + 1], 0);
+    while bits < WORDS * LANES {
+        masks[bits + 1] = masks[bits];
+        masks[bits + 1][bits / LANES] |= 1 << (bits % LANES);
+        bits += 1;
+    }
+    masks
+};
+
 /// The holes of one read.
 #[derive(Clone, Copy)]
 #[repr(C, packed(2))]
@@ -58,16 +69,6 @@ impl ReadHoles {
         length: usize,
         strand: usize,
     ) -> Option<ReadHoles> {
-        /// For each number, a mask of so many bits.
-        static FIRST_BITS: [[u64; WORDS]; WORDS * LANES + 1] = {
-            let (mut masks, mut bits) = ([[0; WORDS]; WORDS * LANES + 1], 0);
-            while bits < WORDS * LANES {
-                masks[bits + 1] = masks[bits];
-                masks[bits + 1][bits / LANES] |= 1 << (bits % LANES);
-                bits += 1;
-            }
-            masks
-        };
         let early = offset % LANES;
         let from = first.checked_sub(early)?;
         let bytes = marks.get(from / 8..from / 8 + 8 * WORDS + 1)?;

@@ -121,6 +121,23 @@ static KINDS: [Option<Operation>; OPERATIONS.len()] = {
 };
 
 impl<'a> Read<'a> {
+    /// One that has only its flags and its length.
+    #[inline(always)]
+    pub(super) fn bare(flags: u16, length: usize) -> Read<'a> {
+        Read {
+            name: b"*",
+            flags,
+            mapq: 0,
+            place: None,
+            mate: None,
+            cigar: &[],
+            length,
+            packed: &[],
+            qualities: Qualities::Bytes(&[]),
+            group: GroupTag::Missing,
+        }
+    }
+
     /// Takes note of a `CG` tag. A CIGAR of over 65,535 operations is stored there, and the read's
     /// own is then a placeholder that clips every base.
     pub fn take_long_cigar(&mut self, long: &'a [[u8; 4]]) {

@@ -8,6 +8,7 @@ use crate::reference::Reference;
 use sluice_mapreduce::{
     AnchorSampler, FileReads, ReadContent, ReadPlace, ReadSample, ReadSampler, ReadSketcher, Result,
 };
+use std::ops::Range;
 use std::sync::Arc;
 
 /// Appends the codes of so many bases of a read's contig, from a position on.
@@ -88,25 +89,20 @@ impl Sampling {
 
     /// The same for a read that has no `=`.
     #[inline(always)]
-    pub fn content_of(
-        &mut self,
-        read: &Read<'_>,
-        (contig, position): (u32, u32),
-        group: Group,
-    ) -> ReadContent {
+    pub fn content_of(&mut self, read: &Read<'_>, place: (u32, u32), group: Group) -> ReadContent {
         self.anchors.search(read.packed, read.length, read.flags & REVERSE != 0);
-        ReadContent {
-            owner: self.owners[group.number as usize],
-            place: ReadPlace { contig: self.ranks[contig as usize], position },
-            is_reverse: read.flags & REVERSE != 0,
-            hash: hash_of_content(
-                read,
-                REVERSE,
-                read.packed,
-                u64::from(contig) << 32 | u64::from(position),
-            ),
-            bases: read.length,
-        }
+        describe(read, place, self.ranks[place.0 as usize], self.owners[group.number as usize])
+    }
+
+    /// Present if no read among these positions of a contig is sampled for its place, nor for any but a rare anchor.
+    #[inline(always)]
+    pub fn settled(&mut self, contig: u32, positions: Range<u32>) -> Option<Settled<'_>> {
+        let rank = self.ranks[contig as usize];
+        let place = ReadPlace { contig: rank, position: positions.start };
+        let has_probe = self.sketcher.wants(place, positions.end - positions.start);
+        let owner = self.sampler.settled_owner(place)?;
+        let settled = Settled { sampler: &mut self.sampler, owners: &self.owners, owner, rank };
+        (!has_probe && self.anchors.seeks_only_rare()).then_some(settled)
     }
 
     /// Packs the read's bases, with the reference's for each `=`, as `samtools calmd -e` writes them.
@@ -181,21 +177,67 @@ impl Sampling {
     }
 }
 
+/// Counts the reads that have neither `=` nor a rare anchor, in a place that is [settled](Sampling::settled).
+pub struct Settled<'a> {
+    sampler: &'a mut ReadSampler,
+    owners: &'a [u64],
+    /// The only owner that this holds for, and the contig's rank.
+    owner: u64,
+    rank: u32,
+}
+
+impl Settled<'_> {
+    /// The content of such a read, if it need only be [counted](Self::count).
+    #[inline(always)]
+    pub fn pass_over(
+        &self,
+        read: &Read<'_>,
+        place: (u32, u32),
+        group: Group,
+    ) -> Option<ReadContent> {
+        (self.owners.get(group.number as usize) == Some(&self.owner)).then_some(())?;
+        Some(describe(read, place, self.rank, self.owner))
+            .filter(|content| !self.sampler.wants_by_rank(content))
+    }
+
+    #[inline(always)]
+    pub fn count(&mut self, content: &ReadContent) {
+        self.sampler.count(content);
+    }
+}
+
+/// The content of a read without `=`, whose contig has this rank.
+#[inline(always)]
+fn describe(read: &Read<'_>, (contig, position): (u32, u32), rank: u32, owner: u64) -> ReadContent {
+    let seed = u64::from(contig) << 32 | u64::from(position);
+    ReadContent {
+        owner,
+        place: ReadPlace { contig: rank, position },
+        is_reverse: read.flags & REVERSE != 0,
+        hash: hash_of_content(read, REVERSE, read.packed, seed),
+        bases: read.length,
+    }
+}
+
 #[inline(always)]
 pub fn has_equals_sign(read: &Read<'_>) -> bool {
-    const ONES: u64 = u64::MAX / 15;
-    let pairs = &read.packed[..read.length / 2];
-    // The highest bit of some half byte is set exactly if any half byte is zero.
-    let zeros = |word: &[u8; 8]| {
-        let word = u64::from_le_bytes(*word);
-        word.wrapping_sub(ONES) & !word
-    };
-    let among_pairs = match pairs.last_chunk() {
-        Some(last) => {
-            let words = pairs.as_chunks().0.iter();
-            words.fold(zeros(last), |all, word| all | zeros(word)) & ONES << 3 != 0
+    /// Searches `N` bytes at a time, if there are so many.
+    #[inline(always)]
+    fn has_zero<const N: usize>(pairs: &[u8]) -> Option<bool> {
+        let lesser = |pair: u8| (pair & 0xf0).min(pair & 0x0f);
+        let mut least = pairs.last_chunk::<N>()?.map(lesser);
+        for chunk in pairs.as_chunks::<N>().0 {
+            least
+                .iter_mut()
+                .zip(chunk)
+                .for_each(|(least, pair)| *least = lesser(*pair).min(*least));
         }
-        None => pairs.iter().any(|pair| pair >> 4 == 0 || pair % 16 == 0),
+        Some(least.iter().fold(false, |any, least| any | (*least == 0)))
+    }
+    let pairs = &read.packed[..read.length / 2];
+    let among_pairs = match has_zero::<32>(pairs) {
+        Some(found) => found,
+        None => has_zero::<16>(pairs).or_else(|| has_zero::<1>(pairs)).unwrap_or(false),
     };
     among_pairs || read.length % 2 == 1 && read.packed[read.length / 2] >> 4 == 0
 }

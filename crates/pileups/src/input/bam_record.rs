@@ -113,7 +113,14 @@ impl<'a> Records<'a> {
         while let Some(precedent) = counter.precedent().filter(|_| padded.len() < 1 << 32) {
             self.take_plain(precedent, samples, reads);
             let qualities = Qualities::Bytes(padded);
-            let run = Run { precedent, reads, packed: padded, qualities, substitutions: None };
+            let run = Run {
+                precedent,
+                reads,
+                packed: padded,
+                qualities,
+                copied: None,
+                substitutions: None,
+            };
             counter.add_run(&run, &mut details)?;
             if reads.len() < MAX_RUN {
                 break;
@@ -154,7 +161,6 @@ impl<'a> Records<'a> {
                 stretch: stretch.start as u32..stretch.end as u32,
                 packed: packed as u32,
                 qualities: (packed + read.length.div_ceil(2)) as u32,
-                substitutions: 0..0,
                 name: self.starts.start as u32,
             });
             (self.starts.start, precedent.start) = (records.starts.start, position);

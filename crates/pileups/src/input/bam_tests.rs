@@ -138,13 +138,13 @@ enum Way {
 /// Returns what was said, and how many reads were counted one by one.
 fn count(
     job: (&MapOptions<'_>, &Reference),
-    name: &str,
+    (name, file_bytes): (&str, u64),
     padded: &[u8],
     simd: Simd,
     way: Way,
 ) -> (Said, usize) {
     let (file, workspace) = (&Vec::<u8>::new(), &Workspace::new(Default::default(), 1 << 20));
-    let split = &InputSplit::whole(name, file, 0, workspace);
+    let split = &InputSplit::whole(name, file, file_bytes, workspace);
     let header =
         Header::new(Some(job.0), &SplitReader::new(split), HEADER.as_bytes(), None, 0).unwrap();
     let (mut said, mut single, end) = (Said::default(), 0, padded.len() - PADDING);
@@ -212,6 +212,8 @@ proptest::proptest! {
         has_regions: bool,
         // Reads without a group are of the first sample, or of a third.
         name in "[su]",
+        // A large file's reads are mostly passed over by its samples.
+        file_bytes in prop::sample::select(vec![0u64, 16 << 20, 1 << 30]),
     ) {
         let rng = &mut StdRng::seed_from_u64(seed);
         let letters = String::from_iter((0..BASES).map(|_| *b"ACGTACGTACGTN".choose(rng).unwrap() as char));
@@ -227,12 +229,12 @@ proptest::proptest! {
         // With `=` in place of `M`, no read has a sole stretch, and every CIGAR is followed.
         let [plain, followed] = [0, 7].map(|aligned| random_records(seed, letters.as_bytes(), aligned));
         let job = (&options, &reference);
-        let (expected, single) = count(job, &name, &followed, Simd::PORTABLE, Way::InRuns);
+        let (expected, single) = count(job, (&name, file_bytes), &followed, Simd::PORTABLE, Way::InRuns);
         assert_eq!(single, READS);
         for simd in Simd::available() {
-            assert!(count(job, &name, &followed, simd, Way::WithBits).0 == expected, "{simd:?}");
+            assert!(count(job, (&name, file_bytes), &followed, simd, Way::WithBits).0 == expected, "{simd:?}");
             for way in [Way::OneByOne, Way::InRuns, Way::WithBits] {
-                let (said, single) = count(job, &name, &plain, simd, way);
+                let (said, single) = count(job, (&name, file_bytes), &plain, simd, way);
                 assert_eq!(said.rest, expected.rest, "{simd:?} {way:?}");
                 assert!(said == expected, "{simd:?} {way:?}");
                 assert!(way != Way::InRuns || single < READS / 2, "{single} were in no run");

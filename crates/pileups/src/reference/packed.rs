@@ -10,6 +10,7 @@
 //! The bytes depend only on the contigs' names and bases, so their hash identifies the reference
 //! however its FASTA is compressed or its lines are broken.
 
+use crate::count::lanes::Lanes;
 use crate::count::with_lanes;
 use crate::names::{NameIndex, Named};
 use crate::simd::Simd;
@@ -166,12 +167,15 @@ impl<'a> Packer<'a> {
 
 /// Fills `out` with the bases that some bytes have in this plane, as `spelled` gives the [`BASES`].
 #[inline(always)]
-fn unpack(bytes: &[u8], plane: usize, spelled: [u8; 4], out: &mut [u8]) {
-    let (low, high) = (1 << (2 * plane), 2 << (2 * plane));
-    for (out, byte) in out.iter_mut().zip(bytes) {
-        let even = if byte & high == 0 { spelled[0] } else { spelled[2] };
-        let odd = if byte & high == 0 { spelled[1] } else { spelled[3] };
-        *out = if byte & low == 0 { even } else { odd };
+fn unpack(lanes: impl Lanes, bytes: &[u8], plane: usize, spelled: [u8; 4], out: &mut [u8]) {
+    let (bytes, shift) = (&bytes[..out.len()], 2 * plane as u32);
+    let Some((last, room)) = bytes.last_chunk().zip(out.last_chunk_mut()) else {
+        let bases = bytes.iter().map(|byte| spelled[usize::from(byte >> shift & 3)]);
+        return out.iter_mut().zip(bases).for_each(|(out, base)| *out = base);
+    };
+    *room = lanes.spell(last, shift, spelled);
+    for (room, bytes) in out.as_chunks_mut().0.iter_mut().zip(bytes.as_chunks().0) {
+        *room = lanes.spell(bytes, shift, spelled);
     }
 }
 
@@ -253,7 +257,7 @@ impl Packed {
                 continue;
             }
             let bytes = &block[within % PLANE..];
-            with_lanes!(simd, |_lanes| unpack(bytes, within / PLANE, spelled, part));
+            with_lanes!(simd, |lanes| unpack(lanes, bytes, within / PLANE, spelled, part));
         }
         Ok(())
     }

@@ -169,6 +169,31 @@ impl AnchorSampler {
         }
     }
 
+    /// Whether only a read that [may have a rare one](Self::may_have_rare) can have an anchor that ranks low enough.
+    #[inline(always)]
+    pub fn seeks_only_rare(&self) -> bool {
+        self.last_rank() < rank_of(START_OF_SECOND)
+    }
+
+    /// False only for a read that has no anchor with `CAGCTG`. It is much faster than a search, if other bytes follow the bases.
+    #[inline(always)]
+    pub fn may_have_rare(packed: &[u8], bases: usize) -> bool {
+        let steps = (bases.saturating_sub(BASES) / 2 + 1) / STEP + 1;
+        let Some(mut rest) = packed.get(BEFORE_MIDDLE / 2..BEFORE_MIDDLE / 2 + steps * STEP + 3)
+        else {
+            return true;
+        };
+        let mut least = [u8::MAX; STEP];
+        while let Some(bytes) = rest.first_chunk() {
+            for (index, least) in least.iter_mut().enumerate() {
+                let [even, odd] = [8, 4].map(|shift| differences::<ALL_SIX>(bytes, index, shift));
+                *least = (*least).min(even).min(odd);
+            }
+            rest = &rest[STEP..];
+        }
+        least.iter().fold(false, |any, least| any | (*least == 0))
+    }
+
     /// Finds those whose middle has these bases of `CAGCTG`.
     #[inline(always)]
     fn search_for<const MASK: u32>(&mut self, packed: &[u8], bases: usize, is_reverse: bool) {
@@ -272,14 +297,18 @@ impl AnchorSampler {
 fn middles<const MASK: u32>(bytes: &[u8; STEP + 3]) -> [u8; STEP] {
     let mut hits = [0; STEP];
     for (index, hit) in hits.iter_mut().enumerate() {
-        let begins = |shift: u32| {
-            let (motif, mask) = ((CAGCTG << shift).to_be_bytes(), (MASK << shift).to_be_bytes());
-            let differs = |step: usize| (bytes[index + step] ^ motif[step]) & mask[step];
-            u8::from(differs(0) | differs(1) | differs(2) | differs(3) == 0)
-        };
+        let begins = |shift: u32| u8::from(differences::<MASK>(bytes, index, shift) == 0);
         *hit = begins(8) | begins(4) << 1;
     }
     hits
+}
+
+/// Zero if the bytes from `index` on have those bases, after as many bits as `shift` is under 8.
+#[inline(always)]
+fn differences<const MASK: u32>(bytes: &[u8; STEP + 3], index: usize, shift: u32) -> u8 {
+    let (motif, mask) = ((CAGCTG << shift).to_be_bytes(), (MASK << shift).to_be_bytes());
+    let differs = |step: usize| (bytes[index + step] ^ motif[step]) & mask[step];
+    differs(0) | differs(1) | differs(2) | differs(3)
 }
 
 /// Fewer bytes than an array has, and then zeros.
@@ -345,7 +374,24 @@ fn the_search_finds_every_anchor_that_ranks_low_enough() {
         });
         let expected = ranked.filter(|(rank, _)| *rank <= sampler.last_rank());
         assert!(sampler.found.iter().map(|found| (found.rank, found.start)).eq(expected), "{seed}");
+        let may_be_missed =
+            sampler.seeks_only_rare() && !AnchorSampler::may_have_rare(&packed, bases);
+        assert!(!may_be_missed || sampler.found.is_empty(), "{seed}");
         found += sampler.found.len();
     }
     assert!(found > 10_000, "{found}");
+}
+
+#[cfg(test)]
+#[test]
+fn a_lone_rare_anchor_is_noticed_wherever_it_lies() {
+    for bases in BASES..300 {
+        assert!(!AnchorSampler::may_have_rare(&[0x11; 200], bases));
+        for start in 0..=bases - BASES {
+            let mut codes = [1u8; 400];
+            codes[start + BEFORE_MIDDLE..][..6].copy_from_slice(&[2, 1, 4, 2, 8, 4]);
+            let packed = Vec::from_iter(codes.chunks(2).map(|pair| pair[0] << 4 | pair[1]));
+            assert!(AnchorSampler::may_have_rare(&packed, bases), "{start} of {bases}");
+        }
+    }
 }

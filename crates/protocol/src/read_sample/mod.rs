@@ -310,11 +310,21 @@ impl ReadSampler {
     /// Whether the read may belong in the sample.
     #[inline(always)]
     pub fn wants(&self, read: &ReadContent) -> bool {
-        let is_settled = self.settled.get().is_some_and(|(owner, from)| {
-            (owner, from.contig) == (read.owner, read.place.contig)
-                && from.position <= read.place.position
-        });
-        read.rank() <= self.ceiling || !is_settled && self.wants_at_a_start(read)
+        let is_settled = self.settled_owner(read.place) == Some(read.owner);
+        self.wants_by_rank(read) || !is_settled && self.wants_at_a_start(read)
+    }
+
+    /// The owner whose reads it [wants only by their ranks](Self::wants_by_rank), from this place to its contig's end.
+    #[inline(always)]
+    pub fn settled_owner(&self, place: ReadPlace) -> Option<u64> {
+        let (owner, from) = self.settled.get()?;
+        (from.contig == place.contig && from.position <= place.position).then_some(owner)
+    }
+
+    /// Whether the read may belong in the sample, wherever it lies.
+    #[inline(always)]
+    pub fn wants_by_rank(&self, read: &ReadContent) -> bool {
+        read.rank() <= self.ceiling
     }
 
     /// Whether the read is among the first of its contig or its owner, or lies where reads are chosen by name.

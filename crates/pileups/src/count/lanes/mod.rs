@@ -25,6 +25,19 @@ pub trait Lanes: Copy {
         mask_of(|lane| unpacked.as_flattened()[lane] != codes[lane])
     }
 
+    /// For each byte, the letter that its two bits from `shift` on choose.
+    #[inline(always)]
+    fn spell(self, bytes: &[u8; LANES], shift: u32, letters: [u8; 4]) -> [u8; LANES] {
+        let mut spelled = *bytes;
+        for byte in &mut spelled {
+            let [low, high] =
+                [1, 2].map(|bit| 0u8.wrapping_sub((*byte & bit << shift != 0).into()));
+            let [a, b, c, d] = letters;
+            *byte = a ^ low & (a ^ b) ^ high & (a ^ c) ^ low & high & (a ^ b ^ c ^ d);
+        }
+        spelled
+    }
+
     /// Adds one to the counters in the mask, none of which may be full.
     #[inline(always)]
     fn increment(self, counters: &mut [u8; LANES], mask: u64) {
@@ -166,6 +179,9 @@ mod tests {
             assert_eq!(has(lanes.different(&packed, &codes), lane), code != codes[lane]);
             assert_eq!(after[lane], before[lane] + u8::from(has(mask, lane)));
         }
+        let (shift, letters) = (u32::from(threshold % 4 * 2), *packed.first_chunk().unwrap());
+        let spelled = bytes.map(|byte| packed[usize::from(byte >> shift & 3)]);
+        assert_eq!(lanes.spell(&bytes, shift, letters), spelled);
         let (mut plane, bits) = ([mask, !mask, 0, 1], bytemuck::cast::<_, [u64; 4]>(packed));
         let mut expected = plane;
         assert_eq!(lanes.add_bits(&mut plane, bits), Plain.add_bits(&mut expected, bits));

@@ -115,6 +115,20 @@ impl Lanes for Avx2 {
     }
 
     #[inline(always)]
+    fn spell(self, bytes: &[u8; LANES], shift: u32, letters: [u8; 4]) -> [u8; LANES] {
+        let mut halves: [x86::__m256i; 2] = cast(*bytes);
+        for half in &mut halves {
+            // SAFETY: `self` proves that the processor has the instructions.
+            *half = unsafe {
+                let shifted = x86::_mm256_srlv_epi32(*half, x86::_mm256_set1_epi32(shift as i32));
+                let choices = x86::_mm256_and_si256(shifted, x86::_mm256_set1_epi8(3));
+                x86::_mm256_shuffle_epi8(x86::_mm256_set1_epi32(cast(letters)), choices)
+            };
+        }
+        cast(halves)
+    }
+
+    #[inline(always)]
     fn increment(self, counters: &mut [u8; LANES], mask: u64) {
         const BYTE_OF_LANE: [[u8; 8]; 4] = [[0; 8], [1; 8], [2; 8], [3; 8]];
         for (number, half) in counters.as_chunks_mut::<32>().0.iter_mut().enumerate() {
@@ -211,6 +225,11 @@ impl Lanes for Avx512 {
         // SAFETY: `self` proves that the processor has the instructions.
         let after = unsafe { x86::_mm512_mask_add_epi8(before, mask, before, cast([1u8; LANES])) };
         *counters = cast(after);
+    }
+
+    #[inline(always)]
+    fn spell(self, bytes: &[u8; LANES], shift: u32, letters: [u8; 4]) -> [u8; LANES] {
+        Avx2(()).spell(bytes, shift, letters)
     }
 
     #[inline(always)]

@@ -1,9 +1,10 @@
 //! Decodes a slice's records one at a time, taking from the reference only the bases under each.
 
 mod differences;
+mod pieces;
 mod plain;
 
-pub use plain::{Bases, DROPPED_NAME};
+pub use pieces::Bases;
 
 use super::columns::{Columns, column};
 use super::compression_header::CompressionHeader;

@@ -5,17 +5,23 @@
 //! is not compared with the reference. Its bases are needed only for the fingerprints, which must not depend on the
 //! format, and most are a piece of the packed reference. The first record that is not plain ends the run, and nothing of
 //! it has been taken.
+//!
+//! A run is made in three loops: vectors test the columns, each record is laid out, and those with features get them.
 
-use super::differences::{Differences, Features, MAX_BASES};
+use super::differences::{Features, MAX_BASES};
+use super::pieces::{Bases, Pieces};
 use super::{DETACHED, HAS_QUALITIES, MATE_DOWNSTREAM, RecordDecoder, UNKNOWN_BASES};
-use crate::count::{GroupTag, LANES, MAX_RUN, PlainRead, Precedent, Run, UNMAPPED, pack_pair};
+use crate::count::lanes::Lanes;
+use crate::count::{
+    Copied, GroupTag, MAX_RUN, PlainRead, Precedent, Run, Substitution, UNMAPPED, first_lanes,
+};
 use crate::input::Group;
 use crate::input::cram::columns::column;
 use crate::input::cram::container::Cursor;
 use crate::input::cram::encoding::Encoding;
 use crate::reference::PageCache;
+use crate::simd::Simd;
 use sluice_mapreduce::Result;
-use std::ops::Range;
 
 /// These have one value for each mapped record, for each detached one, and so on.
 const OF_RECORD: [usize; 8] = columns([b"BF", b"CF", b"RL", b"AP", b"RG", b"TL", b"FN", b"MQ"]);
@@ -24,57 +30,100 @@ const OF_LINKED: [usize; 1] = columns([b"NF"]);
 const OF_FEATURE: [usize; 2] = columns([b"FC", b"FP"]);
 const OF_SUBSTITUTION: [usize; 1] = columns([b"BS"]);
 
-/// The room for the bases of a run's reads that are not a piece of the reference.
-const OWN_BYTES: usize = MAX_RUN * MAX_BASES / 2;
+/// The most features of a run.
+const MAX_FEATURES: usize = 4 * MAX_RUN;
 
-/// The [name](PlainRead::name) of a read whose writer has dropped it. Others are places among the slice's names.
-pub const DROPPED_NAME: u32 = u32::MAX;
-
-/// Where the bases come from that a slice's reads were compressed against.
-pub enum Bases {
-    /// They are the slice's own, and need not be the reference's.
-    Embedded,
-    /// They are the reference's, as far as an MD5 proves that.
-    Reference(Range<u64>),
-}
+/// The next values of the columns [`OF_RECORD`]. Only so many of them mean anything as are waiting.
+type Records<'a> = [&'a [i32; MAX_RUN]; OF_RECORD.len()];
 
 /// The last run of a slice's plain records, and what it takes to decode the next.
 pub struct PlainRecords {
-    bases: Bases,
-    reads: Vec<PlainRead>,
-    /// [`OWN_BYTES`], and then the slice's proved bases from the first on and from the second on.
-    packed: Vec<u8>,
-    halves: [usize; 2],
-    /// The bases under a read, if the slice has no copy of them.
-    under: Vec<u8>,
-    differences: Differences,
+    /// So many of the first lists of tags have none that counting needs.
+    tag_lists: u32,
+    reads: Box<[PlainRead; MAX_RUN]>,
+    pieces: Pieces,
+    substitutions: Vec<Substitution>,
+}
+
+/// Which of a slice's stored names are those of a run's reads.
+#[derive(Clone, Copy)]
+pub struct RunNames {
+    first: usize,
+    /// The reads that have one.
+    stored: u64,
+}
+
+impl RunNames {
+    /// The place of a read's name among the slice's, unless its writer has dropped it.
+    pub fn index_of(&self, read: &PlainRead) -> Option<usize> {
+        let earlier = (self.stored & first_lanes(read.name as usize)).count_ones() as usize;
+        (self.stored >> read.name & 1 == 1).then_some(self.first + earlier)
+    }
+}
+
+/// A bit for each of the next records that is of some kind.
+struct Kinds {
+    /// Nothing in its own values keeps it from being plain.
+    usual: u64,
+    detached: u64,
+    linked: u64,
+    with_features: u64,
+}
+
+impl Kinds {
+    #[inline(always)]
+    fn of(lanes: impl Lanes, records: Records<'_>, tag_lists: u32) -> Kinds {
+        let [flags, cram_flags, lengths, steps, _, tags, feature_counts, _] = records;
+        const USUAL: i32 = 0x10;
+        const WITH_FEATURES: i32 = 0x20;
+        let mut kinds = [0u8; MAX_RUN];
+        for (number, kind) in kinds.iter_mut().enumerate() {
+            let is_usual = (flags[number] & i32::from(UNMAPPED) == 0)
+                & (cram_flags[number] & (HAS_QUALITIES | UNKNOWN_BASES) == HAS_QUALITIES)
+                & (1..=MAX_BASES as i32).contains(&lengths[number])
+                & (steps[number] >= 0)
+                & ((tags[number] as u32) < tag_lists);
+            let mate = cram_flags[number] & (DETACHED | MATE_DOWNSTREAM);
+            let has_features = feature_counts[number] != 0;
+            *kind = (mate
+                | (USUAL * i32::from(is_usual))
+                | (WITH_FEATURES * i32::from(has_features))) as u8;
+        }
+        let mut masks = [USUAL, DETACHED, MATE_DOWNSTREAM, WITH_FEATURES].map(|bit| bit as u64);
+        for mask in &mut masks {
+            let mut own = kinds;
+            own.iter_mut().for_each(|kind| *kind &= *mask as u8);
+            *mask = !lanes.below(&own, 1);
+        }
+        let [usual, detached, downstream, with_features] = masks;
+        Kinds { usual, detached, linked: downstream & !detached, with_features }
+    }
+}
+
+/// How many of the first bits have no more than `most` ones among them.
+#[inline(always)]
+fn bits_with_at_most(most: usize, bits: u64) -> usize {
+    if bits.count_ones() as usize <= most {
+        return MAX_RUN;
+    }
+    (0..most).fold(bits, |rest, _| rest & (rest - 1)).trailing_zeros() as usize
 }
 
 impl<'a> RecordDecoder<'a> {
     /// Prepares for [`RecordDecoder::next_run`], unless no record of the slice can be plain.
-    pub fn plain_records(&self, bases: Bases) -> Option<PlainRecords> {
+    pub fn plain_records(&self, bases: Bases, simd: Simd) -> Option<PlainRecords> {
         #[cfg(test)]
         (!crate::input::cram::tests::FORBIDS_PLAIN.get()).then_some(())?;
         let compression = self.compression;
         (compression.positions_are_deltas && !compression.reads_names).then_some(())?;
-        self.qualities.and(self.header.contigs.get(usize::try_from(self.contig).ok()?))?;
-        let mut packed = Vec::with_capacity(OWN_BYTES + self.proved.codes.len() + 2 * LANES);
-        packed.resize(OWN_BYTES, 0);
-        let halves = [0, 1].map(|first| {
-            let pairs = self.proved.codes.get(first..).unwrap_or_default().as_chunks().0;
-            packed.extend(pairs.iter().copied().map(pack_pair));
-            packed.len() - pairs.len()
-        });
-        // The kernel is faster if it can load whole vectors in place.
-        packed.extend([0; 2 * LANES]);
-        let reads = Vec::with_capacity(MAX_RUN);
+        u32::try_from(self.qualities?.len()).ok()?;
+        self.header.contigs.get(usize::try_from(self.contig).ok()?)?;
+        let tag_lists = compression.tag_dictionary.iter().take_while(|tags| tags.is_empty());
         Some(PlainRecords {
-            bases,
-            reads,
-            packed,
-            halves,
-            under: Vec::new(),
-            differences: Differences::new(),
+            tag_lists: tag_lists.count() as u32,
+            reads: Box::new([const { PlainRead::NONE }; _]),
+            pieces: Pieces::new(bases, self.proved, simd),
+            substitutions: Vec::new(),
         })
     }
 
@@ -82,18 +131,21 @@ impl<'a> RecordDecoder<'a> {
     #[inline(always)]
     pub fn next_run<'r>(
         &mut self,
-        plain: &'r mut PlainRecords,
+        (lanes, plain): (impl Lanes, &'r mut PlainRecords),
         most: usize,
         precedent: Precedent,
         pages: &mut PageCache<'_>,
-    ) -> Result<Run<'r>>
+    ) -> Result<(Run<'r>, RunNames)>
     where
         'a: 'r,
     {
-        let (compression, proved, columns) = (self.compression, self.proved, &self.columns);
-        let block = self.qualities.expect("a slice with plain records has them");
-        let [flags, cram_flags, lengths, steps, groups, tag_lists, feature_counts, mapqs] =
-            columns.waiting(OF_RECORD);
+        self.columns.top_up(OF_RECORD, MAX_RUN);
+        self.columns.top_up(OF_DETACHED, MAX_RUN);
+        self.columns.top_up(OF_LINKED, MAX_RUN);
+        self.columns.top_up(OF_FEATURE, MAX_FEATURES);
+        self.columns.top_up(OF_SUBSTITUTION, MAX_FEATURES);
+        let (compression, columns) = (self.compression, &self.columns);
+        let (records, waiting) = columns.next_values(OF_RECORD);
         let ([kinds, distances], [choices]) =
             (columns.waiting(OF_FEATURE), columns.waiting(OF_SUBSTITUTION));
         let (stop, clip_block) = match *compression.series(b"SC") {
@@ -103,123 +155,141 @@ impl<'a> RecordDecoder<'a> {
         let clips = clip_block.map_or(Cursor(&[]), |block| columns.streams.external[block]);
         let matrix = &compression.substitution_matrix;
         let mut features = Features { kinds, distances, choices, clips, stop, matrix };
-        let max_detached = columns.waiting(OF_DETACHED)[0].len();
-        let max_linked = columns.waiting(OF_LINKED)[0].len();
-        let (mut detached, mut linked, mut substitutions) = (0, 0, 0);
-        // Records count positions from 1.
-        let (mut position, mut qualities) = (i64::from(self.position) - 1, self.taken_qualities);
-        let (mut first, end) =
-            (i64::from(precedent.start), i64::from(precedent.end).min(i32::MAX.into()));
-        let is_known = precedent.listed == self.contig as u32;
-        plain.reads.clear();
-        plain.differences.substitutions.clear();
-        for number in 0..if is_known { most.min(flags.len()).min(MAX_RUN) } else { 0 } {
-            let (flags, cram_flags, length) =
-                (flags[number] as u16, cram_flags[number], lengths[number] as usize);
-            let start = position + i64::from(steps[number]);
-            let is_detached = cram_flags & DETACHED != 0;
-            let is_linked = cram_flags & (DETACHED | MATE_DOWNSTREAM) == MATE_DOWNSTREAM;
-            let is_plain = flags & UNMAPPED == 0
-                && cram_flags & (HAS_QUALITIES | UNKNOWN_BASES) == HAS_QUALITIES
-                && (1..=MAX_BASES).contains(&length)
-                && first <= start
-                && start + length as i64 <= end
-                && detached + usize::from(is_detached) <= max_detached
-                && linked + usize::from(is_linked) <= max_linked
-                && qualities + length <= block.len()
-                && block.are_given(qualities)
-                && compression
-                    .tag_dictionary
-                    .get(tag_lists[number] as usize)
-                    .is_some_and(Vec::is_empty);
-            let group = match self.groups.get(groups[number] as usize) {
-                _ if !is_plain => break,
-                Some(GroupTag::Listed(group)) => *group,
-                None if groups[number] < 0 && precedent.allows_ungrouped => Group::UNKNOWN,
-                _ => break,
-            };
-            let offset = (start as u64).wrapping_sub(proved.start) as usize;
-            let copied = proved.codes.get(offset..).and_then(<[u8]>::first_chunk);
-            let (mut stretch, mut packed) = (0..length, plain.halves[offset % 2] + offset / 2);
-            if feature_counts[number] != 0 || copied.is_none() {
-                let positions = start as u64..start as u64 + length as u64;
-                let under = match (copied, &plain.bases) {
-                    (Some(under), _) => under,
-                    (None, Bases::Reference(known))
-                        if known.start <= positions.start && positions.end <= known.end =>
-                    {
-                        plain.under.clear();
-                        pages.append(
-                            precedent.contig,
-                            positions.start,
-                            length,
-                            &mut plain.under,
-                        )?;
-                        plain.under.extend_from_slice(&[0; MAX_BASES]);
-                        plain.under.first_chunk().expect("it has been padded")
-                    }
-                    (None, _) => break,
-                };
-                let mut rest = features;
-                let applied = plain.differences.apply(
-                    &mut rest,
-                    feature_counts[number] as usize,
-                    length,
-                    under,
-                );
-                let Some(aligned) = applied else { break };
-                (features, stretch, packed) = (rest, aligned, number * MAX_BASES / 2);
-                let room = plain.packed[packed..].first_chunk_mut().expect("each read has room");
-                plain.differences.pack(length, room);
+        let Kinds { usual, detached, linked, with_features } =
+            Kinds::of(lanes, records, plain.tag_lists);
+        let limits = [
+            if precedent.listed == self.contig as u32 { most.min(waiting) } else { 0 },
+            usual.trailing_ones() as usize,
+            bits_with_at_most(columns.waiting(OF_DETACHED)[0].len(), detached),
+            bits_with_at_most(columns.waiting(OF_LINKED)[0].len(), linked),
+        ];
+        let (mut count, max_features) =
+            (limits.into_iter().fold(MAX_RUN, usize::min), features.plain(MAX_FEATURES));
+        loop {
+            count = self.lay_out(plain, records, (count, max_features), precedent, pages)?;
+            match plain.add_features(features, records[6], with_features & first_lanes(count)) {
+                Ok(rest) => break features = rest,
+                // That is rare, so the reads before it are simply made again.
+                Err(number) => count = number,
             }
-            let name = match compression.preserves_names {
-                true => (self.stored_names + number) as u32,
-                false if is_detached => (self.stored_names + detached) as u32,
-                false => DROPPED_NAME,
-            };
-            let found = plain.differences.substitutions.len() as u16;
-            plain.reads.push(PlainRead {
-                position: start as u32,
-                flags,
-                mapq: mapqs[number] as u8,
-                group,
-                length: length as u32,
-                stretch: stretch.start as u32..stretch.end as u32,
-                packed: packed as u32,
-                qualities: qualities as u32,
-                substitutions: substitutions..found,
-                name,
-            });
-            (position, first) = (start, start);
-            substitutions = found;
-            qualities += length;
-            detached += usize::from(is_detached);
-            linked += usize::from(is_linked);
         }
 
-        let count = plain.reads.len();
-        (self.position, self.taken_qualities) = ((position + 1) as i32, qualities);
-        self.stored_names += if compression.preserves_names { count } else { detached };
+        let reads = &plain.reads[..count];
+        if let Some(last) = reads.last() {
+            // Records count positions from 1.
+            self.position = last.position as i32 + 1;
+            self.taken_qualities = last.qualities as usize + last.length as usize;
+        }
+        let [detached, linked] = [detached & first_lanes(count), linked & first_lanes(count)];
+        let stored = if compression.preserves_names { first_lanes(count) } else { detached };
+        let names = RunNames { first: self.stored_names, stored };
+        self.stored_names += stored.count_ones() as usize;
         let taken_features = kinds.len() - features.kinds.len();
         let taken_clips = clips.0.len() - features.clips.0.len();
         self.columns.skip(OF_RECORD, count);
-        self.columns.skip(OF_DETACHED, detached);
-        self.columns.skip(OF_LINKED, linked);
+        self.columns.skip(OF_DETACHED, detached.count_ones() as usize);
+        self.columns.skip(OF_LINKED, linked.count_ones() as usize);
         self.columns.skip(OF_FEATURE, taken_features);
-        self.columns.skip(OF_SUBSTITUTION, substitutions.into());
+        self.columns.skip(OF_SUBSTITUTION, plain.substitutions.len());
         if let Some(block) = clip_block {
             self.columns.streams.external[block].bytes(taken_clips);
         }
         #[cfg(test)]
         crate::input::cram::tests::PLAIN_READS.with(|reads| reads.update(|reads| reads + count));
-        let is_on_reference = matches!(plain.bases, Bases::Reference(_));
-        Ok(Run {
+        let is_on_reference = matches!(plain.pieces.bases, Bases::Reference(_));
+        let run = Run {
             precedent,
-            reads: &plain.reads,
-            packed: &plain.packed,
-            qualities: block.from(0),
-            substitutions: is_on_reference.then_some(&plain.differences.substitutions),
-        })
+            reads,
+            packed: &plain.pieces.packed,
+            qualities: self.qualities.expect("a slice with plain records has them").from(0),
+            copied: plain.pieces.under(reads).map(|(packed, bases)| Copied {
+                reads: !with_features,
+                packed,
+                bases,
+            }),
+            substitutions: is_on_reference.then_some(&plain.substitutions),
+        };
+        Ok((run, names))
+    }
+
+    /// Makes reads of at most so many usual records with at most so many features, as if they had none. Returns their number.
+    #[inline(never)]
+    fn lay_out(
+        &self,
+        PlainRecords { reads, pieces, .. }: &mut PlainRecords,
+        [flags, _, lengths, steps, groups, _, feature_counts, mapqs]: Records<'_>,
+        (most, max_features): (usize, usize),
+        precedent: Precedent,
+        pages: &mut PageCache<'_>,
+    ) -> Result<usize> {
+        let block = self.qualities.expect("a slice with plain records has them");
+        let (mut position, mut qualities) = (i64::from(self.position) - 1, self.taken_qualities);
+        if position + i64::from(steps[0]) < precedent.start.into() {
+            return Ok(0);
+        }
+        pieces.tidy();
+        let end = i64::from(precedent.end).min(i32::MAX.into());
+        let (mut piece, mut features_left) = (pieces.last, max_features as i64);
+        let (max_qualities, are_all_given) = (block.len(), block.are_all_given());
+        for (number, read) in reads.iter_mut().enumerate().take(most) {
+            let length = lengths[number] as u32;
+            position += i64::from(steps[number]);
+            features_left -= i64::from(feature_counts[number] as u32);
+            let positions = position..position + i64::from(length);
+            if positions.end > end
+                || features_left < 0
+                || qualities + length as usize > max_qualities
+                || !(are_all_given || block.are_given(qualities))
+            {
+                return Ok(number);
+            }
+            read.group = match self.groups.get(groups[number] as usize) {
+                Some(GroupTag::Listed(group)) => *group,
+                None if groups[number] < 0 && precedent.allows_ungrouped => Group::UNKNOWN,
+                _ => return Ok(number),
+            };
+            read.packed = match piece.find(positions.clone()) {
+                Some(packed) => packed,
+                None => {
+                    piece = pieces.add((precedent.contig, position as u64), pages)?;
+                    let Some(packed) = piece.find(positions) else { return Ok(number) };
+                    packed
+                }
+            };
+            (read.position, read.flags) = (position as u32, flags[number] as u16);
+            (read.length, read.stretch) = (length, 0..length);
+            (read.mapq, read.qualities, read.name) =
+                (mapqs[number] as u8, qualities as u32, number as u32);
+            qualities += length as usize;
+        }
+        Ok(most)
+    }
+}
+
+impl PlainRecords {
+    /// Gives these reads their features, and returns the rest of those. Fails with the number of a read that is not plain.
+    #[inline(never)]
+    fn add_features<'f>(
+        &mut self,
+        mut features: Features<'f>,
+        counts: &[i32; MAX_RUN],
+        mut reads: u64,
+    ) -> std::result::Result<Features<'f>, usize> {
+        // A local vector's length stays in a register.
+        let mut substitutions = std::mem::take(&mut self.substitutions);
+        substitutions.clear();
+        let (own, under) =
+            self.pieces.packed.split_first_chunk_mut().expect("it begins with their room");
+        while reads != 0 {
+            let number = reads.trailing_zeros() as usize;
+            let read = (number, &mut self.reads[number]);
+            features
+                .apply(counts[number] as usize, read, (own, under), &mut substitutions)
+                .ok_or(number)?;
+            reads &= reads - 1;
+        }
+        self.substitutions = substitutions;
+        Ok(features)
     }
 }
 
