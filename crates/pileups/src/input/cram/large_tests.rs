@@ -1,7 +1,7 @@
 //! Tests what is done only for a large file of CRAM.
 
 use super::container::Container;
-use super::tests::{BASES, prepare, said, usual_line};
+use super::tests::{BASES, FORBIDS_PLAIN, prepare, said, usual_line};
 use super::{END_MARKER, FILE_DEFINITION_BYTES, MIN_BITS_PER_BASE, MIN_ESTIMATED_BYTES};
 use crate::input::split_reader::SplitReader;
 use crate::simd::Simd;
@@ -70,8 +70,12 @@ fn qualities_that_are_decoded_straight_to_marks_give_the_pileups_of_the_same_rea
         let sam = std::fs::read(folder.path().join("s.sam")).unwrap();
         let pileups = said(reference, &sam, None, MEMORY_BYTES).unwrap().records;
         let cram = padded(folder.path(), rng, 16 << 20);
-        // The sample of reads depends on the file's size, so it is compared with what htscodecs gives.
+        // The sample of reads depends on the file's size, so it is compared with what htscodecs and the general path give.
+        FORBIDS_PLAIN.set(true);
         let expected = said(reference, &cram, Some(Simd::PORTABLE), MEMORY_BYTES).unwrap();
+        FORBIDS_PLAIN.set(false);
+        let portable = said(reference, &cram, Some(Simd::PORTABLE), MEMORY_BYTES).unwrap();
+        assert!(portable == expected, "{levels:?}");
         assert!(expected.records == pileups, "{levels:?}");
         for simd in Simd::available().skip(1) {
             let found = said(reference, &cram, Some(simd), MEMORY_BYTES).unwrap();

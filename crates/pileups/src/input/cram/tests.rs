@@ -136,6 +136,27 @@ fn every_width_gives_the_pileups_and_fingerprints_of_the_same_reads_in_sam() {
 }
 
 #[test]
+fn reads_are_plain_in_a_slice_whose_bases_are_too_many_to_copy() {
+    const READS: usize = 1500;
+    if !sluice_testing::has_tool("command -v samtools") {
+        return;
+    }
+    for line in [random_line, usual_line] {
+        let (folder, rng) = (tempfile::tempdir().unwrap(), &mut StdRng::seed_from_u64(1));
+        let reference = &prepare(folder.path(), rng, (READS, line), b"#,:F", "cram,version=3.0");
+        let cram = std::fs::read(folder.path().join("s.cram")).unwrap();
+        for simd in Simd::available() {
+            // A copy may take a sixteenth of the memory.
+            let [general, plain] = [true, false].map(|forbids| {
+                FORBIDS_PLAIN.set(forbids);
+                said(reference, &cram, Some(simd), 15 * BASES).unwrap()
+            });
+            assert!(general == plain && PLAIN_READS.take() > READS / 2, "{simd:?}");
+        }
+    }
+}
+
+#[test]
 fn damaged_records_give_the_same_with_and_without_the_plain_loop() {
     if !sluice_testing::has_tool("command -v samtools") {
         return;

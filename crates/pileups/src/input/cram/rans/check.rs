@@ -112,22 +112,30 @@ mod tests {
     }
 
     /// Qualities of few levels, some of which are so rare that a state needs two bytes after them.
-    fn qualities(rng: &mut StdRng, levels: u8) -> (Codec, Vec<u8>, usize) {
+    fn qualities(rng: &mut StdRng, codec: Codec, levels: u8) -> (Codec, Vec<u8>, usize) {
         let skew = *[1, 3, 12].choose(rng).unwrap();
         let level =
             |_| 40 - 5 * (rng.random::<f64>().powi(skew).powi(skew) * f64::from(levels)) as u8;
         let content = Vec::from_iter((0..9000 + usize::from(levels) * 1001).map(level));
         let size = rng.random_range(8000..content.len());
-        (Codec::Rans4x8, encode_rans(Codec::Rans4x8, 1, &content[..size]).unwrap(), size)
+        (codec, encode_rans(codec, 1, &content[..size]).unwrap(), size)
     }
 
     #[test]
     fn qualities_of_few_levels_give_their_marks_and_excerpts_even_if_damaged() {
+        for codec in [Codec::Rans4x8, Codec::RansNx16] {
+            check_qualities(codec);
+            let marked = crate::input::cram::large_tests::MARKED_SYMBOLS.take();
+            assert!(!has_vectors() || marked > 10_000_000, "only {marked} were decoded to marks");
+        }
+    }
+
+    fn check_qualities(codec: Codec) {
         let (mut all, mut taken) = (0, 0);
         for seed in 0..210 {
             let rng = &mut StdRng::seed_from_u64(seed);
             let (levels, count) = (2 + seed as u8 % 7, rng.random_range(1..12));
-            let mut blocks = Vec::from_iter((0..count).map(|_| qualities(rng, levels)));
+            let mut blocks = Vec::from_iter((0..count).map(|_| qualities(rng, codec, levels)));
             let min_quality = rng.random_range(0..45);
             (all, taken) = (all + count, taken + check(&blocks, min_quality));
             for (_, data, _) in &mut blocks {
