@@ -37,6 +37,7 @@ pub fn run_executor(registry: &Registry) -> io::Result<()> {
     let (Greeting { worker_pid, budget }, _) = channel.receive()?;
     confine(worker_pid, budget)?;
     let (worker, mut jobs) = (Arc::new(Worker(Mutex::new(channel), budget)), BTreeMap::new());
+    let mut has_render_threads = false;
     loop {
         let Ok((order, _)) = lock(&worker.0).receive() else { return Ok(()) };
         match order {
@@ -59,10 +60,15 @@ pub fn run_executor(registry: &Registry) -> io::Result<()> {
             Order::Call { job, call } => jobs[&job].call(*call, &worker),
             Order::Format { kind, format, call, part_bytes, shortcut, threads } => {
                 worker.answer(|| {
-                    let pool = rayon::ThreadPoolBuilder::new().num_threads(threads);
-                    pool.thread_name(|_| "render".into()).build_global().map_err(|error| {
-                        Failure::Retryable(format!("cannot start the threads that render: {error}"))
-                    })?;
+                    if !has_render_threads {
+                        let pool = rayon::ThreadPoolBuilder::new().num_threads(threads);
+                        pool.thread_name(|_| "render".into()).build_global().map_err(|error| {
+                            Failure::Retryable(format!(
+                                "cannot start the threads that render: {error}"
+                            ))
+                        })?;
+                        has_render_threads = true;
+                    }
                     run_format(
                         &*registry.output_format(&kind, &format)?,
                         call,

@@ -67,7 +67,7 @@ enum Order {
         job: PathBuf,
         call: Box<Call>,
     },
-    /// Run a method of an output's format on a part of so many bytes. Returns `Vec<u8>`.
+    /// Run a method of an output's format on a part of so many bytes. Returns `Vec<u8>`. The first decides the `threads`.
     Format {
         kind: String,
         format: String,

@@ -3,6 +3,7 @@
 
 use crate::executor::{Executor, FormatCall, Services};
 use crate::export::cancel::CancelToken;
+use crate::export::threads::ThreadsExecutor;
 use crate::input::Input;
 use crate::worker::Worker;
 use sluice_mapreduce::{Layout, OutputFormat, PartBytes};
@@ -19,6 +20,7 @@ pub struct FormatInExecutor<'a> {
     pub input: &'a Input,
     pub worker: &'a Worker,
     pub token: &'a CancelToken,
+    pub executor: &'a ThreadsExecutor,
     /// How many threads the format may use.
     pub threads: usize,
 }
@@ -36,14 +38,15 @@ impl FormatInExecutor<'_> {
             write: Some(&|bytes| out.borrow_mut().write_all(bytes).map_err(failure_of)),
             ..Services::default()
         };
-        let run = |mut executor: Executor| {
-            let pid = executor.pid();
-            self.token.killing(pid, || {
+        let run = |executor: &mut Executor| {
+            let returned = self.token.killing(executor.pid(), || {
                 let part = (part.bytes, self.input.shortcut());
                 executor.run_format(self.setup, call, part, self.threads, services)
-            })
+            })?;
+            // A cancellation may have killed it after it had returned.
+            self.token.check().map(|()| returned)
         };
-        self.worker.pool.new_executor().and_then(run).map_err(io::Error::other)
+        self.executor.call(|| self.worker.pool.new_executor(), run).map_err(io::Error::other)
     }
 }
 
