@@ -77,7 +77,8 @@ These ten, in this order, explain most of the design. They use today's names and
 - [A blob says what it holds](blob-labels.md): labels, and the one rule of deletion
 - [The cohort store](cohort-store.md), and [the design of its next format](next-store-format.md)
 - [Mates in a store](mates-in-a-store.md): counting a fragment once without a record for each pair
-- [Layers](store-layers.md): sums that cost what changed, the index of calls, and why old versions keep their sums
+- [Layers](store-layers.md): sums that cost what changed, and the index of calls
+- [A year's sums, and nights with little to do](a-year-of-sums.md): old versions make their sums again, and a delivery keeps its processes
 - [A cohort in a folder or on S3](cohort-in-a-folder.md)
 - [Exports, imports and adopted objects](exports.md)
 - [Pileups by person](pileups-by-person.md): pooling when they are read, renaming without the files, and the stored format

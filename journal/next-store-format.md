@@ -138,7 +138,7 @@ Layers, sums that share unchanged windows, the index of calls and the keys of eq
 | Eight kinds of layer | Three: a batch, a summary and an index. The facts and the keys are sections of a batch's blob in the ledger's range. |
 | `contents` in JSON, with the range, the members and the lanes | The encoding, the kind and the sections, in postcard. Members are a section, and lanes are in the blob's label. |
 | A delta that is added to a base | A summary that replaces some windows of those under it |
-| `letters` as a layer | Letters stay in the sums. So old versions keep theirs, since making them again would need the reference. |
+| `letters` as a layer | Letters stay in the sums. An old version's are made again with a copy of the reference that the cluster keeps. |
 | Generations, and `AC` and `AN` in the sums | A digest of each sample's members. `AC` is in each layer of the index, and `AN` follows from the sums or from its stretches. |
 | `calls` written by the night | Written in idle time |
 | Batches of 256 | Merged batches of 512. A round of files still makes one of up to 1,024. |

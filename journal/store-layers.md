@@ -29,7 +29,7 @@ Both of these are in "Keep an index of calls, and let old versions do without th
 
 **Old versions dropped their sums,** and an export waited while they were made again from the batches. That bounded a year's sums to three times the latest.
 But the workers needed the job's reference at its old path, and a later release had to read the old options and give the same sums. A version also lost its sites with any batch.
-The head's letters are not enough: they lack the windows of samples that have left, and what long deletions, given sites and spellings read. The design can return once the cluster keeps the packed reference as a layer of the store.
+The head's letters are not enough: they lack the windows of samples that have left, and what long deletions, given sites and spellings read. The design [has returned](a-year-of-sums.md), now that the cluster keeps the packed reference.
 
 **A thinly covered window stored only the letters around its reads.** That shrank an exome's sums from 977 MB to 345 MB. But `--alleles` then needed the client's reference at positions where it had not before.
 A layer with the reference would save those bytes too.
@@ -67,7 +67,6 @@ The threads that share a range's sums were tested for equal bytes, and not timed
 
 ## What is left
 
-- Each kept version of whole genomes has its own sums.
 - Listed indels that are called from several spellings, and windows with over 32 MB of records in a layer, are read from the pileups.
 - An index of deep reads keeps every error that has three reads, whatever `--min-alt-fraction` says.
 - A first count still makes batches of up to 1,024 files, and an erasure rewrites a whole one. Merges now stop at 512.

@@ -27,7 +27,9 @@ impl Client {
     /// If the command has submitted it before, the answer is that job, whatever has changed since.
     pub async fn submit_as(&mut self, command: &Command, spec: &JobSpec) -> Result<JobStatus> {
         let reply = self.send_with_attachments(command, spec, Request::Submit).await?;
-        expect_reply!(reply, Reply::Job(status) => *status)
+        let status = expect_reply!(reply, Reply::Job(status) => *status)?;
+        self.supply_to_keep(&status.to_keep).await;
+        Ok(status)
     }
 
     /// Makes a request about a job, and uploads what must be attached to that.

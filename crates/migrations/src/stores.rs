@@ -24,6 +24,7 @@ pub fn reshape(name: Name, new: &mut Value) -> Result<()> {
         "Store" => {
             new.set("judged", &Judged::default())?;
             new.set("sums", &Vec::<Sums>::new())?;
+            new.set("remakeable", &Vec::<sluice_protocol::JobId>::new())?;
             new.set("index", &Vec::<Index>::new())?;
             new.set("units", &MemberUnits::default())
         }

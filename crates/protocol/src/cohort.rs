@@ -69,6 +69,11 @@ impl Remarks {
         self.0.entry(remark.into()).or_default().insert(name_hash(label));
     }
 
+    /// The same for the labels that have these [hashes](name_hash).
+    pub fn add_hashed(&mut self, labels: &[u64], remark: &str) {
+        self.0.entry(remark.into()).or_default().extend(labels);
+    }
+
     /// Tells of each label whether the two say different things of her.
     pub fn differences(&self, other: &Remarks) -> impl Fn(&str) -> bool + use<> {
         let (none, mut labels) = (BTreeSet::new(), BTreeSet::<u64>::new());
@@ -232,6 +237,8 @@ pub enum CohortStep {
     Review(ReviewOrder),
     /// Make the summary of any other range.
     Summarize(SummaryOrder),
+    /// Report the [`Findings`] by which a version's other summaries are made again. Its blob is of no use.
+    Recall(RecallOrder),
     /// Make a layer of the store's index.
     Index(IndexOrder),
 }
@@ -304,6 +311,15 @@ impl ReviewOrder {
         let of_baselines = self.baselines.iter().filter_map(Baseline::members);
         of_baselines.fold(self.members.union(&self.earlier), |all, members| all.union(members))
     }
+}
+
+/// A [`CohortStep::Recall`]. It judges nothing, since the version was found sound when it was made.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct RecallOrder {
+    /// The version's summary of the [`LEDGER`], which is in the worker's store.
+    pub summary: BasePart,
+    /// As [`ReviewOrder::earlier`].
+    pub earlier: Members,
 }
 
 /// A [`CohortStep::Summarize`]. It reads the members of `touched` and of `fresh`.

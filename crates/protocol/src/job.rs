@@ -375,6 +375,9 @@ pub struct JobStatus {
     /// Files that a worker lacks, and that the job's user should now upload.
     #[serde(default)]
     pub wanted: Vec<OnDemand>,
+    /// Files that whoever submits the job should upload, so that its cohort store can make sums again without them.
+    #[serde(default)]
+    pub to_keep: Vec<OnDemand>,
     /// What it calls its steps.
     #[serde(default)]
     pub names: crate::Names,

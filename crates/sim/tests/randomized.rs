@@ -309,6 +309,7 @@ fn every_version_of_a_cohort_store_is_right_and_what_is_withdrawn_is_erased() {
         "summaries were brought up to date",
         "a summary stayed under another",
         "some members were indexed",
+        "old sums were made again",
         "an indexed label had further members",
         "a task found a blob of its store gone",
         "a copy was computed",

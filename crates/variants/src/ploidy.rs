@@ -2,7 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 use sluice_mapreduce::cohort::Remarks;
-use sluice_mapreduce::{Failure, Result};
+use sluice_mapreduce::{Failure, Result, name_hash};
 use sluice_pileups::reference::{Contig, Reference};
 use sluice_pileups::selection::{
     CONTIG, TableColumn, TableRow, TableShape, at_line, beyond_contig, checksum, is_in_order,
@@ -87,6 +87,27 @@ pub struct Ploidy {
     rules: BTreeMap<String, Vec<Rule>>,
     /// Each listed sample's sex, or its ploidy as a digit.
     sexes: BTreeMap<String, String>,
+    /// Those that a summary has in place of these.
+    #[serde(skip)]
+    pub unnamed_sexes: UnnamedSexes,
+}
+
+/// For each sex, the ascending hashes of the names that have it.
+///
+/// A list may name people who are not in a version, and a summary can outlast the job and its options under later ones. No
+/// erasure would look for a name there.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct UnnamedSexes(BTreeMap<String, Vec<u64>>);
+
+impl UnnamedSexes {
+    pub fn is_empty(&self) -> bool {
+        self.0.is_empty()
+    }
+
+    fn of(&self, sample: &str) -> Option<&str> {
+        let hash = (!self.is_empty()).then(|| name_hash(sample))?;
+        self.0.iter().find(|(_, hashes)| hashes.binary_search(&hash).is_ok()).map(|(sex, _)| &**sex)
+    }
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -327,9 +348,27 @@ impl Ploidy {
 
     /// The same table, with the sexes of only these samples.
     pub fn of_samples(&self, samples: &[&str]) -> Ploidy {
-        let listed = samples.iter().filter_map(|sample| self.sexes.get_key_value(*sample));
-        let sexes = listed.map(|(sample, sex)| (sample.clone(), sex.clone())).collect();
-        Ploidy { rules: self.rules.clone(), sexes }
+        let listed = |sample: &&str| Some(((*sample).into(), self.listed_sex_of(sample)?.into()));
+        let sexes = samples.iter().filter_map(listed).collect();
+        Ploidy { rules: self.rules.clone(), sexes, ..Ploidy::default() }
+    }
+
+    /// The sexes for a summary that has only these contigs, which are those that can change a ploidy there. Without
+    /// contigs they are all.
+    pub fn unnamed_sexes_for(&self, contigs: Option<&[Contig]>) -> UnnamedSexes {
+        let goes_by_sex = |contig: &str| {
+            self.rules.get(contig).is_some_and(|rules| rules.iter().any(|rule| rule.sex != ANY))
+        };
+        let names = contigs.into_iter().flatten().map(|contig| contig.name.as_str());
+        let sex_matters = names.chain([ANY]).any(goes_by_sex);
+        let mut hashes = BTreeMap::<String, Vec<u64>>::new();
+        for (sample, sex) in &self.sexes {
+            if contigs.is_none() || digit(sex).is_some() || sex_matters && sex != "F" {
+                hashes.entry(sex.clone()).or_default().push(name_hash(sample));
+            }
+        }
+        hashes.values_mut().for_each(|hashes| hashes.sort_unstable());
+        UnnamedSexes(hashes)
     }
 
     /// Each listed sample's sex, or its ploidy as a digit.
@@ -348,6 +387,9 @@ impl Ploidy {
         for (sample, sex) in self.sexes.iter().filter(|(_, sex)| *sex != "F") {
             remarks.add(sample, sex);
         }
+        for (sex, hashes) in self.unnamed_sexes.0.iter().filter(|(sex, _)| *sex != "F") {
+            remarks.add_hashed(hashes, sex);
+        }
         remarks
     }
 
@@ -362,13 +404,13 @@ impl Ploidy {
     }
 
     pub fn listed_sex_of(&self, sample: &str) -> Option<&str> {
-        self.sexes.get(sample).map(String::as_str)
+        self.sexes.get(sample).map(String::as_str).or_else(|| self.unnamed_sexes.of(sample))
     }
 
     /// Every sex that [`Ploidy::sex_of`] gives, in ascending order.
     pub fn sexes(&self) -> Vec<&str> {
         let mut sexes = BTreeSet::from(["F"]);
-        self.sexes.values().for_each(|sex| _ = sexes.insert(sex));
+        sexes.extend(self.sexes.values().chain(self.unnamed_sexes.0.keys()).map(String::as_str));
         sexes.into_iter().collect()
     }
 

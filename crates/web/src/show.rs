@@ -601,6 +601,7 @@ mod tests {
             output: None,
             report,
             wanted: Vec::new(),
+            to_keep: Vec::new(),
             is_version: false,
             tells_changes: false,
             delivered: None,

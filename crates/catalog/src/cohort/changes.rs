@@ -57,6 +57,8 @@ pub enum StoreChange {
     Strike(Members),
     /// Lets go of members that were to be [carved](Store::to_carve), and of which some ranges are lost.
     Abandon(Members),
+    /// Gives the version of an output its summaries of all ranges but the ledger again, or with none takes them away.
+    Sums { job: JobId, blobs: Vec<BasePart>, under: Vec<BlobId> },
     /// Takes some layers out of the index, and perhaps adds one.
     Index { dropped: Vec<BlobId>, added: Option<Arc<Index>> },
     /// Adds a batch that a client has made. Its members supersede any that their files had.
@@ -78,6 +80,7 @@ impl Change {
                 StoreChange::Append { blobs, .. }
                 | StoreChange::Merge { blobs, .. }
                 | StoreChange::Found { blobs, .. }
+                | StoreChange::Sums { blobs, .. }
                 | StoreChange::Rename { blobs, .. }
                 | StoreChange::Import { blobs, .. }
                 | StoreChange::Carve { blobs, .. } => blobs,
@@ -240,6 +243,13 @@ impl MetaState {
                 }
             }
             StoreChange::Head(version) => self.check_version(store, version),
+            StoreChange::Sums { job, blobs, under } => {
+                let is_whole = blobs.is_empty() || blobs.len() + 1 == store.range_count() as usize;
+                require(is_whole, "each range needs one blob")?;
+                let are_new = blobs.iter().all(|part| self.may_commit(part.blob));
+                require(are_new, "these blobs were committed before, or are erased")?;
+                store.with_sums(*job, blobs, under).map(drop)
+            }
             StoreChange::Index { added: Some(added), .. } => {
                 let erased = added.members.difference(&store.held);
                 require(erased.is_empty(), "a member has left the store meanwhile")?;
@@ -392,6 +402,18 @@ impl MetaState {
                 let head = Version { job, twin, ..Version::clone(version) };
                 store.set_head(last_job, Some(head.into()));
             }
+            StoreChange::Sums { job, blobs, under } => {
+                let Ok(new) = store.with_sums(*job, blobs, under) else { return };
+                let blobs = blobs.iter().map(|part| part.blob);
+                self.blobs.commit_to_store(id, blobs, || store.lanes_of(&new.members));
+                store.keep_under(&new);
+                // A restored catalog that misses them can have them made again too, so no trash need keep them.
+                if let Some(old) =
+                    store.versions.insert(*job, new.into()).filter(|old| old.has_sums())
+                {
+                    store.release(last_job, Release::Version(old, Departure::Removed));
+                }
+            }
             StoreChange::Index { added, .. } => {
                 if let Some(added) = added {
                     let blobs = added.blobs.iter().map(|part| part.blob);
@@ -448,6 +470,7 @@ impl MetaState {
             head: None,
             versions: Default::default(),
             readers: Default::default(),
+            remakeable: Default::default(),
             released: Default::default(),
             erasures: Default::default(),
             appends: Default::default(),
@@ -469,12 +492,15 @@ impl MetaState {
         let NewVersion { store, version, moves_head } = new;
         self.check_version(self.store(*store)?, version)?;
         let spec = &self.jobs[&job].spec;
+        let has_its_files =
+            spec.program.attached_datasets().all(|name| self.datasets.contains_key(name));
         let store = self.stores.get_mut(store).filter(|store| store.serves(spec));
         let store = store.ok_or_else(|| Refusal::conflict("that cohort store is not the job's"))?;
         self.blobs.commit_to_store(store.id, version.blobs(), || store.lanes_of(&version.members));
         store.keep_under(version);
         store.versions.insert(job, version.clone());
         if *moves_head {
+            store.remakeable.extend(has_its_files.then_some(job));
             store.spec = template(spec);
             store.set_head(self.last_job, Some(version.clone()));
             self.end_fill(new.store);

@@ -6,6 +6,9 @@
 //! A version's summaries may have only what differs from those of earlier versions, which then lie *under* them. Those
 //! have no other members than it has, so whatever lets a member leave the store has let go of them before.
 //!
+//! An old version may do without all of its summaries but the ledger's, and have them [made again](super::StoreChange::Sums).
+//! Its output still lists the parts that it was committed with.
+//!
 //! The [index](sluice_protocol::IndexOrder) is only a cache, which keeps no member in the store. A layer of it leaves
 //! as soon as any of its members does.
 
@@ -13,7 +16,7 @@ use super::changes::require;
 use super::{Batch, Store, StoreId, Version, cohort_of};
 use crate::{Departure, MetaState};
 use serde::{Deserialize, Serialize};
-use sluice_protocol::{BasePart, BlobId, LEDGER, Members, Partition, Refusal};
+use sluice_protocol::{BasePart, BlobId, JobId, LEDGER, Members, Partition, Refusal};
 use std::ops::Range;
 use std::sync::Arc;
 
@@ -100,8 +103,8 @@ impl Layer {
 }
 
 impl Version {
-    /// Whether its store has any other range than the ledger.
-    pub(crate) fn has_sums(&self) -> bool {
+    /// Whether it has the summaries of all ranges.
+    pub fn has_sums(&self) -> bool {
         self.summaries.len() > 1
     }
 
@@ -191,6 +194,39 @@ impl Store {
             _ => self.sums(layer.id()).is_none(),
         });
         left
+    }
+}
+
+impl Store {
+    /// The version of an output, with these other summaries than the ledger's.
+    pub(super) fn with_sums(
+        &self,
+        job: JobId,
+        blobs: &[BasePart],
+        under: &[BlobId],
+    ) -> Result<Version, Refusal> {
+        let old = self
+            .versions
+            .get(&job)
+            .ok_or_else(|| Refusal::not_found("the output has been removed"))?;
+        let summaries = [&old.summaries[..1], blobs].concat();
+        let new = Version { summaries, under: under.to_vec(), ..Version::clone(old) };
+        require(new.has_sums() != old.has_sums(), "its sums have been dropped or made meanwhile")?;
+        require(self.can_remake(job), "its sums could not be made again")?;
+        require(new.has_sums() || under.is_empty(), "nothing lies under a ledger")?;
+        require(self.head.as_ref().is_none_or(|head| !head.is(old)), "the head keeps its sums")?;
+        self.check_under(&new).map(|()| new)
+    }
+
+    /// Whether a job of the owner's or an operator's has made this output.
+    pub fn is_owners(&self, job: JobId) -> bool {
+        !self.readers.contains_key(&job)
+    }
+
+    /// Whether an output's sums can be made again from what the cluster keeps. That is so if it is the owner's, and if the
+    /// cluster had the reference and the job's other files when it was committed. Every backup that has it then has those too.
+    pub fn can_remake(&self, job: JobId) -> bool {
+        self.remakeable.contains(&job)
     }
 }
 

@@ -134,6 +134,7 @@ impl MetaState {
                 }
                 store.release(self.last_job, Release::Version(version, why));
                 store.readers.remove(&job);
+                store.remakeable.remove(&job);
                 was_version = true;
             }
         }

@@ -38,7 +38,7 @@ use sluice_protocol::{
     BasePart, BlobId, CohortSpec, CohortUse, ContentHash, DataFile, Input, JobId, JobSpec, Judged,
     MemberId, Members, Partition, PartitionBounds, Resource,
 };
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
 
 /// How many stores a data set may have.
@@ -93,7 +93,7 @@ pub struct Version {
     pub summary_key: ContentHash,
     /// A hash of that job's [`CohortSpec::remarks`].
     pub remarks: ContentHash,
-    /// One for each range.
+    /// One for each range, or only the ledger's.
     pub summaries: Vec<BasePart>,
     /// The [layers](Store::sums) that lie under those, the nearest first.
     pub under: Vec<BlobId>,
@@ -146,6 +146,8 @@ pub struct Store {
     versions: BTreeMap<JobId, Arc<Version>>,
     /// The user of each of those that is neither the owner's nor an operator's.
     readers: BTreeMap<JobId, String>,
+    /// Those of the others that [can do without their sums](Store::can_remake).
+    remakeable: BTreeSet<JobId>,
     released: VecDeque<lifetime::Released>,
     erasures: erasure::Erasures,
     /// The first blob of each append since version 7, by its first member.

@@ -104,7 +104,7 @@ impl World {
                 fresh,
             }))
         };
-        Some(match self.random.random_range(0..43) {
+        Some(match self.random.random_range(0..46) {
             0 => Change::Remove(NAME.into()),
             1..4 => Change::Add { dataset: self.files().into(), owner, token, absences },
             4..7 => StoreChange::Open(spec(0)).of(StoreId(number.into())),
@@ -153,6 +153,20 @@ impl World {
             37 => StoreChange::Retire(store?.current().iter().take(2).collect()).of(store?.id),
             38 => StoreChange::Remove.of(store?.id),
             39..42 => {
+                let (&job, version) = store?.versions().iter().choose(&mut self.random)?;
+                let (mut blobs, mut under) = (Vec::new(), Vec::new());
+                if !version.has_sums() {
+                    blobs = self.blobs().split_off(1);
+                    under.extend(
+                        store?
+                            .head()
+                            .map(|head| head.summaries[1].blob)
+                            .filter(|_| self.random.random()),
+                    );
+                }
+                StoreChange::Sums { job, blobs, under }.of(store?.id)
+            }
+            42..45 => {
                 let members =
                     store?.held().iter().filter(|_| self.random.random()).collect::<Members>();
                 let dropped =

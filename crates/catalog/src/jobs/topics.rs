@@ -125,7 +125,7 @@ impl MetaState {
         &self,
         caller: &Caller,
         job: JobId,
-        Dataset { name, copies, .. }: &Dataset,
+        Dataset { name, copies, files }: &Dataset,
         is_filling: bool,
     ) -> StoredRecords {
         let Ok(Some(input)) = self.also_read(name, Reach::Records) else {
@@ -137,7 +137,11 @@ impl MetaState {
         match self.version_within(name, Reach::Records) {
             _ if !caller.may(self, Action::Read, &input) => StoredRecords::Withheld,
             Some((store, version)) => StoredRecords::In(Parts {
-                dataset: Dataset { name: name.clone(), files: version.files(), copies: *copies },
+                dataset: Dataset {
+                    name: name.clone(),
+                    files: if version.twin == Some(job) { version.files() } else { files.clone() },
+                    copies: *copies,
+                },
                 bounds: Some(store.ranges.clone()),
             }),
             None if self.is_outdated(job) => {

@@ -44,6 +44,8 @@ pub struct Cluster {
     pub submissions: BTreeMap<Job, Submission>,
     pub files_read: BTreeSet<FileName>,
     tokens: u64,
+    /// The versions whose sums have been made again.
+    pub remade: BTreeSet<sluice_protocol::JobId>,
     pub marks: Vec<&'static str>,
 }
 
@@ -74,6 +76,7 @@ impl Cluster {
             submissions: BTreeMap::new(),
             files_read: BTreeSet::new(),
             tokens: 0,
+            remade: BTreeSet::new(),
             marks: Vec::new(),
         };
         cluster.start(None);

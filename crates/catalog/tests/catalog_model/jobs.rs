@@ -398,13 +398,20 @@ impl Cluster {
     pub fn fetch(&self, job: Job) -> Result<Reads, Refused> {
         let output = self.meta.datasets.get(&self.output_of(job)).ok_or("the catalog lacks it")?;
         let mut reads = Reads::new();
-        for (_, block) in blocks(&output.dataset.files) {
-            reads.extend(self.open(block.hash)?.reads());
-        }
         let submission = &self.submissions[&job];
-        let Some((store, version)) = self.meta.version_of(submission.id) else { return Ok(reads) };
+        let Some((store, version)) = self.meta.version_of(submission.id) else {
+            for (_, block) in blocks(&output.dataset.files) {
+                reads.extend(self.open(block.hash)?.reads());
+            }
+            return Ok(reads);
+        };
+        reads.extend(self.open(version.summaries[0].hash)?.reads());
         for part in store.stack(version).iter().flat_map(Layer::blobs) {
-            reads.extend(self.open(part.hash).map_err(|_| "the sums under it are gone")?.reads());
+            match self.open(part.hash) {
+                Ok(sums) => reads.extend(sums.reads()),
+                Err(_) if store.can_remake(submission.id) => {}
+                Err(_) => return Err("its sums, or those under them, are gone".into()),
+            }
         }
         let members = self.pileups(store.id, &version.members)?;
         let stored =

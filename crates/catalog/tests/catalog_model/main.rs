@@ -28,6 +28,8 @@ const MARKS: &[&str] = &[
     "a sheet is refused",
     "a sheet overrules a header",
     "a step is overtaken",
+    "a version does without its sums",
+    "a version has its sums again",
     "a version lies over two others",
     "a withdrawal is confirmed",
     "a withdrawal is recalled",

@@ -9,7 +9,7 @@ use sluice_catalog::cohort::{
     Batch, BatchId, Index, IndexChore, MemberKey, Source, Store, StoreChange, StoreId, chore_among,
 };
 use sluice_model::{Place, Refused};
-use sluice_protocol::{BasePart, IndexOrder, MemberId, Members};
+use sluice_protocol::{BasePart, IndexOrder, JobId, MemberId, Members};
 use std::sync::Arc;
 
 enum Chore {
@@ -21,6 +21,8 @@ enum Chore {
     Strike(Members),
     Abandon(Members),
     Index(IndexChore),
+    DropSums(JobId),
+    RemakeSums(JobId),
 }
 
 impl Cluster {
@@ -76,7 +78,25 @@ impl Cluster {
             return Some(merge_of(&readable[readable.len() - 2..]));
         }
         let of_lost = store.batches_of(&lost).find_map(|batch| self.chore_of_lost(store, batch));
-        of_lost.or_else(|| self.chore_of_index(store).map(Chore::Index))
+        let chore = of_lost.or_else(|| self.chore_of_index(store).map(Chore::Index));
+        chore.or_else(|| self.chore_of_old_sums(store))
+    }
+
+    /// Two of three old versions do without their sums, and somebody asks for one of those two.
+    fn chore_of_old_sums(&self, store: &Store) -> Option<Chore> {
+        let lost = self.lost_members(store);
+        store.versions().iter().find_map(|(&job, version)| {
+            let may_drop = store.can_remake(job)
+                && store.head().is_none_or(|head| !head.is(version))
+                && !lost.intersects(&version.members)
+                && self.has_all(&version.summaries[..1]);
+            match (job.0 % 3, version.has_sums()) {
+                _ if !may_drop || self.remade.contains(&job) => None,
+                (1 | 2, true) => Some(Chore::DropSums(job)),
+                (2, false) => Some(Chore::RemakeSums(job)),
+                _ => None,
+            }
+        })
     }
 
     fn chore_of_index(&self, store: &Store) -> Option<IndexChore> {
@@ -137,6 +157,21 @@ impl Cluster {
                 return self.commit(StoreChange::Strike(members).of(id));
             }
             Chore::Abandon(members) => return self.commit(StoreChange::Abandon(members).of(id)),
+            Chore::DropSums(job) => {
+                self.marks.push("a version does without its sums");
+                let (blobs, under) = Default::default();
+                return self.commit(StoreChange::Sums { job, blobs, under }.of(id));
+            }
+            Chore::RemakeSums(job) => {
+                self.marks.push("a version has its sums again");
+                self.remade.insert(job);
+                let version = store.versions()[&job].clone();
+                let sums = self.open(version.summaries[0].hash)?.clone();
+                let lanes = store.lanes_of(&version.members);
+                let parts = self.store_step(id, version.members.clone(), lanes, sums);
+                let under = self.sums_to_keep(id, &version.members);
+                (parts.clone(), StoreChange::Sums { job, blobs: parts[1..].to_vec(), under })
+            }
             Chore::Index(IndexChore::Drop(dropped)) => {
                 return self.commit(StoreChange::Index { dropped, added: None }.of(id));
             }

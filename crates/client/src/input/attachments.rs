@@ -3,10 +3,10 @@
 //!
 //! A job's on-demand files are uploaded later, and only if a worker turns out to lack them. A client
 //! that will not wait for its job asks the workers before it leaves. Files that no worker can have are
-//! uploaded first.
+//! uploaded first. A cohort store asks for the others too, once it can drop old sums by having them.
 
 use crate::error::{Error, Result, at};
-use crate::{Client, LocalFile};
+use crate::{Client, LocalFile, Notice};
 use sluice_mapreduce::{Cache, Registry, disk};
 use sluice_protocol::{
     Attachment, ContentHash, Copies, JobId, JobSpec, OnDemand, Program, Reply, Request, Settlement,
@@ -18,6 +18,7 @@ use std::path::{Path, PathBuf};
 
 /// Small enough that a transfer which fails loses a few seconds.
 const ON_DEMAND_BLOCK_BYTES: u64 = 128 << 20;
+const MAX_UPLOAD_TO_KEEP: std::time::Duration = std::time::Duration::from_secs(120);
 
 /// Splits a job into what is submitted and, if they are large, the options to upload first, each after its data set's name.
 pub(crate) fn detach_options(spec: &JobSpec) -> Result<(JobSpec, Vec<(String, String)>)> {
@@ -126,6 +127,21 @@ impl Client {
             }
         }
         Ok(())
+    }
+
+    /// Uploads files that the cluster would like to keep. That only saves room, so it is left to the next job if it fails
+    /// or takes long.
+    pub(crate) async fn supply_to_keep(&mut self, files: &[OnDemand]) {
+        for file in files {
+            let why = match tokio::time::timeout(MAX_UPLOAD_TO_KEEP, self.supply(file)).await {
+                Ok(Ok(())) => continue,
+                Ok(Err(error)) => error.to_string(),
+                Err(_) => "the upload takes too long".into(),
+            };
+            (self.observer)(Notice::Detour(format!(
+                "this version will keep its sums, since the cluster has no copy of the reference: {why}"
+            )));
+        }
     }
 
     /// Uploads a file that a worker lacks, from this user's cache.

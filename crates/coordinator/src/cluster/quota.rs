@@ -16,6 +16,7 @@
 use super::Cluster;
 use crate::tuning::*;
 use rustc_hash::FxHashMap;
+use sluice_catalog::cohort::Layer;
 use sluice_catalog::limits::{ITEM_BYTES, MAX_MACHINES, items_of, size_of, weight};
 use sluice_catalog::{Change, MetaState, Origin};
 use sluice_protocol::units::show_bytes;
@@ -301,8 +302,11 @@ impl Footprint {
             footprint.files += 1 + entry.retired_files().count() as u64;
         }
         for store in meta.stores.values().filter(|store| store.owner == user) {
-            // Each range has a blob in each batch and in the head, and its homes.
-            let blobs = (store.batches().len() as u64 + 2) * u64::from(store.range_count());
+            // Each range has its homes, and a blob in the head. The other versions' own are the files of their outputs.
+            let shared = store
+                .layers()
+                .filter(|layer| !matches!(layer, Layer::Ledger(_) | Layer::Version(_)));
+            let blobs = (shared.count() as u64 + 2) * u64::from(store.range_count());
             footprint.bytes += ENTRY_BYTES + size_of(&store.spec);
             footprint.bytes += ITEM_BYTES * (blobs + store.held().len() as u64);
         }

@@ -13,7 +13,7 @@ use sluice_catalog::{MetaState, hash_of};
 use sluice_protocol::{
     BasePart, Baseline, BatchLabel, BlobId, CohortSpec, CohortStep, CohortTask, CopyOrder,
     Findings, IndexOrder, JobId, JobReport, LEDGER, Labelling, Member, MemberId, Members,
-    Partition, Review, ReviewOrder, Subset, SummaryOrder,
+    Partition, RecallOrder, Review, ReviewOrder, Subset, SummaryOrder,
 };
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -38,6 +38,8 @@ pub(super) enum Sponsor {
     Fill(JobId),
     /// Nobody waits for it. It merges or erases.
     Upkeep,
+    /// An export waits for it. It makes the sums of this job's version again.
+    Export(JobId),
     /// Nobody waits for it. It adds to the index.
     Index,
     /// An adoption waits for it.
@@ -108,6 +110,8 @@ pub(super) struct NewSummaries {
     pub kept: usize,
     /// The [`SummaryOrder::threads`].
     pub threads: u32,
+    /// The ledger's summary, if the version exists and only its other summaries are made again.
+    pub ledger: Option<BasePart>,
     /// What the ledger's task has found. It follows from the order, so the first answer is final.
     pub review: Option<Review>,
 }
@@ -121,7 +125,7 @@ impl Goal {
     pub fn sponsor(&self) -> Option<JobId> {
         match self.step()?.sponsor {
             Sponsor::Night { job, .. } | Sponsor::Fill(job) => Some(job),
-            Sponsor::Upkeep | Sponsor::Index | Sponsor::Adoption => None,
+            Sponsor::Upkeep | Sponsor::Index | Sponsor::Export(_) | Sponsor::Adoption => None,
         }
     }
 
@@ -197,7 +201,7 @@ impl Goal {
             Work::Index(index) => step.blobs_of(meta, index.read_in(range), range),
             Work::Version(version) if range == LEDGER => {
                 let batches = step.blobs_of(meta, &version.all_members(), range);
-                [batches, version.order.baseline_blobs()].concat()
+                [batches, version.order.baseline_blobs(), Vec::from_iter(version.ledger)].concat()
             }
             Work::Version(version) => {
                 let mut blobs = step.blobs_of(meta, &version.summed_members(), range);
@@ -281,6 +285,13 @@ impl Goal {
                     index.read_in(range).clone(),
                 )
             }
+            Work::Version(version)
+                if range == LEDGER
+                    && let Some(summary) = version.ledger =>
+            {
+                let order = RecallOrder { summary, earlier: version.order.earlier.clone() };
+                (CohortStep::Recall(order), version.all_members())
+            }
             Work::Version(version) if range == LEDGER => {
                 (CohortStep::Review(version.order.clone()), version.all_members())
             }
@@ -357,6 +368,10 @@ impl Step {
                 let IndexOrder { covers, floor, .. } = index.order.clone();
                 let added = Index { covers, members: index.reach.clone(), floor, blobs };
                 StoreChange::Index { dropped: index.replaced.clone(), added: Some(added.into()) }
+            }
+            Work::Version(version) if let Sponsor::Export(job) = self.sponsor => {
+                let under = version.under().iter().map(Layer::id).collect();
+                StoreChange::Sums { job, blobs: blobs[1..].to_vec(), under }
             }
             Work::Version(version) => {
                 let members = &version.labels().members;

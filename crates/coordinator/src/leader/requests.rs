@@ -621,6 +621,10 @@ impl Leader {
                 JobState::Running => self.cluster.wanted_from_client(&record.spec.program),
                 _ => Vec::new(),
             },
+            to_keep: match state.is_final() {
+                true => Vec::new(),
+                false => crate::job::files_to_keep(&self.cluster, &record.spec),
+            },
             names: record.spec.legend.names_for(record.plan.as_deref()),
             is_version: meta.version_of(job).is_some(),
             tells_changes: record.spec.changes.is_some(),

@@ -167,6 +167,7 @@ fn view(name: String, timing: &NightlyResult) -> JobView {
         output: None,
         report: timing.report.clone(),
         wanted: Vec::new(),
+        to_keep: Vec::new(),
         is_version: false,
         tells_changes: false,
         delivered: None,

@@ -19,6 +19,7 @@
 //! | `judgement` | whether the new members fit, and what a sample sheet asks |
 //! | `review` | judging a version as a whole, and comparing it with earlier ones |
 //! | `version` | summaries, and the parts of an output |
+//! | `recall` | making the summaries of an old version again |
 //! | `index` | the cache from which some look-ups are answered without the records |
 //! | `trailer` | how each blob names its kind and its sections, so that several can be read as one file |
 
@@ -34,6 +35,7 @@ mod ledger_index;
 mod local;
 mod misfits;
 mod provisional;
+mod recall;
 mod review;
 mod same_reads;
 #[cfg(test)]
@@ -50,6 +52,7 @@ pub use index::{Index, IndexLayer, index};
 pub use ledger::FileFacts;
 pub use local::{LocalStore, LocalVersion};
 pub use provisional::Settled;
+pub use recall::recall;
 pub use review::review;
 pub use scan::{labels_of, merge_batches, renumber};
 pub use sluice_protocol::{BatchesRead, Changes, CohortSpec, Labelling, Members, Remarks, Subset};

@@ -37,6 +37,8 @@ pub(crate) struct Stores {
     kept: BTreeSet<JobId>,
     /// Those whose versions have expired.
     expired: BTreeSet<JobId>,
+    /// Those that a client was sent to read when they had dropped their sums.
+    read_again: BTreeSet<JobId>,
     /// The members of every version that was committed.
     versions: BTreeMap<JobId, Members>,
     /// Every blob that the store has ever had.
@@ -208,6 +210,22 @@ impl World {
                     } else {
                         "members were erased"
                     });
+                }
+                StoreChange::Sums { job, blobs, .. } if blobs.is_empty() => {
+                    self.marks.note("old sums were dropped");
+                    if self.checker.stores.read_again.insert(*job) {
+                        self.read_later(*job);
+                    }
+                }
+                StoreChange::Sums { job, blobs, .. } => {
+                    self.check_confirmed(blobs.iter().map(|part| part.blob));
+                    let stores = &self.checker.stores;
+                    let sum = sum_of(&totals(stores.expected[job].iter()));
+                    for part in blobs {
+                        let is_right = matches!(&stores.blobs[&part.blob].2, Held::Summary(summary) if summary.sum == sum);
+                        assert!(is_right, "P1: job {job} has got other sums than it had");
+                    }
+                    self.marks.note("old sums were made again");
                 }
                 StoreChange::Head(version) => self.check_version(version, None),
                 _ => {}

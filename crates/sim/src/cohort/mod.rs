@@ -20,8 +20,8 @@ use crate::world::{Node, OPERATOR, World, ms};
 use rand::Rng;
 use rand::seq::IteratorRandom;
 use sluice_protocol::{
-    CohortSpec, CohortUse, ContentHash, Edit, Input, JobSpec, LabelRules, NamedBy, Principal,
-    Request, Resource, Reuse, Sharing, Since, name_hash,
+    CohortSpec, CohortUse, ContentHash, Edit, Input, JobId, JobSpec, LabelRules, NamedBy,
+    Principal, Request, Resource, Reuse, Sharing, Since, name_hash,
 };
 
 pub(crate) const DATASET: &str = "cohort";
@@ -113,6 +113,17 @@ impl World {
                 true => world.start_after(None, node),
                 false => world.pause_after(earlier, node),
             }
+        });
+    }
+
+    /// Has the workers deliver an output, in a while.
+    pub(super) fn read_later(&mut self, job: JobId) {
+        let delay = self.between(0, 5000);
+        self.after(delay, move |world| {
+            let mut client = Client::new([Request::Dataset(format!("job-{job}"))]);
+            (client.gives_up, client.began, client.delivery.uses_workers) = (true, world.now, true);
+            let node = world.add(Node::client(OPERATOR, "reader", client));
+            world.start(node);
         });
     }
 

@@ -221,6 +221,31 @@ impl World {
                 let members = if is_sound { order.members.clone() } else { Members::default() };
                 Held::Summary(Summary { members, ..Summary::default() })
             }
+            CohortStep::Recall(order) => {
+                let Held::Summary(summary) =
+                    self.read_stored(node, task.partition, &order.summary)?.clone()
+                else {
+                    panic!("P1: another layer was read as a summary")
+                };
+                let records = joined(&batches);
+                let both = summary.members.union(&order.earlier);
+                let moved = both.difference(&summary.members.intersection(&order.earlier));
+                let touched =
+                    subset(&records, &both, &totals(of(&records, &moved).map(|record| &record.1)));
+                let fresh = summary.fresh.map(|names| {
+                    subset(
+                        &records,
+                        &summary.members,
+                        &names.iter().map(|name| (name.clone(), 0)).collect(),
+                    )
+                });
+                let findings = Findings { touched, fresh, ..Findings::default() };
+                self.report(
+                    node,
+                    ToLeader::Reviewed(job, task.blob, Review::Sound(findings.into())),
+                );
+                Held::Summary(Summary::default())
+            }
             CohortStep::Index(IndexOrder { labels: Some(labels), .. }) => {
                 totals_of(&joined(&batches), labels, &labels.members);
                 Held::Index(labels.members.clone())

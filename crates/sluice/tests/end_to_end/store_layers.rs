@@ -6,6 +6,7 @@ use crate::store_homes::{files_with, store, until_at_rest};
 use rand::{Rng, SeedableRng, rngs::StdRng};
 use sluice::local_cluster::Signal;
 use std::fs;
+use std::io::Read;
 
 const JOB: &str = "variants --reference wide.fa --genotypes --min-alt-reads 2";
 const LENGTH: usize = 1_500_000;
@@ -73,6 +74,32 @@ impl Study {
         files.as_array().unwrap().iter().map(|file| file["bytes"].as_u64().unwrap()).sum()
     }
 
+    /// Those in its trash are among them.
+    fn bytes_of_sums_on_worker(&self, worker: u32) -> u64 {
+        let command = format!(
+            "grep -rlZ VarSums1 cluster/worker-{worker} 2>/dev/null | xargs -0r cat 2>/dev/null | wc -c || true"
+        );
+        self.sandbox.shell(&command).trim().parse().unwrap()
+    }
+
+    /// Adds samples until a night's version has done without its sums. Returns that night, before which `then` was called.
+    fn night_that_drops_its_sums(&mut self, then: impl Fn(&Sandbox)) -> (u64, Vec<u8>) {
+        for name in ["Ada", "Bea"] {
+            self.add(name, LENGTH);
+            self.night();
+        }
+        self.add("Zebedee", LENGTH);
+        let night = self.night();
+        then(&self.sandbox);
+        for number in 0..3 {
+            self.add(&format!("s{number}"), LENGTH);
+            self.night();
+        }
+        let dropped = format!("does without its sums job={}$", night.0);
+        until("its sums are dropped", || self.logged(&dropped) > 0);
+        night
+    }
+
     #[track_caller]
     fn reads_back(&self, (job, vcf): &(u64, Vec<u8>)) {
         self.sandbox.ok(&format!("fetch {job} -o fetched --overwrite"));
@@ -94,12 +121,17 @@ fn old_versions_are_read_without_the_reference_or_any_read_file() {
         nights[3].0, nights[2].0
     );
     until("the index is made", || study.logged("has added to its index") > 0);
+    let latest = study.bytes_of_output(nights[7].0);
+    until("the sums of all nights take three times the latest", || {
+        study.bytes_of_sums_on_worker(1) <= 3 * latest
+    });
     until_at_rest(sandbox, 3);
     sandbox.shell("rm -r wide.fa* cohort");
     sandbox.signal("worker-2", Signal::KILL);
     let carriers = sandbox.shell(&format!("sluice {new_since} | tail -n +2 | cut -f5 | sort -u"));
     assert_eq!(carriers.trim(), "s3");
     nights.iter().for_each(|night| study.reads_back(night));
+    assert!(study.logged("has made the sums of an old version again") >= 3);
 }
 
 #[test]
@@ -158,6 +190,56 @@ fn a_backup_brings_back_its_head_after_later_nights() {
     study.sandbox.shell("rm -r wide.fa* cohort");
     wipe_and_restore(&study.sandbox, "early");
     study.reads_back(&first);
+}
+
+#[test]
+fn a_backup_brings_back_a_version_whose_sums_were_dropped_after_it() {
+    let mut study = Study::new(3);
+    let night = study.night_that_drops_its_sums(|sandbox| _ = sandbox.ok("admin backup early"));
+    study.sandbox.shell("rm -r wide.fa* cohort");
+    wipe_and_restore(&study.sandbox, "early");
+    study.reads_back(&night);
+}
+
+#[test]
+fn an_erasure_reaches_the_sums_that_were_made_again() {
+    let mut study = Study::new(1);
+    let night = study.night_that_drops_its_sums(|_| ());
+    study.reads_back(&night);
+    let sandbox = &study.sandbox;
+    sandbox.ok("data withdraw cohort Zebedee --outputs");
+    until("no worker has the sample", || files_with(sandbox, "?", "Zebedee").is_empty());
+    let kept = study.bytes_of_output(1) + study.bytes_of_output(2);
+    // The head, which has moved on without the sample, is the only other version.
+    until("no sums of it are left", || study.bytes_of_sums_on_worker(1) < 2 * kept);
+}
+
+#[test]
+fn the_sums_name_nobody_whom_the_sexes_list() {
+    let mut study = Study::new(1);
+    study.add("Ada", 9000);
+    study.add("Bob", 9000);
+    let sandbox = &study.sandbox;
+    sandbox.write("sexes", "Ada F\nBob M\nZebedee M\n");
+    let job = format!("{JOB} --ploidy X --sexes sexes");
+    sandbox.ok(&format!("run {job} --deliver changes -o changes data:cohort"));
+    sandbox.ok(&format!("run {job} --cluster= -o here cohort"));
+    study.reads_back(&(1, sandbox.vcf("here")));
+    let summaries = sandbox.shell("grep -rl VarSums1 cluster/worker-?/blobs");
+    assert!(summaries.lines().count() > 40);
+    for path in summaries.lines() {
+        let blob = fs::read(sandbox.path(path)).unwrap();
+        // Its manifest is compressed.
+        let frames =
+            (0..blob.len()).filter(|start| blob[*start..].starts_with(&[0x28, 0xb5, 0x2f, 0xfd]));
+        let mut text = Vec::new();
+        for start in frames {
+            let frame = zstd::Decoder::new(&blob[start..]).unwrap();
+            _ = frame.single_frame().read_to_end(&mut text);
+        }
+        let text = String::from_utf8_lossy(&text);
+        assert!(text.contains("genotypes") && !text.contains("Zebedee"), "{path}: {text}");
+    }
 }
 
 #[test]

@@ -16,6 +16,7 @@
 use super::chunk::{Decoder, Encoder, SummedRow};
 use super::unreadable;
 use crate::output::{Places, Style};
+use crate::ploidy::UnnamedSexes;
 use rustc_hash::FxHashSet;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
@@ -37,6 +38,9 @@ pub struct Manifest {
     /// In the first range, the lines of the VCF's header that begin with `##`.
     pub preamble: Option<String>,
     pub style: Style,
+    /// The sexes that the style is to have once it is read. Earlier releases wrote them into it, by name.
+    #[serde(default, skip_serializing_if = "UnnamedSexes::is_empty")]
+    pub sexes: UnnamedSexes,
     /// Its range.
     pub keys: KeyRange,
     /// Whether each row is followed by its ID.
@@ -138,7 +142,10 @@ pub struct Summary<'a> {
 impl<'a> Summary<'a> {
     /// Reads the manifest.
     pub fn open(bytes: PartBytes<'a>) -> Result<Summary<'a>> {
-        let (manifest, end): (Manifest, _) = manifest_before(bytes, bytes.bytes)?;
+        let (mut manifest, end): (Manifest, _) = manifest_before(bytes, bytes.bytes)?;
+        if let Some(ploidy) = &mut manifest.style.genotypes {
+            ploidy.unnamed_sexes = std::mem::take(&mut manifest.sexes);
+        }
         let Manifest { sums, rows, fresh_rows, .. } = manifest;
         let mut stack = vec![Tables::ending_at(end, TableSizes { sums, rows, fresh_rows })?];
         while let Some(&Tables { start: start @ 1.., .. }) = stack.last() {

@@ -10,7 +10,7 @@ use crate::output::preamble;
 use sluice_mapreduce::cohort::Update;
 use sluice_mapreduce::{KeyRange, PartitionContext, Result, Workspace, unwritable};
 use sluice_pileups::pileup::Sign;
-use sluice_pileups::reference::Reference;
+use sluice_pileups::reference::{Contig, Reference};
 use sluice_pileups::window::{WIDTH, Window};
 use std::collections::BTreeSet;
 use std::io::{self, BufWriter, Write};
@@ -70,9 +70,13 @@ pub fn summarize(
     let (rows, fresh_rows) = (join(rows)?, join(fresh_rows)?);
 
     let named = |contig: u32| (contig, reference.contigs()[contig as usize].name.clone());
+    let ploidy = options.style.0.genotypes.as_ref();
     let manifest = Manifest {
         preamble: partition.keys.start.is_none().then(|| text_of_preamble(options, reference)),
-        style: options.style.0.clone(),
+        style: options.style.0.of_samples(&[]),
+        sexes: ploidy
+            .map(|ploidy| ploidy.unnamed_sexes_for(contigs_in(reference, partition.keys)))
+            .unwrap_or_default(),
         keys: partition.keys.clone(),
         has_ids: options.keeps_ids(),
         has_callings: options.takes_spellings(),
@@ -151,6 +155,16 @@ impl Range<'_> {
         pass.finish()?;
         Ok(rows)
     }
+}
+
+/// The contigs that a range may have, unless it is the first, which speaks for the whole version.
+fn contigs_in<'a>(reference: &'a Reference, range: &KeyRange) -> Option<&'a [Contig]> {
+    range.start.as_ref()?;
+    let contigs = reference.contigs();
+    let contig_at =
+        |key: &Option<Vec<u8>>| Some(Window::parse(key.as_ref()?).ok()?.contig as usize);
+    let end = contig_at(&range.end).map_or(contigs.len(), |last| contigs.len().min(last + 1));
+    Some(&contigs[contig_at(&range.start).unwrap_or(0).min(end)..end])
 }
 
 /// Divides a range into at most so many pieces with equally many windows.

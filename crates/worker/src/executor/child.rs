@@ -281,6 +281,9 @@ impl OpenJob {
                         CohortStep::Index(order) => {
                             review = cohort::index(code, blobs, order, workspace, out)?
                         }
+                        CohortStep::Recall(order) => {
+                            review = Some(cohort::recall(blobs, &order.earlier, out)?)
+                        }
                         CohortStep::Summarize(order) => {
                             cohort::summarize(code, about, blobs, order, out)?
                         }

@@ -70,6 +70,7 @@ impl Runner<'_> {
     ) -> Result<Part> {
         let earlier = match &step {
             CohortStep::Summarize(SummaryOrder { earlier, .. }) => earlier.as_slice(),
+            CohortStep::Recall(order) => std::slice::from_ref(&order.summary),
             CohortStep::Review(order) => &order.baseline_blobs(),
             CohortStep::Append(_)
             | CohortStep::Merge(..)

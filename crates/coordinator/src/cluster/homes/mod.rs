@@ -18,11 +18,13 @@
 //! | `protection` | which batches are short of copies, or cannot be read |
 //! | `search` | which batches that are set aside take the place of those |
 //! | `room` | whether the stores may grow, and how many copies they keep |
+//! | `old_sums` | nothing: it knows which outputs are read, and which wait for their sums |
 //! | `status` | what users are told |
 
 mod choice;
 mod jobs;
 mod layers;
+mod old_sums;
 mod protection;
 mod review;
 mod room;
@@ -50,6 +52,7 @@ pub(super) struct Homes {
     jobs: FxHashMap<Flow, jobs::StoreJob>,
     shipments: shipments::Shipments,
     search: search::Search,
+    old_sums: old_sums::OldSums,
     /// The ranges that wait for something which nothing reports, and when they are next looked at.
     postponed: BTreeSet<RangeId>,
     next_round: Time,

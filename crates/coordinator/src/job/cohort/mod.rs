@@ -15,6 +15,7 @@
 //! | [`upkeep`] | the next step that nobody waits for: filling, moving the head, merging and erasing |
 //! | [`merging`] | which batches are merged |
 //! | [`indexing`] | which layer of the index is made |
+//! | [`old_versions`] | which versions do without their sums, and when those are made again |
 //! | [`stacking`] | which earlier summaries stay under a new version's |
 //! | [`steps`] | what each step is begun with |
 //!
@@ -28,6 +29,7 @@ mod ahead;
 pub(super) mod choice;
 mod indexing;
 mod night;
+mod old_versions;
 mod rewritten;
 mod stacking;
 mod stamps;
@@ -36,12 +38,13 @@ mod steps;
 mod upkeep;
 
 pub(super) use night::complete_report;
+pub(crate) use old_versions::files_to_keep;
 pub(super) use rewritten::has_files_to_check;
 pub(super) use steps::suppose;
 pub(super) use upkeep::is_merge_due;
 
 use super::context::{Conclusion, Phase};
-use super::goal::{Goal, NewIndex, Step};
+use super::goal::{Goal, NewIndex, Sponsor, Step};
 use super::{RunningJob, report};
 use crate::cluster::Cluster;
 use night::{Next, Night};
@@ -190,6 +193,9 @@ impl Cohorts {
                 tracing::warn!(reason, "a step on the cohort store has failed");
                 match night {
                     Some(night) => night.note_failure(cluster),
+                    None if let Sponsor::Export(job) = step.sponsor => {
+                        self.upkeep.old_versions.note_failure(cluster, job, reason)
+                    }
                     None => self.upkeep.note_failure(cluster, step),
                 }
             }

@@ -131,12 +131,12 @@ impl Order<'_> {
         if let Sponsor::Night { job, .. } = self.sponsor { Some(job) } else { None }
     }
 
-    /// Only a night reads the data set as it was.
+    /// Only a night and its output have the data set as it was.
     fn rules(&self, cluster: &Cluster) -> Arc<LabelRules> {
         let (meta, program) = (cluster.meta(), &self.spec.program);
-        match self.night() {
-            Some(_) => program.labels.clone(),
-            None => meta.label_rules(program, [&meta.stores[&self.store].dataset]),
+        match self.sponsor {
+            Sponsor::Night { .. } | Sponsor::Export(_) => program.labels.clone(),
+            _ => meta.label_rules(program, [&meta.stores[&self.store].dataset]),
         }
     }
 
@@ -154,13 +154,18 @@ impl Order<'_> {
             CohortUse::Fit(cohort) => cohort.clone(),
             CohortUse::Never | CohortUse::Unfit(_) => unreachable!("such a job has no store"),
         };
+        let remade =
+            if let Sponsor::Export(job) = self.sponsor { store.versions().get(&job) } else { None };
+        let summary_key = remade.map_or(cohort.summary_key, |version| version.summary_key);
+        let ledger = remade.map(|version| version.summaries[LEDGER as usize]);
         let distance = |version: &Version| {
             version.members.difference(&members).len() + members.difference(&version.members).len()
         };
         let mut near = Vec::from_iter(store.trusted_by(spec).filter(|version| {
             spec.reuse == Reuse::All
                 && !spec.program.labels.is_subset
-                && version.summary_key == cohort.summary_key
+                && version.summary_key == summary_key
+                && version.has_sums()
                 && distance(version) < members.len()
         }));
         near.sort_by_cached_key(|version| distance(version));
@@ -183,7 +188,7 @@ impl Order<'_> {
         let (threads, night) = (threads_for_a_range(cluster, store), self.night());
         self.build(cluster, Vec::new(), |cluster, flow, store| {
             let version =
-                NewSummaries { order, cohort, earlier, stack, kept, threads, review: None };
+                NewSummaries { order, cohort, earlier, stack, kept, threads, ledger, review: None };
             let members = &version.order.members;
             cluster.begin_version(flow, store, members, night, version.names_withdrawn());
             Work::Version(Box::new(version))
@@ -278,7 +283,7 @@ impl Order<'_> {
             Sponsor::Night { .. } | Sponsor::Adoption => (spec.user.clone(), spec.priority),
             Sponsor::Fill(_) | Sponsor::Index => (UPKEEP_USER.into(), IDLE_PRIORITY),
             // An erasure must end even in a cluster that is never idle.
-            Sponsor::Upkeep => (UPKEEP_USER.into(), 0),
+            Sponsor::Upkeep | Sponsor::Export(_) => (UPKEEP_USER.into(), 0),
         };
         let owner = &cluster.meta().stores[&store].owner;
         let keeping = |file| Some(Keeping::in_catalog(owner, file, choice::may_write(spec, owner)));
@@ -418,7 +423,13 @@ pub(super) fn is_outdated(cluster: &Cluster, step: &Step, job: &RunningJob) -> b
                 version.stack.iter().any(|layer| store.sums(layer.id()).is_none())
                     || is_missed(cluster, &job.core.spec, store, earlier, &version.order.members)
             };
-            !store.is_attached()
+            let is_wanted = match step.sponsor {
+                Sponsor::Export(job) => {
+                    store.versions().get(&job).is_some_and(|its| !its.has_sums())
+                }
+                _ => store.is_attached(),
+            };
+            !is_wanted
                 || !version.all_members().difference(store.held()).is_empty()
                 || version.earlier.as_ref().is_some_and(is_gone)
                 || cluster.lost_members(store).intersects(&version.order.members)

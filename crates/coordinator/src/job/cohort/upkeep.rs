@@ -17,6 +17,7 @@
 //! A new leader takes up the [fills](sluice_catalog::MetaState::fills) that the catalog has.
 
 use super::indexing::{self, IndexChore};
+use super::old_versions::OldVersions;
 use super::steps::{self, Order};
 use super::{Running, append_to, choice, steps_where};
 use crate::cluster::Cluster;
@@ -48,6 +49,7 @@ pub(in crate::job) struct Upkeep {
     fills: Vec<Fill>,
     has_inherited_fills: bool,
     stores: BTreeMap<StoreId, Tended>,
+    pub(super) old_versions: OldVersions,
 }
 
 /// A committed job whose store is to be filled.
@@ -197,6 +199,10 @@ impl Upkeep {
             (Work::Append(_) | Work::Carve(_), _) => "a cohort store has taken in a batch",
             (Work::MapAhead { .. }, _) => return,
             (Work::Merge { .. }, _) => "a cohort store has rewritten some batches",
+            (_, Sponsor::Export(job)) => {
+                self.old_versions.note_success(*job);
+                "a cohort store has made the sums of an old version again"
+            }
             (Work::Index(_), _) => "a cohort store has added to its index",
             (Work::Version(_), Sponsor::Fill(job)) => {
                 self.fills.retain(|fill| fill.job != *job);
@@ -238,6 +244,7 @@ impl Upkeep {
                 _ => {}
             }
         }
+        self.old_versions.advance(cluster, running);
         if now < self.look_at || !cluster.is_settled() {
             return;
         }
@@ -250,7 +257,12 @@ impl Upkeep {
         self.look_at = now + IDLE_BEFORE_UPKEEP / 4;
         self.stores.retain(|store, _| cluster.meta().stores.contains_key(store));
         for store in Vec::from_iter(cluster.meta().stores.keys().copied()) {
-            if self.is_free(running, store, now) {
+            if let Some(change) =
+                self.old_versions.next_drop(cluster, &cluster.meta().stores[&store])
+            {
+                cluster.propose(change.of(store), None);
+                self.look_at = Time(0);
+            } else if self.is_free(running, store, now) {
                 let step = self
                     .tend(cluster, store, is_idle)
                     .or_else(|| self.index(cluster, store, is_idle));
@@ -305,7 +317,9 @@ impl Upkeep {
         // A fill may stand still, or wait for its files, and must not hold up an erasure.
         let goals = running.values().map(|job| &job.core.goal);
         let mut goals = goals.filter(|goal| goal.is_background() && !goal.has_input());
-        !goals.any(|goal| goal.step().is_some_and(|step| step.store == store))
+        let is_chore =
+            |step: &Step| step.store == store && !matches!(step.sponsor, Sponsor::Export(_));
+        !goals.any(|goal| goal.step().is_some_and(is_chore))
             && self.stores.get(&store).is_none_or(|tended| now >= tended.rests_until)
     }
 

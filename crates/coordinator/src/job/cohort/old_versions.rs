@@ -1,0 +1,200 @@
+//! Which old versions do without their sums, and making those again for an export that waits.
+//!
+//! A version keeps its members, its options and its ledger's summary, from which a later night tells its changes. Its
+//! other summaries follow from the batches. Among the owner's versions with the same options, the newest keep theirs for
+//! as long as all of those take at most [`KEPT_RATIO`] times what the newest does alone. With the next night's, a year's
+//! sums thus take three times the latest.
+//!
+//! The sums need the reference too. So the cluster [has that uploaded](files_to_keep) once it is worth keeping, and a
+//! version from before that keeps its sums.
+
+use super::steps::{self, Order};
+use super::{Running, upkeep};
+use crate::cluster::Cluster;
+use crate::job::goal::{Sponsor, Step};
+use crate::tuning::{
+    KEEP_DELIVERED_SUMS, KEEP_READ_SUMS, MAX_TRIES, MIN_DROPPED_SUMS_BYTES,
+    MIN_SUMS_BYTES_TO_KEEP_FILES,
+};
+use rustc_hash::{FxHashMap, FxHashSet};
+use sluice_catalog::cohort::{Layer, Store, StoreChange, Version};
+use sluice_catalog::{Origin, output_name};
+use sluice_protocol::{
+    BlobId, ContentHash, Copies, JobId, JobSpec, LEDGER, OnDemand, Program, Reuse,
+};
+use std::collections::{BTreeMap, BTreeSet};
+
+const KEPT_RATIO: u64 = 2;
+
+#[derive(Default)]
+pub(super) struct OldVersions {
+    /// How often making an output's sums again has failed in a row.
+    failures: BTreeMap<JobId, u32>,
+    /// The outputs whose sums this leader has had made again, and that have been read lately.
+    remade: BTreeSet<JobId>,
+}
+
+/// The versions that have one summary key, as far as they keep their sums.
+struct Series {
+    layers: FxHashSet<BlobId>,
+    bytes: u64,
+    most_bytes: u64,
+}
+
+impl Series {
+    fn of(newest: &[Layer]) -> Series {
+        let bytes = newest.iter().map(Layer::bytes).fold(0, u64::saturating_add);
+        let most_bytes =
+            bytes.saturating_mul(KEPT_RATIO).max(bytes.saturating_add(MIN_DROPPED_SUMS_BYTES));
+        Series { layers: newest.iter().map(Layer::id).collect(), bytes, most_bytes }
+    }
+
+    fn bytes_with(&self, stack: &[Layer]) -> u64 {
+        let own = stack.iter().filter(|layer| !self.layers.contains(&layer.id()));
+        own.map(Layer::bytes).fold(self.bytes, u64::saturating_add)
+    }
+
+    fn add(&mut self, stack: &[Layer]) {
+        self.bytes = self.bytes_with(stack);
+        self.layers.extend(stack.iter().map(Layer::id));
+    }
+
+    /// Takes an older version in, if there is room for what it does not share. After one that has none, there is no more.
+    fn admit(&mut self, stack: &[Layer]) -> bool {
+        let has_room = self.bytes_with(stack) <= self.most_bytes.max(self.bytes);
+        match has_room {
+            true => self.add(stack),
+            false => self.most_bytes = 0,
+        }
+        has_room
+    }
+}
+
+/// The program with which an output's sums can be made again. Another revision may not read its options.
+fn program_of<'a>(cluster: &'a Cluster, store: &Store, job: JobId) -> Option<&'a Program> {
+    match &cluster.meta().datasets.get(&output_name(job))?.origin {
+        Origin::Job { program, .. } if store.can_remake(job) => Some(program),
+        _ => None,
+    }
+}
+
+impl OldVersions {
+    /// The change by which the next version of a store does without its sums, if any is to.
+    pub fn next_drop(&mut self, cluster: &Cluster, store: &Store) -> Option<StoreChange> {
+        self.remade.retain(|job| cluster.last_read(*job).is_some());
+        let mut all = FxHashMap::<ContentHash, Series>::default();
+        let is_current = |program: &Program| program.revision == store.spec.program.revision;
+        let may_drop = |job: JobId, version: &Version| {
+            program_of(cluster, store, job).is_some_and(is_current)
+                && store.head().is_none_or(|head| !head.is(version))
+        };
+        let with_sums = store.versions().iter().rev().filter(|(_, version)| version.has_sums());
+        let owners = with_sums.clone().filter(|(job, _)| store.is_owners(**job));
+        for version in store.head().into_iter().chain(owners.clone().map(|(_, version)| version)) {
+            all.entry(version.summary_key).or_insert_with(|| Series::of(&store.stack(version)));
+        }
+        for (_, version) in owners.filter(|(job, version)| !may_drop(**job, version)) {
+            all.entry(version.summary_key).and_modify(|series| series.add(&store.stack(version)));
+        }
+        let may_have_lost = !cluster.has_every_range(store) && !cluster.lacks_disks();
+        for (&job, version) in with_sums {
+            let stack = store.stack(version);
+            let has_room = !may_drop(job, version)
+                || all.get_mut(&version.summary_key).is_none_or(|series| series.admit(&stack));
+            let patience =
+                if self.remade.contains(&job) { KEEP_READ_SUMS } else { KEEP_DELIVERED_SUMS };
+            let is_read = cluster.last_read(job).is_some_and(|at| cluster.now() - at < patience);
+            let is_lost = || {
+                stack.iter().flat_map(Layer::blobs).any(|part| cluster.is_surely_lost(part.blob))
+            };
+            if (!has_room && !is_read || may_have_lost && is_lost())
+                && can_be_remade(cluster, store, job, version)
+            {
+                // So it is after the restore of a backup whose head has since done without its sums.
+                if store.head().is_some_and(|head| head.is(version)) {
+                    return Some(StoreChange::DropHead);
+                }
+                tracing::info!(job = job.0, "an old version does without its sums");
+                return Some(StoreChange::Sums { job, blobs: Vec::new(), under: Vec::new() });
+            }
+        }
+        None
+    }
+
+    /// Begins the steps that exports wait for, and ends those that could only wait for a client.
+    pub fn advance(&mut self, cluster: &mut Cluster, running: &mut Running) {
+        for job in cluster.take_wanted_sums() {
+            let is_its = |step: &Step| matches!(step.sponsor, Sponsor::Export(its) if its == job);
+            if let Some((&id, step)) =
+                running.iter().find(|(_, step)| step.core.goal.step().is_some_and(is_its))
+            {
+                if !cluster.wanted_from_client(&step.core.program).is_empty() {
+                    cluster.refuse_sums(
+                        job,
+                        "no worker has its reference, which was lost and is not at its old path"
+                            .into(),
+                    );
+                    running.remove(&id).into_iter().for_each(|step| step.close(cluster));
+                }
+                continue;
+            }
+            let Some((store, version)) =
+                cluster.meta().version_of(job).filter(|(_, version)| !version.has_sums())
+            else {
+                continue;
+            };
+            let Some(program) = program_of(cluster, store, job) else { continue };
+            if cluster.lost_members(store).intersects(&version.members) {
+                cluster.refuse_sums(job, "some of its pileups are lost".into());
+                continue;
+            }
+            let program =
+                Program { folders: store.spec.program.folders.clone(), ..program.clone() };
+            let spec = JobSpec { program, reuse: Reuse::All, ..JobSpec::clone(&store.spec) };
+            let spec = &JobSpec { program: upkeep::runnable(cluster, &spec), ..spec };
+            let members = version.members.clone();
+            let order = Order { store: store.id, spec, sponsor: Sponsor::Export(job) };
+            let step = order.version(cluster, members.clone(), Vec::new(), members);
+            self.remade.insert(job);
+            running.insert(step.core.id, steps::launch(cluster, step));
+        }
+    }
+
+    pub fn note_success(&mut self, job: JobId) {
+        self.failures.remove(&job);
+    }
+
+    pub fn note_failure(&mut self, cluster: &mut Cluster, job: JobId, why: String) {
+        let failures = self.failures.entry(job).or_default();
+        *failures += 1;
+        if *failures >= MAX_TRIES {
+            self.failures.remove(&job);
+            cluster.refuse_sums(job, why);
+        }
+    }
+}
+
+fn can_be_remade(cluster: &Cluster, store: &Store, job: JobId, version: &Version) -> bool {
+    let has_files =
+        |program: &Program| !program.attached_datasets().any(|name| cluster.needs_upload(name));
+    program_of(cluster, store, job).is_some_and(has_files)
+        && !cluster.holders_of_all([version.summaries[LEDGER as usize].blob]).is_empty()
+        && !cluster.unreadable_members(store).intersects(&version.members)
+}
+
+/// The files that a job's client is to upload though no worker lacks them, since its version and later ones can then do
+/// without their sums. That is worth it once a store with large sums takes in more files.
+pub fn files_to_keep(cluster: &Cluster, spec: &JobSpec) -> Vec<OnDemand> {
+    let store = cluster.meta().store_for(spec).filter(|store| store.is_written_by(spec));
+    let is_growing = store.zip(store.and_then(Store::head)).is_some_and(|(store, head)| {
+        (store.lacking_files() > 0 || head.members != *store.current())
+            && Series::of(&store.stack(head)).bytes >= MIN_SUMS_BYTES_TO_KEEP_FILES
+    });
+    // The client must not wait for workers.
+    let staying = cluster.workers().iter().filter(|(_, worker)| worker.up && worker.is_staying());
+    if !is_growing || cluster.spread(staying.map(|(id, _)| id)).copies() < Copies::MIN.into() {
+        return Vec::new();
+    }
+    let files = spec.program.on_demand.iter();
+    files.filter(|file| cluster.needs_upload(&file.dataset)).cloned().collect()
+}
