@@ -43,6 +43,21 @@ records every earlier blob had, and an erasure reaches exactly those in the tras
 
 **Room is a share of what other data leave,** so one limit also keeps stores from starving uploads. Third copies are kept only while they fit. With two copies by default, two machines lost together could have cost a range, which every version needs.
 
+## Sets
+
+Homes were first chosen apart for each range, so nearly every range had a set of its own, and in a large cluster almost any few machines that were lost together took one with them.
+A new store now deals its ranges to few sets, each in three racks. A move takes the range in the rarest set, and gives up no rack without need. The real cluster code gave these counts, with workers that obey at once:
+
+| workers | ranges | sets at first | after 24 workers were lost and replaced |
+|---|---|---|---|
+| 24 | 96 | 8 | 52 |
+| 64 | 256 | 31 | 129 |
+| 256 | 1,024 | 94 | 167 |
+
+So the sets wear: a repair spreads a lost worker's ranges over many, and its successor does not get all of them back. Nothing regroups them, nor the ranges of an older store, since that would copy data that are safe.
+
+A home that put off a move until its rarer sets had gone left the loads uneven, and the store restless. The rarer range now goes at once in the other's place.
+
 ## What failed
 
 - The store's blobs were first in a tree, so that no step would have to grow a table. Searching it was the largest item of the profile. A table of boxes grows quickly enough.

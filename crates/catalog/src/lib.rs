@@ -54,7 +54,7 @@ pub use jobs::checkpoint;
 pub use jobs::profiles::Profiles;
 pub use jobs::rereads::FilesReread;
 pub use rights::access;
-pub use rights::known_workers::{KnownWorkers, Place, RosterChange, StatedSize};
+pub use rights::known_workers::{KnownWorkers, Maintenance, Place, RosterChange, StatedSize};
 pub use rights::memos::{Doubt, Seen};
 pub use state::backup;
 
@@ -685,7 +685,12 @@ impl MetaState {
             Change::Roster(change) => self.workers.apply(change),
             Change::Delivering(job) => self.begin_handover(*job),
             Change::Delivered(job) => self.note_delivered(*job),
-            Change::WorkersGone(workers) => self.workers.note_gone(workers),
+            Change::WorkersGone(workers) => {
+                let passing =
+                    workers.iter().filter(|name| self.workers.compute_only.contains(*name));
+                passing.for_each(|name| _ = self.places.remove(name));
+                self.workers.note_gone(workers)
+            }
             Change::SeenDraining(workers) => {
                 let draining = workers.iter().filter(|(name, _)| self.draining.contains(name));
                 self.seen_draining.extend(draining.cloned());

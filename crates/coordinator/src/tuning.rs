@@ -564,6 +564,10 @@ pub const LOOK_AGAIN_AFTER: Duration = Duration::from_secs(3);
 pub const STAND_IN_GRACE: Duration = Duration::from_secs(10);
 /// A file on shared storage that so many workers find missing or changed is not sought on any other.
 pub const MAX_SHARED_READERS: usize = 3;
+/// The pause between two searches for files that have been deleted from shared storage, and what each file adds to it.
+/// The storage then answers about 300 questions a second at most.
+pub const SEEK_DELETED_EVERY: Duration = Duration::from_secs(10);
+pub const SEEK_DELETED_PAUSE_PER_FILE: Duration = Duration::from_millis(3);
 /// About the largest order to look at adopted copies.
 pub const MAX_LOOK_BYTES: usize = 256 << 10;
 /// One step of the leader goes over so many files for that, which takes some tens of milliseconds.

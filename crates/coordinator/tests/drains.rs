@@ -319,3 +319,15 @@ fn a_forgotten_workers_damaged_copy_is_forgotten_with_it() {
     site.drain();
     assert!(site.is_drained());
 }
+
+#[test]
+fn a_worker_whose_disk_the_others_mount_is_not_drained() {
+    for server in ["old", "third"] {
+        let served_by = Some(vec![server.into()]);
+        let file = DataFile { on_shared_storage: true, served_by, ..adopted_on(&["w"]).remove(0) };
+        let mut site = Site::new(vec![file]);
+        site.join("old", "b", &[]);
+        site.drain();
+        assert_eq!(site.is_drained(), server != "old");
+    }
+}

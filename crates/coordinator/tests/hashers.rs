@@ -234,3 +234,26 @@ fn a_file_on_the_workers_own_disks_keeps_its_holders_though_its_stamps_are_equal
     // The disk may be of a kind that is not known to be local.
     assert!(!adopt_from([("a", None); 3], &by_name).on_shared_storage);
 }
+
+#[test]
+fn the_worker_whose_disk_the_others_mount_is_recorded() {
+    let exported = [("a", None), ("b", Some(2)), ("c", None)];
+    let only = std::collections::BTreeSet::from(["words".to_owned()]).into();
+    let by_name = AdoptOptions { only, ..AdoptOptions::default() };
+    for options in [AdoptOptions { is_lazy: true, ..by_name.clone() }, by_name] {
+        assert_eq!(adopt_from(exported, &options).served_by, Some(vec!["w2".into()]));
+    }
+}
+
+#[test]
+fn a_lazy_adoption_that_wants_two_copies_counts_no_mount_as_the_second() {
+    let only = std::collections::BTreeSet::from(["words".to_owned()]).into();
+    let copies = Some(sluice_protocol::DeclaredCopies::Two);
+    let options = AdoptOptions { only, is_lazy: true, copies, ..AdoptOptions::default() };
+    for (disks, copies) in
+        [([None; 3], 1), ([Some(1), None, None], 1), ([Some(1), Some(2), Some(3)], 3)]
+    {
+        let file = adopt_from([("a", disks[0]), ("b", disks[1]), ("c", disks[2])], &options);
+        assert_eq!(file.adopted_copies().count(), copies, "{disks:?}");
+    }
+}

@@ -18,7 +18,12 @@ pub fn reshape(name: Name, new: &mut Value) -> Result<()> {
             new.set("declared_copies", &DeclaredCopies::Listed)?;
             new.set("trusts_copies", &false)?;
             new.set("on_shared_storage", &false)?;
+            new.set("served_by", &None::<Vec<String>>)?;
             new.put("next_readers", Value::List(Vec::new()))
+        }
+        "KnownWorkers" => {
+            new.set("compute_only", &BTreeSet::<String>::new())?;
+            new.set("maintenance", &std::collections::BTreeMap::<(), ()>::new())
         }
         "Unproved" => new.put("left_out", Value::List(Vec::new())),
         "Entry" => new.set("has_been_counted", &false),

@@ -56,6 +56,8 @@ pub struct StampCheck {
     pub update: ListUpdate,
     /// The digest that it must then have.
     pub digest: ListDigest,
+    /// Whether to name only the files that have been deleted. None is then read.
+    pub seeks_deleted: bool,
 }
 
 /// A change to a list. A long one comes in several.
@@ -86,6 +88,8 @@ pub enum StampsChecked {
 /// What has happened to a copy. The later one weighs more.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub enum Alteration {
+    /// It is gone from a folder that is still in use.
+    Deleted,
     /// See [`Finding::CutShort`](crate::Finding::CutShort).
     CutShort,
     /// Other content lies at its path, or behind its link.

@@ -112,6 +112,9 @@ pub struct DataFile {
     /// The workers that a job turns to next for such a file. They are sent the hashes of its chunks.
     #[serde(default)]
     pub next_readers: Vec<String>,
+    /// Present if some worker has found it through a mount. These workers have that very file on their own disks.
+    #[serde(default)]
+    pub served_by: Option<Vec<String>>,
 }
 
 /// What tells one file of a machine from another, whatever they are called.
@@ -193,6 +196,7 @@ impl DataFile {
             trusts_copies: false,
             on_shared_storage: false,
             next_readers: Vec::new(),
+            served_by: None,
         }
     }
 
@@ -209,6 +213,20 @@ impl DataFile {
     /// The same, with a file on shared storage only once.
     pub fn distinct_copies(&self) -> impl Iterator<Item = &(String, PlainFile)> + Clone {
         self.adopted_copies().take(if self.on_shared_storage { 1 } else { usize::MAX })
+    }
+
+    /// Notes a worker's copy before it is added. Says whether it is one of the known copies, seen through a mount.
+    pub fn note_mount(&mut self, worker: &str, found: &FoundFile) -> bool {
+        let twins = self.adopted_copies().filter(|(_, copy)| *copy == found.file);
+        let twins = Vec::from_iter(twins.map(|(holder, _)| holder.clone()));
+        let has_twin = !twins.is_empty();
+        match (&mut self.served_by, found.local_disk) {
+            (None, Some(_)) => return false,
+            (None, None) => self.served_by = Some(twins),
+            (Some(servers), Some(_)) if has_twin => servers.push(worker.into()),
+            (Some(_), _) => {}
+        }
+        has_twin
     }
 
     /// How many copies of its own it should have on workers.

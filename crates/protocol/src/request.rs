@@ -552,6 +552,12 @@ pub struct WorkerStatus {
     /// Why it is taken to be sick, and so given less work, if it is.
     #[serde(default)]
     pub symptom: Option<Symptom>,
+    /// Whether it only maps, and holds nothing that is confirmed.
+    #[serde(default)]
+    pub compute_only: bool,
+    /// For how many more seconds it may be down without being replaced, if an operator has said so.
+    #[serde(default)]
+    pub maintenance_s: Option<f64>,
 }
 
 /// What is wrong with a worker that is up, but far slower than the others.

@@ -21,6 +21,8 @@ pub enum RosterEdit {
     ForgetStorage(String),
     /// There are so many workers, counting those that have never joined.
     Size(u32),
+    /// The worker or the rack of this name may be down for so long from now, without being replaced.
+    Maintenance(String, std::time::Duration),
 }
 
 /// Who must answer before a folder is taken to be complete.

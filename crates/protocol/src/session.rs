@@ -13,6 +13,9 @@ pub const HEARTBEAT_INTERVAL: Duration = Duration::from_millis(500);
 /// heartbeat, unless it has just sent something else.
 pub const SESSION_TIMEOUT: Duration = Duration::from_secs(3);
 
+/// How long a worker that is told to stop has for passing its work on.
+pub const STOP_TIMEOUT: Duration = Duration::from_secs(10);
+
 /// How often a worker judges whether its long tasks are making progress.
 pub const PROGRESS_INTERVAL: Duration = Duration::from_secs(5);
 
@@ -80,6 +83,8 @@ pub struct Inventory {
     pub epochs: Vec<u64>,
     /// The labels of its blobs, also of those that are damaged or in its trash.
     pub labels: Vec<LabelledIds>,
+    /// Whether it only maps, and is to hold nothing that is confirmed.
+    pub is_compute_only: bool,
 }
 
 /// From a node to the leader.
@@ -178,6 +183,10 @@ pub enum ToLeader {
     CopiesInDoubt,
     /// The answer to the [`FromLeader::StoreMemos`] with this number.
     MemosStored(u64),
+    /// The answer to [`FromLeader::AskAbout`] if not even a damaged file of the blob is here.
+    NoRemains(BlobId),
+    /// The worker has been told to stop. The leader ends its session once no job would lose work by that.
+    Stopping,
 }
 
 impl ToLeader {

@@ -156,6 +156,8 @@ impl ToLeader {
             | ToLeader::FoundBlob(_)
             | ToLeader::CopiesInDoubt
             | ToLeader::MemosStored(_)
+            | ToLeader::NoRemains(_)
+            | ToLeader::Stopping
             | ToLeader::Syncing(_)
             | ToLeader::Kept(_)
             | ToLeader::Progress(_)

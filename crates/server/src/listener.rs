@@ -199,8 +199,12 @@ impl Listener {
                     permits.push(permit(&self.node_sessions)?);
                 }
                 let receiver = receiver.retype(MAX_FRAME_BYTES);
-                let caller =
-                    Caller::Remote(Box::new(Connection { receiver, sender, permits, worker }));
+                let mut segments = None;
+                let (receiver, sender) = sluice_wire::with_socket(receiver, sender, |socket| {
+                    segments = worker.as_ref().and_then(|_| self.callers.links().watch(socket));
+                });
+                let connection = Connection { receiver, sender, permits, worker, segments };
+                let caller = Caller::Remote(Box::new(connection));
                 self.scheduler
                     .new_sessions
                     .send(NewSession { hello, role, is_shared, caller })

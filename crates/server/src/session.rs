@@ -55,6 +55,8 @@ pub struct Connection {
     pub permits: Vec<OwnedSemaphorePermit>,
     /// Counts it among the [sessions of workers](crate::stranded::Callers::session), if it is one.
     pub worker: Option<Arc<()>>,
+    /// Present if its [losses](crate::lossy_links) are watched.
+    pub segments: Option<Arc<sluice_wire::SegmentCounter>>,
 }
 
 /// An open session's way to the driver.
@@ -130,7 +132,7 @@ impl Link {
         Exchange { connection, mut outgoing, unanswered }: Exchange,
         is_guest: bool,
     ) -> io::Result<Option<Exchange>> {
-        let Connection { receiver, sender, permits, worker } = connection;
+        let Connection { receiver, sender, permits, worker, segments } = connection;
         let (mut receiver, mut sender) = move_to_current_runtime(receiver, sender)?;
         // It is the reader that stops for a move, since it could otherwise be holding a message.
         tokio::select! {
@@ -138,7 +140,7 @@ impl Link {
             end = self.write(&mut sender, &mut outgoing, &unanswered) => return end.map(|()| None),
             end = self.read(&mut receiver, &unanswered, is_guest) => end?,
         }
-        let connection = Connection { receiver, sender, permits, worker };
+        let connection = Connection { receiver, sender, permits, worker, segments };
         Ok(Some(Exchange { connection, outgoing, unanswered }))
     }
 

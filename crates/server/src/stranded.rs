@@ -1,11 +1,12 @@
 //! Makes a leader give way if its workers cannot reach it, but can reach a follower, or if its disk
-//! is full and a follower's is not, or if it can accept no connection.
+//! is full and a follower's is not, if it can accept no connection, or if its link [loses packets](crate::lossy_links).
 //!
 //! A follower sends a worker to the leader. One that keeps coming back is *stranded*. Followers
 //! count those and tell the leader, which hands over if one of them has more than it is reached by.
 //! A worker that the leader turns away has reached it, so refusals cause no elections.
 
 use crate::Handle;
+use crate::lossy_links::LossyLinks;
 use std::collections::HashMap;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
@@ -21,6 +22,8 @@ const REVIEWS: u32 = 4;
 /// A leader that can accept no connection hands over at most this often. Its successors may have too
 /// few descriptors as well, and the jobs must get on between the elections.
 const DEAF_HANDOVER_INTERVAL: Duration = Duration::from_secs(60);
+/// The same for one whose link loses packets, since the whole network may.
+const LOSSY_HANDOVER_INTERVAL: Duration = Duration::from_secs(600);
 const MAX_CALLERS: usize = 8192;
 
 /// The workers that reach this scheduler.
@@ -32,11 +35,16 @@ pub struct Callers {
     pub session: Arc<()>,
     /// Whether the port has failed to accept a connection since the last review.
     was_deaf: AtomicBool,
+    links: Mutex<LossyLinks>,
 }
 
 impl Callers {
     pub fn note_deafness(&self) {
         self.was_deaf.store(true, Ordering::Relaxed);
+    }
+
+    pub fn links(&self) -> MutexGuard<'_, LossyLinks> {
+        self.links.lock().unwrap_or_else(PoisonError::into_inner)
     }
 
     pub fn note(&self, worker: &str, now: Instant) {
@@ -68,6 +76,7 @@ impl Callers {
 pub async fn watch(scheduler: Handle, callers: Arc<Callers>) {
     let (mut last_leader, mut reviews) = (None, 0);
     let (mut deaf_reviews, mut next_deaf_handover) = (0, Instant::now());
+    let mut next_lossy_handover = Instant::now();
     loop {
         tokio::time::sleep(REVIEW_INTERVAL).await;
         let leader = scheduler.other_leader();
@@ -94,6 +103,19 @@ pub async fn watch(scheduler: Handle, callers: Arc<Callers>) {
             );
             scheduler.member.hand_over(successor).await;
             next_deaf_handover = Instant::now() + DEAF_HANDOVER_INTERVAL;
+        }
+        let is_lossy = callers.links().review();
+        if is_lossy
+            && scheduler.leads()
+            && Instant::now() >= next_lossy_handover
+            && let Some((successor, _)) = scheduler.member.most_sought()
+        {
+            tracing::warn!(
+                "handing over to scheduler {successor}, since most of this one's sessions lose \
+                 packets; check this machine's network"
+            );
+            scheduler.member.hand_over(successor).await;
+            next_lossy_handover = Instant::now() + LOSSY_HANDOVER_INTERVAL;
         }
         let better =
             scheduler.member.most_sought().filter(|it| scheduler.leads() && it.1 > reached);

@@ -1,6 +1,7 @@
 //! Racks in randomized runs, and the checks of where copies lie.
 
 use crate::cohort::STORE;
+use crate::planned_stops::SPOT;
 use crate::world::{Node, World};
 use rand::Rng;
 use sluice_protocol::{BlobId, Copies};
@@ -58,7 +59,10 @@ impl World {
 
     /// The workers that nobody has told to drain.
     fn in_service(&self) -> impl Iterator<Item = &Node> {
-        let workers = self.nodes.iter().filter(|node| node.worker.is_some());
+        let workers = self
+            .nodes
+            .iter()
+            .filter(|node| node.worker.as_ref().is_some_and(|worker| !worker.is_compute_only));
         workers.filter(|node| !self.quorum.meta.draining.contains(&node.name))
     }
 
@@ -83,9 +87,14 @@ impl World {
             && !racks.contains(&None)
     }
 
+    /// The machines on which a blob was ever synced, but for those that only compute.
+    pub fn synced_for_good(&self, blob: BlobId) -> impl Iterator<Item = &str> {
+        self.checker.synced[&blob].iter().map(String::as_str).filter(|name| !name.starts_with(SPOT))
+    }
+
     /// P3: what is confirmed has been in two racks, if the log had named two before.
     pub fn check_confirmed_in_two_racks(&self, blob: BlobId) {
-        let machines = self.checker.synced[&blob].iter().map(String::as_str);
+        let machines = self.synced_for_good(blob);
         assert!(
             !self.share_one_rack(machines, |node| self
                 .quorum

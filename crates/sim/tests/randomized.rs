@@ -200,6 +200,16 @@ fn equal_reads_are_refused_though_checkpoints_leave_them_out() {
 }
 
 #[test]
+fn every_promise_holds_when_workers_are_stopped_or_reclaimed() {
+    let rare = [
+        "a stopping worker was let go",
+        "a worker was told to stop during maintenance",
+        "a compute-only worker was reclaimed at work",
+    ];
+    check_seeds(Variation::PlannedStops, 300, &rare);
+}
+
+#[test]
 fn every_promise_holds_when_several_threads_map_a_split() {
     let rare = [
         "a slice was told its start",

@@ -77,6 +77,21 @@ pub enum Command {
         /// The worker's name
         worker: String,
     },
+    /// Let a worker or a rack be down for a time without having its data copied elsewhere
+    ///
+    /// That holds for each blob only while it has two copies in two racks on the workers that are up.
+    #[command(
+        after_help = "Examples:\n  sluice admin maintenance worker-3 --for 30min\n  sluice admin \
+                      maintenance r2 --for 2h"
+    )]
+    Maintenance {
+        /// Its name. If a worker and a rack have the same, write worker:NAME or rack:NAME
+        #[arg(value_name = "WORKER|RACK")]
+        name: String,
+        /// A span from now, such as 30min or 2h. 0s ends the maintenance
+        #[arg(long = "for", value_name = "TIME", value_parser = parse_lifetime)]
+        span: Duration,
+    },
     /// Put a drained worker back to work
     Undrain {
         /// The worker's name
@@ -168,6 +183,17 @@ pub async fn configure(global: &Global, command: Command) -> Result<Outcome> {
                 false => (format!("{worker} is off the roster"), RosterEdit::Forget(worker)),
             };
             global.client()?.change(Request::EditRoster(edit)).await?;
+            return Ok(Outcome::done(text));
+        }
+        Command::Maintenance { name, span } => {
+            let text = match span.is_zero() {
+                true => format!("{name} is no longer under maintenance"),
+                false => format!("{name} may be down for {}", show::seconds(span.as_secs_f64())),
+            };
+            global
+                .client()?
+                .change(Request::EditRoster(RosterEdit::Maintenance(name, span)))
+                .await?;
             return Ok(Outcome::done(text));
         }
         Command::RosterSize { workers } => {

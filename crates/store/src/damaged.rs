@@ -32,6 +32,13 @@ impl Volume {
         lock(&self.0.damaged).contains(&id)
     }
 
+    /// Whether any file of a blob may be here, however damaged.
+    pub fn has_remains(&self, id: BlobId) -> bool {
+        let _publishing = lock(&self.0.publishing);
+        let paths = [self.path(id), self.damaged_path(id), self.joined_path(id)];
+        paths.iter().any(|path| !matches!(path.try_exists(), Ok(false)))
+    }
+
     /// Adds a second to each read that is under way. A copy whose read has now waited for `limit_s`
     /// has failed it. Its file stays where it is, since this must not wait for the disk.
     pub fn time_reads(&self, limit_s: u32) {

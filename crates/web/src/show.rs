@@ -425,6 +425,7 @@ pub fn nodes(cluster: &ClusterStatus) -> String {
         let (name, machine, address) =
             (worker.name.clone(), worker.machine.clone(), worker.address.clone());
         let (stored, free) = (show_bytes(worker.stored_bytes), show_bytes(worker.free_bytes));
+        let stored = if worker.compute_only { "compute-only".into() } else { stored };
         let mapping = format!("{}/{}", worker.mapping, worker.threads);
         let rack = if has_racks { worker.rack.as_deref().unwrap_or("-") } else { "" };
         let port = has_rates.then(|| show_rate(worker.port_rate.unwrap_or(cluster.port_rate)));
@@ -451,7 +452,12 @@ pub fn nodes(cluster: &ClusterStatus) -> String {
         };
         [id.to_string(), address.clone(), state.into()]
     });
-    let warnings = worker_warnings(cluster).map(|what| format!("\n{what}"));
+    let excused =
+        cluster.workers.iter().filter_map(|WorkerStatus { name, maintenance_s, .. }| {
+            maintenance_s
+                .map(|left_s| format!("{name} is under maintenance for {} more", seconds(left_s)))
+        });
+    let warnings = excused.chain(worker_warnings(cluster)).map(|what| format!("\n{what}"));
     format!(
         "{}\n{}{}\n{} of {} in use, at {} each; {} waiting{}",
         headed(["SCHEDULER", "ADDRESS", "STATE"], schedulers),
@@ -489,7 +495,7 @@ pub(crate) fn worker_warnings(cluster: &ClusterStatus) -> impl Iterator<Item = S
 
 /// What keeps copies from being in two racks.
 fn rack_warnings(workers: &[WorkerStatus]) -> Vec<String> {
-    let in_service = || workers.iter().filter(|worker| !worker.draining);
+    let in_service = || workers.iter().filter(|worker| !worker.draining && !worker.compute_only);
     let racks = BTreeSet::from_iter(in_service().filter_map(|worker| worker.rack.as_ref()));
     let up =
         BTreeSet::from_iter(in_service().filter(|worker| worker.up).map(|worker| &worker.rack));

@@ -109,6 +109,18 @@ pub fn move_to_current_runtime<In, Out>(
     Ok((receiver, sender))
 }
 
+/// Shows a connection's socket to `look`, and gives its halves back.
+pub fn with_socket<In, Out>(
+    mut receiver: Receiver<In>,
+    mut sender: Sender<Out>,
+    look: impl FnOnce(&tokio::net::TcpStream),
+) -> (Receiver<In>, Sender<Out>) {
+    let stream = receiver.inbox.read.unsplit(sender.outbox.write);
+    look(stream.tcp());
+    (receiver.inbox.read, sender.outbox.write) = tokio::io::split(stream);
+    (receiver, sender)
+}
+
 /// Ends the framing and the TLS of a connection, and returns its socket for another use. Nothing may
 /// be on its way in.
 pub fn into_socket<In, Out>(receiver: Receiver<In>, sender: Sender<Out>) -> tokio::net::TcpStream {

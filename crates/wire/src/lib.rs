@@ -18,6 +18,7 @@ mod durable;
 mod frame;
 mod identity;
 mod renewal;
+mod resends;
 mod security;
 mod session;
 mod stream;
@@ -31,9 +32,10 @@ pub use dialer::{Dialer, Opening};
 pub use durable::{sync_folder, write_durably};
 pub use frame::{
     GREETING, MAX_FRAME_BYTES, Receiver, Sender, compress, framed, framed_with, into_socket,
-    move_to_current_runtime,
+    move_to_current_runtime, with_socket,
 };
 pub use identity::{Certificate, Identity};
+pub use resends::{SegmentCounter, Segments};
 pub use security::{Security, SecurityArgs};
 pub use session::{Session, Uplink};
 pub use sluice_protocol::Role;

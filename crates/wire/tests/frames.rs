@@ -260,6 +260,7 @@ fn fuzz<T: Serialize + DeserializeOwned + Debug>(seeds: &[T]) -> usize {
 fn mutants_of_an_opening_never_panic_or_balloon() {
     let blobs = vec![BlobId(1), BlobId(300)];
     let worker = Some(Inventory {
+        is_compute_only: false,
         failed_disks: 0,
         labels: Vec::new(),
         rack: None,

@@ -86,6 +86,11 @@ pub struct Config {
     // journal/bugs/storage-reads-outlive-their-slot.md.
     #[arg(long)]
     pub storage_behind_switch: bool,
+    /// Only map: hold no copy that counts, and leave the cluster on stopping, as a spot machine must
+    // Lets a machine vanish without any repair or operator. It is off since a cluster needs workers
+    // that store. Give it to machines that may be reclaimed. See journal/planned-stops.md.
+    #[arg(long)]
+    pub compute_only: bool,
     /// Let `stream` jobs run their own programs here, as this user
     // Lets analysts use any executable as a job; the gain was not measured. It is off since their
     // programs then run as this user, in a sandbox that needs user namespaces. Turn it on where

@@ -273,12 +273,14 @@ fn check_input(input: &Input) -> Result<(), Refusal> {
         trusts_copies: _,
         on_shared_storage,
         next_readers,
+        served_by,
     } = file;
     check_path(name)?;
     // A false id or hash can only have the client's own job refused.
     let has_copies = *unproved != Unproved::default()
         || *on_shared_storage
         || !next_readers.is_empty()
+        || served_by.is_some()
         || ids.keys().any(|it| it != FileId::CLIENT);
     ids.values().flat_map(|id| &id.real_path).try_for_each(|path| check_path(path))?;
     match location {

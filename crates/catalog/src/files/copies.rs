@@ -5,7 +5,7 @@
 //! is recorded with each file, so nothing later depends on why a copy was missing.
 
 use crate::{AdoptionState, Entry};
-use sluice_protocol::{DataFile, DeclaredCopies};
+use sluice_protocol::{DataFile, DeclaredCopies, FoundFile};
 
 /// Whether a file shows that its data set is laid out in pairs. Workers that see one file on shared storage do not.
 pub(crate) fn is_paired(file: &DataFile) -> bool {
@@ -18,6 +18,12 @@ pub(crate) fn is_paired(file: &DataFile) -> bool {
         DeclaredCopies::One => false,
         DeclaredCopies::Two => true,
     }
+}
+
+/// Takes note of a further copy, and says whether to add it. A mount is no second copy, so a file that is meant to have
+/// two does without it, and gets a stand-in.
+pub(crate) fn counts_as_copy(file: &mut DataFile, worker: &str, found: &FoundFile) -> bool {
+    !(file.note_mount(worker, found) && file.declared_copies == DeclaredCopies::Two)
 }
 
 fn are_in_pairs(paired: u64, adopted: u64) -> bool {

@@ -11,6 +11,7 @@
 //! [unproved](Unproved) until it has been hashed.
 
 use crate::bounds::limits::{MAX_LAZY_FILES, MAX_NOTED_DIFFERENCES, MAX_REMEMBERED_READERS};
+use crate::files::copies::counts_as_copy;
 use crate::files::reject_copy;
 use crate::{Change, Entry, MetaState, Origin, dataset_names, hash_of};
 use serde::{Deserialize, Serialize};
@@ -178,7 +179,7 @@ impl Entry {
         }
         let add_copies = |file: &mut DataFile, copies: Vec<(&String, &FoundFile)>| {
             for (worker, copy) in copies {
-                if was_listed_by(file, worker, &copy.file) {
+                if was_listed_by(file, worker, &copy.file) || !counts_as_copy(file, worker, copy) {
                     continue;
                 }
                 file.ids.extend(copy.id.clone().map(|id| (worker.clone(), id)));

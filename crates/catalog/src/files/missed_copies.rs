@@ -145,6 +145,9 @@ impl Entry {
         let file = &self.dataset.files[place];
         if file.hash == Some(copy.hash) && may_gain_copy(file, search, worker) {
             self.change_file(place, |file| {
+                if !super::copies::counts_as_copy(file, worker, copy) {
+                    return;
+                }
                 let Location::Adopted(copies) = &mut file.location else { return };
                 copies.push((worker.into(), copy.file.clone()));
                 file.ids.extend(copy.id.clone().map(|id| (worker.into(), id)));

@@ -6,10 +6,14 @@
 //! A worker is *gone* once it has left and nothing that it sent or received can still be crossing the
 //! switch. It gets no session until the log says that it is back. So a new leader has to hold slots
 //! only for the others.
+//!
+//! A *compute-only* worker is known for the sake of those slots alone. It is not on the roster, so nothing waits for its
+//! files or its memos, and it is forgotten once it is gone.
 
 use serde::{Deserialize, Serialize};
 use sluice_protocol::Storage;
 use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct KnownWorkers {
@@ -17,6 +21,22 @@ pub struct KnownWorkers {
     pub(crate) gone: BTreeSet<String>,
     pub(crate) storage: BTreeMap<String, Storage>,
     pub(crate) stated_size: Option<StatedSize>,
+    pub(crate) compute_only: BTreeSet<String>,
+    pub(crate) maintenance: BTreeMap<String, Maintenance>,
+}
+
+/// A time for which a worker may be down without being replaced.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Maintenance {
+    pub began_unix_ms: u64,
+    pub span: Duration,
+}
+
+impl Maintenance {
+    /// What is left of it. A clock that is behind cannot make that more than all of it.
+    pub fn left(&self, unix_ms: u64) -> Duration {
+        self.span.saturating_sub(Duration::from_millis(unix_ms.saturating_sub(self.began_unix_ms)))
+    }
 }
 
 /// Where a worker is. What it states is the whole machine's, so it also holds for neighbours that
@@ -44,16 +64,30 @@ pub enum RosterChange {
     /// Takes a worker off the roster, unless it may be back.
     Forget(String),
     Size(StatedSize),
+    /// A worker that is not on the roster is about to join as compute-only.
+    ComputeOnly(String),
+    /// This takes the place of any earlier time for these workers.
+    Maintenance(Vec<String>, Maintenance),
 }
 
 impl KnownWorkers {
     pub(crate) fn register(&mut self, name: &str) {
         self.all.insert(name.into());
         self.gone.remove(name);
+        self.compute_only.remove(name);
+    }
+
+    pub fn compute_only(&self) -> &BTreeSet<String> {
+        &self.compute_only
+    }
+
+    pub fn maintenance(&self) -> &BTreeMap<String, Maintenance> {
+        &self.maintenance
     }
 
     pub(crate) fn note_gone(&mut self, names: &[String]) {
         self.gone.extend(names.iter().filter(|name| self.all.contains(*name)).cloned());
+        names.iter().for_each(|name| _ = self.compute_only.remove(name));
     }
 
     pub fn is_gone(&self, name: &str) -> bool {
@@ -63,6 +97,7 @@ impl KnownWorkers {
     /// The log has lost this worker's first joining.
     pub(crate) fn recall(&mut self, name: &str) {
         self.all.insert(name.into());
+        self.compute_only.remove(name);
     }
 
     pub(crate) fn apply(&mut self, change: &RosterChange) {
@@ -74,9 +109,18 @@ impl KnownWorkers {
                 self.all.remove(name);
                 self.gone.remove(name);
                 self.storage.remove(name);
+                self.maintenance.remove(name);
+            }
+            RosterChange::ComputeOnly(name) if !self.all.contains(name) => {
+                self.compute_only.insert(name.clone());
+            }
+            RosterChange::Maintenance(names, new) => {
+                let known = names.iter().filter(|name| self.all.contains(*name));
+                self.maintenance.extend(known.map(|name| (name.clone(), *new)));
+                self.maintenance.retain(|_, any| !any.left(new.began_unix_ms).is_zero());
             }
             RosterChange::Size(size) => self.stated_size = Some(*size),
-            RosterChange::Storage(..) | RosterChange::Forget(_) => {}
+            RosterChange::Storage(..) | RosterChange::Forget(_) | RosterChange::ComputeOnly(_) => {}
         }
     }
 
@@ -93,7 +137,7 @@ impl KnownWorkers {
 
     /// Those that may be in a transfer.
     pub fn not_gone(&self) -> impl Iterator<Item = &String> {
-        self.all.difference(&self.gone)
+        self.all.difference(&self.gone).chain(&self.compute_only)
     }
 }
 

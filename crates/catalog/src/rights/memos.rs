@@ -220,7 +220,7 @@ impl MetaState {
         };
         let [before, place] = [before, place.clone()]
             .map(|place| place.and_then(|place| Some((place.machine, place.rack?))));
-        if place != before {
+        if place != before && !self.workers.compute_only.contains(worker) {
             self.remember([Fact::InRack { worker: worker.into(), place }]);
         }
     }

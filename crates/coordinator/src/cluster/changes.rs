@@ -233,6 +233,10 @@ impl Cluster {
                 self.send_storage(worker)
             }
             Change::Roster(sluice_catalog::RosterChange::Forget(name)) => self.forget_place(name),
+            Change::Roster(sluice_catalog::RosterChange::Maintenance(names, _)) => {
+                self.follow_maintenance(names)
+            }
+            Change::WorkersGone(names) => names.iter().for_each(|name| self.forget_place(name)),
             Change::Place((name, _)) => self.place_logged(name),
             Change::Configure(setting) => self.configure(setting),
             Change::Add { .. } | Change::Edit(_) if let Some(id) = request_id => {

@@ -45,13 +45,17 @@ impl Cluster {
     /// Whether a file can do without any copy that a worker has adopted.
     ///
     /// A copy that differs from the others, or has yet to be compared with them, may be the only right one. A
-    /// stand-in counts as the second copy, but the file's owner must be left one that she can open herself.
+    /// stand-in counts as the second copy, but the file's owner must be left one that she can open herself. Those who
+    /// mount a file from this worker have none.
     fn can_spare(&self, worker: NodeId, file: &DataFile) -> bool {
         let (own, Unproved { copies, differing, rewritten, .. }) =
             (&self.workers[worker].name, &file.unproved);
         let is_gone =
             |copy: &(String, _)| copy.0 != *own || self.has_deleted_copy(worker, file, copy);
-        if differing.contains(own) || rewritten.iter().any(|(name, ..)| name == own) {
+        if differing.contains(own)
+            || rewritten.iter().any(|(name, ..)| name == own)
+            || file.served_by.iter().flatten().any(|name| name == own)
+        {
             return false;
         } else if file.on_shared_storage || file.adopted_copies().all(is_gone) {
             return true;

@@ -85,7 +85,12 @@ impl WorkerInfo {
 
     /// Whether it should be given work that another could do.
     pub fn is_schedulable(&self, now: Time) -> bool {
-        self.can_work(now) && !self.draining
+        self.may_map(now) && !self.is_compute_only
+    }
+
+    /// Whether it should be given input that another could map.
+    pub fn may_map(&self, now: Time) -> bool {
+        self.can_work(now) && !self.draining && !self.is_stopping
     }
 
     /// Whether it is up, and can call and be called by at least some other worker.

@@ -15,8 +15,10 @@ pub(crate) type MapsAhead = BTreeMap<RequestId, MapAhead>;
 
 pub(crate) struct MapAhead {
     pub dataset: String,
-    /// Each has one unproved copy, on the worker that is to hash it.
+    /// Each has an unproved copy on the worker that is meant to map it, and on a few that can take its place.
     pub files: Vec<DataFile>,
+    /// Who has mapped each, by their names, once the mapping is over. That worker hashes it.
+    pub mapped_by: BTreeMap<String, String>,
     pub keys: Vec<FileKey>,
     /// How much has been mapped, until the mapping is over.
     pub mapped_bytes: Option<u64>,
@@ -31,8 +33,9 @@ impl Cluster {
         let keys = files.iter().flat_map(|file| Keeping::in_catalog(owner, file, true).keys(file));
         let keys = Vec::from_iter(keys);
         self.kept.hold(&keys);
+        let (dataset, mapped_by) = (dataset.into(), BTreeMap::new());
         let ahead =
-            MapAhead { dataset: dataset.into(), files, keys, mapped_bytes: Some(0), is_open: true };
+            MapAhead { dataset, files, mapped_by, keys, mapped_bytes: Some(0), is_open: true };
         if let Some(earlier) = self.maps_ahead.insert(request, ahead) {
             let gone = self.kept.release(earlier.keys);
             self.drop_kept(gone);
@@ -46,6 +49,11 @@ impl Cluster {
     /// Notes how much of a request's files is mapped, or that no more will be.
     pub fn note_mapped_ahead(&mut self, request: RequestId, mapped_bytes: Option<u64>) {
         self.maps_ahead.entry(request).and_modify(|ahead| ahead.mapped_bytes = mapped_bytes);
+    }
+
+    /// Notes who has mapped each of a request's files.
+    pub fn note_mappers(&mut self, request: RequestId, mapped_by: BTreeMap<String, String>) {
+        self.maps_ahead.entry(request).and_modify(|ahead| ahead.mapped_by = mapped_by);
     }
 
     /// Whether a copy is one of those files.

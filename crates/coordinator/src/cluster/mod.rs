@@ -277,6 +277,9 @@ impl Cluster {
             commands: VecDeque::new(),
         };
         cluster.recall_places();
+        cluster.follow_maintenance(&Vec::from_iter(
+            cluster.meta.workers.maintenance().keys().cloned(),
+        ));
         cluster.follow_stores();
         cluster.recall_stand_ins();
         cluster.expect_workers();

@@ -62,7 +62,9 @@ impl Cluster {
         // One that has never had a rack is let in, so that racks can be named one worker at a time.
         let is_yet_to_be_told =
             self.meta.workers.contains(name) && logged.is_none_or(|place| place.rack.is_none());
-        if rack.is_none() && self.topology().has_several_racks() && !is_yet_to_be_told {
+        let needs_rack = !inventory.is_compute_only || self.topology().has_uplinks();
+        if rack.is_none() && needs_rack && self.topology().has_several_racks() && !is_yet_to_be_told
+        {
             return Err(format!("the cluster has several racks; give {name} its --rack"));
         }
         // Fewer slots must not shut out a worker that was let in before.
@@ -103,6 +105,10 @@ impl Cluster {
 
     /// Takes the places from the log at the start of a term, and has slots held for the workers there.
     pub(super) fn recall_places(&mut self) {
+        for name in self.meta.workers.compute_only() {
+            let worker = self.workers.named(name);
+            self.workers[worker].is_compute_only = true;
+        }
         for (name, place) in &self.meta.places {
             let worker = self.workers.named(name);
             self.workers[worker].rack.clone_from(&place.rack);
@@ -199,7 +205,7 @@ impl Cluster {
                 port: workers[*id].port,
                 rack: workers[*id].rack.as_deref(),
                 rate: workers[*id].stated_rate,
-                is_in_service: !workers[*id].draining,
+                is_in_service: workers[*id].stores(),
                 is_logged: !unlogged.contains(id),
             })
         };
@@ -218,7 +224,9 @@ impl Cluster {
     fn count_workers(&mut self) {
         let staying = self.workers.ids().filter(|id| self.workers[*id].is_staying());
         self.places.staying_machines = self.workers.machines(staying);
-        self.places.workers_up = self.workers.iter().filter(|(_, worker)| worker.up).count() as u32;
+        self.places.workers_up =
+            self.workers.iter().filter(|(_, worker)| worker.up && !worker.is_compute_only).count()
+                as u32;
         self.homes.review_all();
     }
 }

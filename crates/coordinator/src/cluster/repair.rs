@@ -9,7 +9,7 @@ use crate::cluster::Cluster;
 use crate::tuning::*;
 use rustc_hash::FxHashSet;
 use sluice_catalog::{Change, Entry, StandIn, output_name};
-use sluice_protocol::{BlobId, End, JobId, Purpose, Time};
+use sluice_protocol::{BlobId, Copies, End, JobId, Purpose, Time};
 use sluice_slots::{Flow, NodeId};
 
 #[derive(Default)]
@@ -217,11 +217,18 @@ impl Cluster {
     pub(super) fn is_expected(&self, worker: NodeId) -> bool {
         let worker = &self.workers[worker];
         let are_some_missing = self.places.workers_up() < self.settings.expect_workers;
-        !worker.draining
+        worker.stores()
             && (worker.up
                 || self.now - worker.since.unwrap_or(self.term.began()) < REPAIR_GRACE
                 || are_some_missing
                     && self.first_arrival().is_some_and(|first| worker.since < Some(first)))
+    }
+
+    /// Whether a worker is under maintenance, and these holders still have two copies without it.
+    pub(super) fn is_excused(&self, worker: NodeId, holders: &[NodeId]) -> bool {
+        self.now < self.workers[worker].maintenance_until
+            && self.workers[worker].stores()
+            && self.spread_of_staying(holders).copies() >= Copies::MIN.into()
     }
 
     /// The room that third copies leave free on a worker.
@@ -245,7 +252,10 @@ impl Cluster {
             }
             let workers = &self.workers;
             let (holders, now) = (self.replicas.holders(blob), self.now);
-            let is_expected = |holder: &NodeId| self.is_expected(*holder);
+            let is_expected = |holder: &NodeId| {
+                self.is_expected(*holder)
+                    || self.is_excused(*holder, &self.holders_of_content(blob))
+            };
             let wanted = self.wanted_copies(blob);
             let expected = || self.spread(holders.iter().copied().filter(is_expected)).copies();
             if self.replicas.is_relayed(blob) && self.is_confirmable(blob) {

@@ -102,6 +102,8 @@ pub(super) struct SessionTable {
     /// The nodes whose sessions have lately ended in silence, and when each last spoke.
     fell_silent: FxHashMap<NodeId, Time>,
     last_client: Option<NodeId>,
+    /// The workers that wait for their sessions to be ended.
+    pub stopping: std::collections::BTreeSet<NodeId>,
 }
 
 impl SessionTable {
@@ -123,6 +125,7 @@ impl SessionTable {
     /// Forgets a session. Returns its node, if it was open.
     pub fn close(&mut self, session: SessionId, now: Time) -> Option<NodeId> {
         let node = self.nodes.remove(&session)?;
+        self.stopping.remove(&node);
         match self.by_node.remove(&node).map(|state| state.last_heard) {
             Some(heard) if now - heard > 2 * HEARTBEAT_INTERVAL => {
                 self.fell_silent.insert(node, heard)

@@ -3,9 +3,9 @@
 use super::quota::cost_of_bytes;
 use super::session_table::SessionState;
 use super::{Cluster, Command, RequestId, SessionId};
-use sluice_catalog::Change;
 use sluice_catalog::access::Caller;
 use sluice_catalog::limits::{check_name, shorten, size_of};
+use sluice_catalog::{Change, RosterChange};
 use sluice_protocol::*;
 use sluice_slots::NodeId;
 
@@ -27,6 +27,13 @@ impl Cluster {
             (Role::Worker, Some(inventory)) => {
                 for name in inventory.rack.iter().chain(&inventory.kernel) {
                     check_name("a name", name).map_err(|refusal| refusal.reason)?;
+                }
+                if inventory.is_compute_only && self.meta.workers.contains(&hello.name) {
+                    return Err(format!(
+                        "{0} is on the roster, and may hold data; leave out --compute-only, or first run \
+                         `sluice admin drain {0}` and, once it is drained and stopped, `sluice admin forget {0}`",
+                        hello.name
+                    ));
                 }
                 self.check_place(hello, inventory)?;
                 // Two workers of one name would replace each other for ever. A worker that has only
@@ -89,18 +96,26 @@ impl Cluster {
 
     /// Whether a later leader might take this worker to be gone. If so, this proposes to register it
     /// again, and it must have no session until then.
-    pub fn must_register_again(&mut self, name: &String) -> bool {
+    pub fn must_register_again(&mut self, name: &String, is_compute_only: bool) -> bool {
+        let (registration, is_gone) = match is_compute_only {
+            true => (
+                Change::Roster(RosterChange::ComputeOnly(name.clone())),
+                !self.meta.workers.compute_only().contains(name),
+            ),
+            false => (
+                Change::RegisterWorker(name.clone()),
+                self.meta.workers.is_gone(name) || self.meta.workers.compute_only().contains(name),
+            ),
+        };
         let mut news = self.proposed().filter_map(|change| match change {
             Change::WorkersGone(names) if names.contains(name) => Some(true),
-            Change::RegisterWorker(other) if other == name => Some(false),
-            _ => None,
+            _ => (*change == registration).then_some(false),
         });
-        let is_gone = self.meta.workers.is_gone(name);
         let will_be_gone = news.clone().last().unwrap_or(is_gone);
         let must_wait = is_gone || news.any(|says_gone| says_gone);
         drop(news);
         if will_be_gone {
-            self.propose(Change::RegisterWorker(name.clone()), None);
+            self.propose(registration, None);
         }
         must_wait
     }
@@ -135,7 +150,9 @@ impl Cluster {
     }
 
     fn worker_joined(&mut self, node: NodeId, machine: &str, inventory: &Inventory) {
-        self.note_arrival(node);
+        if !inventory.is_compute_only {
+            self.note_arrival(node);
+        }
         self.expect_mounts(node);
         self.adopted.worker_joined(node);
         self.examinations.worker_joined(node);
@@ -146,8 +163,10 @@ impl Cluster {
         tracing::info!(worker = name, node = node.0, "worker joined");
         self.table.worker_joined(self.now, name);
         self.table.note_unfinished(self.now, self.workers[node].port, &inventory.unfinished);
-        let to_note = (!self.meta.memos.has(&Fact::OnRoster(name.clone()))).then(|| name.clone());
-        if !self.meta.workers.contains(name) {
+        let is_noted =
+            inventory.is_compute_only || self.meta.memos.has(&Fact::OnRoster(name.clone()));
+        let to_note = (!is_noted).then(|| name.clone());
+        if !inventory.is_compute_only && !self.meta.workers.contains(name) {
             self.propose(Change::RegisterWorker(name.clone()), None);
         }
         if let Some(name) = to_note {
@@ -206,6 +225,11 @@ impl Cluster {
     pub fn caller(&self, RequestId(node, _): RequestId) -> Caller {
         let state = &self.sessions[node];
         Caller { user: state.name.clone(), is_operator: state.role == Role::Operator }
+    }
+
+    /// The workers that have been told to stop, with their sessions.
+    pub fn stopping_workers(&self) -> impl Iterator<Item = (NodeId, SessionId)> {
+        self.sessions.stopping.iter().filter_map(|id| Some((*id, self.session(*id)?.session)))
     }
 
     pub fn silent_sessions(&self) -> Vec<SessionId> {
@@ -269,6 +293,13 @@ impl Cluster {
                 return Some((node, message));
             }
             ToLeader::MemosStored(round) if is_worker => self.memos_stored(node, round),
+            ToLeader::NoRemains(blob) if is_worker => self.replicas.note_no_remains(blob, node),
+            ToLeader::Stopping if is_worker => {
+                tracing::info!(worker = self.workers[node].name, "worker is stopping");
+                self.workers[node].is_stopping = true;
+                self.sessions.stopping.insert(node);
+                return Some((node, message));
+            }
             ToLeader::CopiesInDoubt if is_worker => self.doubt_copies(node),
             ToLeader::BlobsRead((number, sound)) if is_worker => {
                 self.blobs_read(node, number, &sound)

@@ -91,7 +91,7 @@ impl Cluster {
         let spread = self.topology().spread(std::iter::once(workers[maker].port));
         let is_suited = |id: &NodeId| {
             self.is_fit_for_spare_runs(*id)
-                && !workers[*id].draining
+                && workers[*id].stores()
                 && spread.would_gain_from(workers[*id].port)
                 && !workers.are_cut_off(self.now, maker, *id)
                 && refusing.get(id).is_none_or(|until| *until <= self.now)

@@ -38,6 +38,12 @@ pub(crate) struct WorkerInfo {
     /// Until then it may lack its mounts only because it is restarting.
     pub mounts_due: Time,
     pub draining: bool,
+    /// Whether it only maps. No copy on it counts.
+    pub is_compute_only: bool,
+    /// Whether it is passing its work on before its process ends.
+    pub is_stopping: bool,
+    /// Until then it may be down without being replaced.
+    pub maintenance_until: Time,
     /// The machine and the address of another that was refused for having this name, and when.
     pub(super) namesake: Option<((String, String), Time)>,
     pub(super) health: WorkerHealth,
@@ -106,7 +112,12 @@ impl WorkerInfo {
 
     /// Whether its copies count.
     pub fn is_staying(&self) -> bool {
-        self.up && !self.draining
+        self.up && self.stores()
+    }
+
+    /// Whether they would if it were up.
+    pub fn stores(&self) -> bool {
+        !self.draining && !self.is_compute_only
     }
 
     pub fn has_idle_thread(&self) -> bool {
@@ -174,6 +185,9 @@ impl WorkerRegistry {
             since: None,
             mounts_due: Time(0),
             draining: false,
+            is_compute_only: false,
+            is_stopping: false,
+            maintenance_until: Time(0),
             namesake: None,
             health: WorkerHealth::default(),
             threads: 1,
@@ -210,6 +224,7 @@ impl WorkerRegistry {
         // It may have come back as other hardware, or mended.
         worker.throughputs.clear();
         worker.failed_disks = inventory.failed_disks;
+        worker.is_compute_only = inventory.is_compute_only;
         worker.kernel.clone_from(&inventory.kernel);
         if *self.last_revisions != inventory.revisions {
             self.last_revisions = Arc::new(inventory.revisions.clone());
@@ -221,6 +236,7 @@ impl WorkerRegistry {
     pub fn leave(&mut self, now: Time, id: NodeId) {
         (self[id].up, self[id].since) = (false, Some(now));
         self[id].mounts_due = self[id].mounts_due.max(now + LATE_MOUNT);
+        self[id].is_stopping = false;
         self[id].health.forget_symptom();
     }
 
@@ -252,7 +268,24 @@ impl WorkerRegistry {
             others.peek().is_some() && !others.any(|(_, other)| other.can_run(program))
         };
         let worker = &self[id];
-        worker.can_work(now) && worker.can_run(program) && (!worker.draining || is_last_resort())
+        worker.can_work(now)
+            && worker.can_run(program)
+            && !(worker.is_compute_only || worker.is_stopping)
+            && (!worker.draining || is_last_resort())
+    }
+
+    /// Whether it should be given splits, which one that is compute-only is too.
+    pub fn takes_splits(&self, now: Time, id: NodeId, program: &Program) -> bool {
+        self[id].may_map(now) && self[id].can_run(program) || self.takes_tasks(now, id, program)
+    }
+
+    /// The workers that [take the splits](Self::takes_splits) of this program.
+    pub fn mappers_for(
+        &self,
+        now: Time,
+        program: &Program,
+    ) -> impl Iterator<Item = (NodeId, &WorkerInfo)> {
+        self.iter().filter(move |(id, _)| self.takes_splits(now, *id, program))
     }
 
     /// The workers that [take the tasks](Self::takes_tasks) of this program.
@@ -360,7 +393,8 @@ impl Cluster {
         if *now - workers.last_join.max(workers.wanted_since) > self.arrival_timeout() {
             return 0;
         }
-        let came = workers.iter().filter(|(_, worker)| !workers.is_yet_to_come(worker)).count();
+        let came = workers.iter().filter(|(_, worker)| !workers.is_yet_to_come(worker));
+        let came = came.filter(|(_, worker)| !worker.is_compute_only).count();
         settings.expect_workers.saturating_sub(came as u32)
     }
 
@@ -368,7 +402,7 @@ impl Cluster {
     /// knows which will come next, so each is expected halfway through.
     pub fn expected_in_s(&self, id: NodeId) -> Option<f64> {
         let (worker, coming) = (&self.workers[id], self.coming());
-        let is_expected = coming > 0 && self.workers.is_yet_to_come(worker) && !worker.draining;
+        let is_expected = coming > 0 && self.workers.is_yet_to_come(worker) && worker.stores();
         is_expected.then(|| self.settings.stagger.as_secs_f64() * f64::from(coming + 1) / 2.0)
     }
 

@@ -50,9 +50,9 @@ pub(crate) struct Adoption {
     /// Present if the workers list without hashing, and are then told what to hash.
     hashing: Option<Hashing>,
     is_shared_expected: bool,
-    /// Whether they have been, and the orders that wait while their files are [mapped](crate::cluster::mapping_ahead).
+    /// Whether they have been, and whether the orders wait while their files are [mapped](crate::cluster::mapping_ahead).
     has_ordered: bool,
-    held_orders: Option<Orders>,
+    is_mapping: bool,
     error: Option<Refusal>,
     answered: BTreeSet<NodeId>,
     /// Those whose answers may lack files, and why.
@@ -85,7 +85,7 @@ impl Adoption {
             hashing: None,
             is_shared_expected: false,
             has_ordered: false,
-            held_orders: None,
+            is_mapping: false,
             error: None,
             answered: BTreeSet::new(),
             unmounted: BTreeMap::new(),
@@ -312,7 +312,7 @@ impl Adoption {
                 return None;
             }
             self.error = self.order_hashing(cluster, request_id).err();
-            if !self.awaited.is_empty() || self.held_orders.is_some() {
+            if !self.awaited.is_empty() || self.is_mapping {
                 return None;
             }
         }
@@ -388,6 +388,9 @@ impl Adoption {
             .workers()
             .iter()
             .filter(|(id, worker)| worker.up && is_new(id) && !excused.contains(&worker.name));
+        // A compute-only worker helps with shared storage, and has no files of its own.
+        let is_wanted = self.is_shared_expected && self.hashing.is_some() && !self.has_ordered;
+        let up = up.filter(|(_, worker)| !worker.is_compute_only || is_wanted);
         let workers = Vec::from_iter(up.map(|(id, _)| id));
         for worker in workers {
             let is_lazy =
@@ -486,7 +489,10 @@ impl Adoption {
             let is_new = old.is_none_or(|old| old.bytes != found.bytes);
             let mut file =
                 DataFile::new(name.clone(), found.bytes, None, Location::Adopted(Vec::new()));
-            file.unproved.copies.push((cluster.workers()[worker].name.clone(), found.file.clone()));
+            let finders = Vec::from_iter(copies.iter().map(|(finder, _)| *finder));
+            let spares = cluster.choose_next_readers(name, &[worker], &finders);
+            let readers = [cluster.workers()[worker].name.clone()].into_iter().chain(spares);
+            file.unproved.copies = readers.map(|reader| (reader, found.file.clone())).collect();
             (is_new && self.is_shared(cluster, old, copies)).then_some(file)
         };
         let files = Vec::from_iter(ordered.filter_map(to_map).take(MAX_MAPPED_AHEAD));
@@ -513,16 +519,14 @@ impl Adoption {
         } else {
             self.answered.len() / self.found.len().max(1)
         };
-        let mut orders = self.held_orders.take().unwrap_or_default();
-        orders.retain(|worker, _| cluster.workers()[*worker].up);
-        if orders.is_empty() {
-            orders = hashing.order(cluster, &self.found, &present, many.max(1))?.clone();
-            if !std::mem::replace(&mut self.has_ordered, true)
-                && self.map_ahead(cluster, request_id, &orders)
-            {
-                self.held_orders = Some(orders);
-                return Ok(());
-            }
+        let ahead = cluster.maps_ahead().get(&request_id);
+        let mapped_by = ahead.map(|ahead| ahead.mapped_by.clone()).unwrap_or_default();
+        let orders =
+            hashing.order(cluster, &self.found, &present, &mapped_by, many.max(1))?.clone();
+        self.is_mapping = !std::mem::replace(&mut self.has_ordered, true)
+            && self.map_ahead(cluster, request_id, &orders);
+        if self.is_mapping {
+            return Ok(());
         }
         for (worker, names) in orders {
             self.send(
@@ -835,7 +839,16 @@ impl Adoption {
             let fewer =
                 self.hashing.as_ref().map(|hashing| hashing.to_record(name, replicas, is_shared));
             let finders = Vec::from_iter(replicas.iter().map(|(finder, _)| *finder));
-            let replicas = fewer.as_ref().unwrap_or(replicas);
+            let served_by = servers_of(cluster, present.get(name).copied(), replicas);
+            let mut replicas = fewer.unwrap_or_else(|| replicas.clone());
+            replicas.retain(|(holder, _)| is_shared || !cluster.workers()[*holder].is_compute_only);
+            if replicas.is_empty() {
+                return Err(Refusal::failed(format!(
+                    "{name} was found only on {}, which is compute-only and may hold no input; move it to \
+                     shared storage or to another worker",
+                    worker(&finders[0])
+                )));
+            }
             let (first_holder, first) = &replicas[0];
             let differs = |copy: &FoundFile| (copy.bytes, copy.hash) != (first.bytes, first.hash);
             if let Some((holder, _)) = replicas.iter().find(|(_, copy)| differs(copy)) {
@@ -896,6 +909,7 @@ impl Adoption {
                 trusts_copies,
                 on_shared_storage,
                 next_readers,
+                served_by,
                 labels: (&first.inspection).into(),
                 ..file
             });
@@ -916,6 +930,21 @@ impl Adoption {
         check_distinct(staying.chain(&files).map(|it| (Some(&*self.dataset.name), it)).collect())?;
         Ok(files)
     }
+}
+
+/// The [`DataFile::served_by`] of a file with these copies. The data set may have an `old` file of its name.
+fn servers_of(
+    cluster: &Cluster,
+    old: Option<&DataFile>,
+    copies: &[(NodeId, FoundFile)],
+) -> Option<Vec<String>> {
+    let (_, mounted) = copies.iter().find(|(_, copy)| copy.local_disk.is_none())?;
+    let name = |id: &NodeId| &cluster.workers()[*id].name;
+    let own =
+        copies.iter().filter(|(_, copy)| copy.local_disk.is_some() && copy.file == mounted.file);
+    let known = old.and_then(|old| old.served_by.as_ref()).into_iter().flatten();
+    let unseen = known.filter(|server| copies.iter().all(|(id, _)| name(id) != *server));
+    Some(own.map(|(id, _)| name(id)).chain(unseen).cloned().collect())
 }
 
 fn is_up(cluster: &Cluster, worker: &str) -> bool {

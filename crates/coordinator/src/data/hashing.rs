@@ -63,12 +63,13 @@ impl Hashing {
     }
 
     /// Shares out the files that nobody has hashed, each to so `many` workers. One that is `present` in the data
-    /// set goes to the worker that has hashed it, which may still know its hash.
+    /// set goes to the worker that has hashed it, which may still know its hash. So does one that a worker has mapped.
     pub fn order(
         &mut self,
         cluster: &Cluster,
         found: &Found,
         present: &BTreeMap<&String, &DataFile>,
+        mapped_by: &BTreeMap<String, String>,
         many: usize,
     ) -> Result<&Orders, Refusal> {
         // Any that is still open is that of a worker which has left.
@@ -103,7 +104,8 @@ impl Hashing {
                 finders.sort_by_cached_key(|&id| {
                     let load = loads[id.0 as usize].saturating_add(file[0].1.bytes)
                         / u64::from(workers[id].threads.max(1));
-                    (!workers[id].is_schedulable(cluster.now()), !had_it(id), load, id)
+                    let has_mapped = mapped_by.get(name) == Some(&workers[id].name);
+                    (!has_mapped, !workers[id].may_map(cluster.now()), !had_it(id), load, id)
                 });
                 let is_shared = file.iter().all(|(_, copy)| are_one(copy, &file[0].1));
                 for worker in finders.into_iter().take(if is_shared { many } else { 1 }) {

@@ -230,6 +230,7 @@ impl Search {
         let is_due = |id: &NodeId| {
             let worker = &cluster.workers()[*id];
             worker.up
+                && !worker.is_compute_only
                 && !self.asked.contains_key(id)
                 && !adoption.has_heard_all_of(&worker.name)
                 && !adoption.options.roll_call.excused().contains(&worker.name)

@@ -15,7 +15,7 @@ pub(super) fn roster_size(cluster: &Cluster) -> Option<usize> {
 
 /// The roster, with the workers whose first joining is still on its way into the log.
 fn members(cluster: &Cluster) -> BTreeSet<&String> {
-    let up = cluster.workers().iter().filter(|(_, worker)| worker.up);
+    let up = cluster.workers().iter().filter(|(_, worker)| worker.up && !worker.is_compute_only);
     cluster.meta().workers.iter().chain(up.map(|(_, worker)| &worker.name)).collect()
 }
 

@@ -274,6 +274,7 @@ impl Upload {
                 trusts_copies: false,
                 on_shared_storage: false,
                 next_readers: Vec::new(),
+                served_by: None,
                 ids: file.source.iter().map(id).collect(),
                 by_operator: false,
                 labels: (&file.inspection).into(),

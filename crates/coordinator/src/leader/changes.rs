@@ -25,7 +25,10 @@ impl Leader {
         match change {
             Change::Configure(Setting::Drain(..))
             | Change::Roster(sluice_catalog::RosterChange::Forget(_)) => self.jobs.reconsider(),
-            Change::RegisterWorker(name) => self.welcome_back(name),
+            Change::RegisterWorker(name)
+            | Change::Roster(sluice_catalog::RosterChange::ComputeOnly(name)) => {
+                self.welcome_back(name)
+            }
             Change::Add { dataset, .. } => self.end_uploads_of(dataset, verdict),
             Change::Edit(edit) => self.end_uploads_of(&edit.added, verdict),
             Change::Adoption(step) => {

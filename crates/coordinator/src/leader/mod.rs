@@ -221,6 +221,7 @@ impl Leader {
             self.jobs.tick(&mut self.cluster);
             self.deliver_attachments();
         }
+        self.release_stopping_workers();
         self.advance_operations();
         self.cluster.release_maps_ahead();
         self.adoptions.advance(&mut self.cluster);

@@ -685,6 +685,7 @@ impl Leader {
             .filter_map(fewest)
             .chain(by_holders.into_iter().flatten())
             .chain(fewest_in_store)
+            .chain(self.jobs.has_deleted_file(entry).then_some((0, false)))
             .min()
             .or((on_shared_storage + totals.archived > 0)
                 .then_some((asked.confirmed_at().into(), false)))
@@ -772,6 +773,9 @@ impl Leader {
             free_bytes: worker.free_bytes,
             failed_disks: worker.failed_disks,
             symptom: cluster.symptom_of(id),
+            compute_only: worker.is_compute_only,
+            maintenance_s: (cluster.now() < worker.maintenance_until)
+                .then(|| (worker.maintenance_until - cluster.now()).as_secs_f64()),
         });
         let mut workers: Vec<_> = workers.collect();
         workers.sort_by(|a, b| a.name.cmp(&b.name));

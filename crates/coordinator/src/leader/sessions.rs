@@ -19,7 +19,9 @@ impl Leader {
         if self.cluster.must_recall(&hello) {
             return self.close_session(session, None);
         }
-        if hello.worker.is_some() && self.cluster.must_register_again(&hello.name) {
+        if let Some(Inventory { is_compute_only, .. }) = hello.worker
+            && self.cluster.must_register_again(&hello.name, is_compute_only)
+        {
             return self.returning.push((session, hello));
         }
         let node = self.cluster.identify(&hello);
@@ -41,6 +43,15 @@ impl Leader {
         }
     }
 
+    /// Ends the sessions of the workers that are stopping, once that costs no job any work.
+    pub(super) fn release_stopping_workers(&mut self) {
+        for (worker, session) in Vec::from_iter(self.cluster.stopping_workers()) {
+            if !self.jobs.would_lose_work_with(&self.cluster, worker) {
+                self.close_session(session, Some("it may stop now".into()));
+            }
+        }
+    }
+
     pub(super) fn close_session(&mut self, session: SessionId, reason: Option<String>) {
         self.cluster.hang_up(session, reason);
         self.end_session(session);
@@ -49,10 +60,11 @@ impl Leader {
     pub(super) fn end_session(&mut self, session: SessionId) {
         self.returning.retain(|(waiting, _)| *waiting != session);
         let cluster = &mut self.cluster;
+        let is_planned = cluster.stopping_workers().any(|(_, own)| own == session);
         let Some(node) = cluster.end_session(session) else { return };
         self.loans.borrower_left(cluster, node);
         if cluster.workers().is_worker(node) {
-            if self.jobs.depend_on(node) && !cluster.awaits_rejoins() {
+            if self.jobs.depend_on(node) && !cluster.awaits_rejoins() && !is_planned {
                 cluster.note_departure(node);
             }
             self.jobs.worker_left(cluster, node);
@@ -139,6 +151,10 @@ impl Leader {
                 self.handle_worker_failure(node, &Failure::LostBlob(blob))
             }
             ToLeader::FoundBlob(_) if is_worker => self.jobs.reconsider(),
+            ToLeader::Stopping if is_worker => {
+                self.jobs.reconsider();
+                self.release_stopping_workers();
+            }
             ToLeader::Listed(number, files) if is_worker => {
                 for operation in self.operations.values_mut() {
                     if let Operation::Adoption(adoption) = operation {

@@ -48,6 +48,7 @@ mod output_folder;
 mod overwrites;
 mod own_copies;
 mod places;
+mod planned_stops;
 mod privacy;
 mod progress;
 mod quality;

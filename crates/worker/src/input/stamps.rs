@@ -37,7 +37,7 @@ enum Sight {
 
 pub fn check(
     worker: &Worker,
-    StampCheck { list, update, digest }: StampCheck,
+    StampCheck { list, update, digest, seeks_deleted }: StampCheck,
     beat: &dyn Fn(),
 ) -> StampsChecked {
     // No lock is held while files are looked at, since a mount may hang.
@@ -55,8 +55,12 @@ pub fn check(
     let mut folders_in_use = BTreeMap::new();
     let (on_s3, files): (Vec<&Arc<KeptCopy>>, Vec<_>) =
         entries.iter().partition(|entry| is_s3(&entry.listed.copy.listed.path));
-    let sights =
-        files.into_iter().map(|entry| (entry, look(entry, worker, &mut folders_in_use, beat)));
+    let sights = files.into_iter().map(|entry| match seeks_deleted {
+        true => (entry, seek(entry, worker, &mut folders_in_use)),
+        false => (entry, look(entry, worker, &mut folders_in_use, beat)),
+    });
+    // Each look at an object is a request that costs money, so only a night makes it.
+    let on_s3 = if seeks_deleted { Vec::new() } else { on_s3 };
     let of_objects = on_s3.chunks(OBJECTS_PER_STEP).flat_map(|step| {
         let find = |entry: &&Arc<KeptCopy>| Ok(objects::find(worker, &entry.listed.copy));
         let found = side_by_side(REQUESTS_AT_ONCE, step, find).expect("each keeps its own failure");
@@ -84,6 +88,17 @@ fn find(number: u64) -> SharedList {
     let (list, asked) = lists.entry(number).or_insert_with(|| (Arc::default(), Instant::now()));
     *asked = Instant::now();
     list.clone()
+}
+
+fn seek(entry: &KeptCopy, worker: &Worker, folders_in_use: &mut BTreeMap<PathBuf, bool>) -> Sight {
+    let listed = &entry.listed.copy.listed;
+    match State::at(Path::new(&listed.path)) {
+        Ok(_) => Sight::Unchanged,
+        Err(why) if is_deleted(worker, listed, &why, folders_in_use) => {
+            Sight::Changed(Alteration::Deleted)
+        }
+        Err(_) => Sight::Unseen,
+    }
 }
 
 fn look(

@@ -24,7 +24,8 @@ use sluice_exchange::Exchange;
 use sluice_mapreduce::{Host, Registry};
 use sluice_protocol::encoding;
 use sluice_protocol::{
-    FromLeader, Hello, Inventory, Memo, PROGRESS_INTERVAL, STORE_MEMOS_TIMEOUT, ToLeader,
+    FromLeader, Hello, Inventory, Memo, PROGRESS_INTERVAL, STOP_TIMEOUT, STORE_MEMOS_TIMEOUT,
+    ToLeader,
 };
 use sluice_store::{Health, Store};
 use sluice_wire::{Dialer, Security, Session};
@@ -34,6 +35,7 @@ use std::net::SocketAddr;
 use std::sync::{Arc, Barrier};
 use std::time::Duration;
 use tokio::signal::unix::{SignalKind, signal};
+use tokio::sync::watch;
 use tokio::task::spawn_blocking;
 use tokio::time::{Instant, MissedTickBehavior, interval, interval_at, sleep};
 
@@ -75,7 +77,7 @@ pub fn serve(config: Config, registry: Registry) -> anyhow::Result<()> {
     served
 }
 
-/// Runs a worker on the caller's runtime until `end`.
+/// Runs a worker on the caller's runtime until `end`, and then until it has passed its work on.
 pub async fn serve_until(
     config: Config,
     registry: Registry,
@@ -87,10 +89,16 @@ pub async fn serve_until(
     let hashing = node.unproved.clone().hash(worker.clone(), exchange.clone());
     let doubted = Remembered::open(&worker.store, "sluice-doubts", encoding::decode);
     let saving = doubts::carry_on(doubted.held(), move |now| doubted.change(|held| *held = now));
+    let is_stopping = node.is_stopping.clone();
+    let ending = async {
+        end.await;
+        is_stopping.send_replace(true);
+        sleep(STOP_TIMEOUT).await;
+    };
     tokio::select! {
         never = saving => match never {},
         never = hashing => match never {},
-        never = node.keep_in_session() => match never {},
+        () = node.keep_in_session() => {}
         never = scrub::scrub(&worker, &exchange, &exports) => match never {},
         never = scrub::time_reads(&worker.store) => match never {},
         never = scrub::read_interrupted(&worker, &exchange, &exports) => match never {},
@@ -99,7 +107,7 @@ pub async fn serve_until(
         never = sweep_kept(&worker) => match never {},
         never = watch_copies(&worker) => match never {},
         never = watch_mounts(&worker) => match never {},
-        () = end => {}
+        () = ending => {}
     }
     node.exchange.detach();
     worker.close_all_jobs();
@@ -128,6 +136,7 @@ struct Node {
     unproved: Arc<UnprovedCopies>,
     exports: Exports,
     sync_timer: SyncTimer,
+    is_stopping: watch::Sender<bool>,
 }
 
 impl Node {
@@ -211,13 +220,21 @@ impl Node {
             worker,
             listings: Listings::default(),
             unproved: Arc::default(),
+            is_stopping: watch::Sender::new(false),
         })
     }
 
-    async fn keep_in_session(&mut self) -> Infallible {
+    /// Returns once the worker is stopping, and has no session.
+    async fn keep_in_session(&mut self) {
         let (mut outage_began, mut last_error) = (Instant::now(), String::new());
+        let (mut pause, mut is_stopping) = (Duration::ZERO, self.is_stopping.subscribe());
         loop {
-            let error = match self.connect().await {
+            let connected = tokio::select! {
+                biased;
+                _ = is_stopping.wait_for(|is_stopping| *is_stopping) => return,
+                connected = async { sleep(pause).await; self.connect().await } => connected,
+            };
+            let error = match connected {
                 Ok(session) => {
                     let Err(error) = self.follow(session).await;
                     outage_began = Instant::now();
@@ -231,17 +248,17 @@ impl Node {
             self.exports.stop_all();
             self.worker.selections.forget_all();
             self.worker.detach();
-            if error.to_string() != last_error {
+            if error.to_string() != last_error && !*self.is_stopping.borrow() {
                 last_error = error.to_string();
                 tracing::warn!(%error, "no session with a leader; trying again");
             }
             // Try again even after a refusal. Its cause may be fixed at the scheduler, and then
             // nobody has to restart a thousand workers.
-            let pause = match error.kind() {
+            let usual = match error.kind() {
                 ErrorKind::PermissionDenied => MAX_RETRY_DELAY,
                 _ => (outage_began.elapsed() / 20).clamp(MIN_RETRY_DELAY, MAX_RETRY_DELAY),
             };
-            sleep(pause.mul_f64(rand::random_range(0.75..1.5))).await;
+            pause = usual.mul_f64(rand::random_range(0.75..1.5));
         }
     }
 
@@ -276,6 +293,7 @@ impl Node {
                     trash: store.trashed(),
                     epochs: self.epochs.held(),
                     labels: store.labels(),
+                    is_compute_only: self.config.compute_only,
                     ..held
                 }),
             }
@@ -306,8 +324,14 @@ impl Node {
         let mut watch = interval_at(Instant::now() + PROGRESS_INTERVAL, PROGRESS_INTERVAL);
         watch.set_missed_tick_behavior(MissedTickBehavior::Delay);
         let storage_slots = self.worker.storage_slots.clone();
+        let (mut is_stopping, mut has_said_so) = (self.is_stopping.subscribe(), false);
         loop {
             tokio::select! {
+                true = async { is_stopping.wait_for(|is_stopping| *is_stopping).await.is_ok() }, if !has_said_so => {
+                    tracing::info!("stopping, once the leader has taken its work back");
+                    session.uplink().send(ToLeader::Stopping);
+                    has_said_so = true;
+                }
                 _ = renew.tick(), if storage_slots.is_behind_switch() => storage_slots.renew(),
                 () = self.worker.disks_changed.notified() => {
                     self.follow_disks();
@@ -389,6 +413,14 @@ impl Node {
             FromLeader::DropDamaged(blobs) => {
                 let store = worker.store.clone();
                 spawn_blocking(move || store.drop_damaged(&blobs));
+            }
+            FromLeader::AskAbout(blob) if !worker.store.contains(blob) => {
+                let (store, uplink) = (worker.store.clone(), session.uplink());
+                spawn_blocking(move || {
+                    if !store.volumes().iter().any(|volume| volume.has_remains(blob)) {
+                        uplink.send(ToLeader::NoRemains(blob));
+                    }
+                });
             }
             FromLeader::Schedulers(addresses) => self.schedulers.learn(addresses),
             FromLeader::Memos(more) => {

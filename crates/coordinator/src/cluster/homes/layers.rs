@@ -37,6 +37,7 @@ impl Cluster {
                 bytes: 0,
                 ranges,
                 loads,
+                sets: FxHashMap::default(),
                 next_member,
                 rounds_began: None,
             },

@@ -43,6 +43,7 @@ use rustc_hash::FxHashMap;
 use sluice_catalog::cohort::{Layer, StoreId};
 use sluice_protocol::{BasePart, BlobId, MemberId, Partition, Program, Time};
 use sluice_slots::{Flow, NodeId};
+use smallvec::SmallVec;
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::{Index, IndexMut};
 
@@ -74,10 +75,14 @@ struct StoreState {
     ranges: Vec<RangeState>,
     /// How many ranges each worker is a home of, once the moves are over.
     loads: Vec<u32>,
+    /// The sets of homes that each worker is then in, each in ascending order and with the number of its ranges.
+    sets: FxHashMap<NodeId, BTreeMap<HomeSet, u32>>,
     next_member: MemberId,
     /// Since when a night has been appending without a pause, and how many layers there were then.
     rounds_began: Option<(Time, usize)>,
 }
+
+type HomeSet = SmallVec<[NodeId; 3]>;
 
 #[derive(Clone, Default)]
 pub(super) struct RangeState {
@@ -111,6 +116,12 @@ impl RangeState {
         };
         self.homes.iter().copied().map(moved)
     }
+
+    fn future_set(&self) -> HomeSet {
+        let mut set = HomeSet::from_iter(self.future_homes());
+        set.sort_unstable();
+        set
+    }
 }
 
 impl Homes {
@@ -124,13 +135,26 @@ impl Homes {
     }
 
     fn set(&mut self, id: RangeId, homes: Vec<NodeId>, moving: Option<Move>) {
-        let Some(StoreState { ranges, loads, .. }) = self.stores.get_mut(&id.store) else { return };
+        let Some(StoreState { ranges, loads, sets, .. }) = self.stores.get_mut(&id.store) else {
+            return;
+        };
         let range = &mut ranges[id.range as usize];
-        range.future_homes().for_each(|home| loads[home.0 as usize] -= 1);
+        let old = range.future_set();
         (range.homes, range.moving) = (homes, moving);
-        for NodeId(home) in range.future_homes() {
-            loads.resize(loads.len().max(home as usize + 1), 0);
-            loads[home as usize] += 1;
+        let new = range.future_set();
+        if new == old {
+            return;
+        }
+        for home in &old {
+            loads[home.0 as usize] -= 1;
+            let own = sets.entry(*home).or_default();
+            own.entry(old.clone()).and_modify(|ranges| *ranges -= 1);
+            own.retain(|_, ranges| *ranges > 0);
+        }
+        for home in &new {
+            loads.resize(loads.len().max(home.0 as usize + 1), 0);
+            loads[home.0 as usize] += 1;
+            *sets.entry(*home).or_default().entry(new.clone()).or_default() += 1;
         }
     }
 }

@@ -7,7 +7,7 @@ use crate::cluster::Cluster;
 use crate::cluster::holdings::RangeId;
 use crate::tuning::MAX_PATIENCE;
 use sluice_catalog::cohort::{Batch, Layer, Store};
-use sluice_protocol::{BasePart, BlobId, Members, Partition};
+use sluice_protocol::{BasePart, BlobId, Failure, Members, Partition};
 use sluice_slots::NodeId;
 
 impl Cluster {
@@ -77,13 +77,35 @@ impl Cluster {
 
     /// Those of them that are no longer worth waiting for, if their files can be read.
     pub fn absent_members(&self, store: &Store) -> Members {
+        self.unreadable_where(store, |blob| self.is_absent(blob))
+    }
+
+    fn is_absent(&self, blob: BlobId) -> bool {
         let is_long_gone = |worker: NodeId| {
             let worker = &self.workers[worker];
             !worker.up && self.now - worker.since.unwrap_or(self.term.began()) > MAX_PATIENCE
         };
-        self.unreadable_where(store, |blob| {
-            self.is_only_on(blob, |worker| is_long_gone(worker) || self.is_off_roster(worker))
-        })
+        self.is_only_on(blob, |worker| is_long_gone(worker) || self.is_off_roster(worker))
+    }
+
+    /// What a question that needs this blob of a range is told, if no worker that has it is up or about to be.
+    pub fn failure_for_lack_of(&self, blob: BlobId, range: Partition) -> Option<Failure> {
+        if !self.is_only_on(blob, |worker| !self.workers[worker].up && !self.is_expected(worker)) {
+            return None;
+        }
+        let holders = self.replicas.holders(blob).iter().filter(|id| !self.is_off_roster(**id));
+        let names = Vec::from_iter(holders.map(|id| self.workers[*id].name.as_str())).join(", ");
+        let why = match names.as_str() {
+            "" => format!(
+                "range {range} of the cohort store is lost, since no worker has it any more"
+            ),
+            _ => format!(
+                "range {range} of the cohort store is only on workers that are down ({names}); start \
+                 one of them"
+            ),
+        } + ". The next job over the data set makes the range again from its files";
+        let is_final = self.is_absent(blob) && !self.lacks_disks() && self.is_settled();
+        Some(if is_final { Failure::Fatal(why) } else { Failure::Retryable(why) })
     }
 
     /// Those of them that are *lost*: no worker on the roster is known to have some blob of theirs.

@@ -53,6 +53,9 @@ impl StepsAhead {
             match progress {
                 Some(_) => _ = self.mapping.insert(request, watch),
                 None => {
+                    if let Some(step) = running.get(&watch.step) {
+                        cluster.note_mappers(request, step.stages.map.chosen_copies());
+                    }
                     self.waiting.insert(watch.step, (request, cluster.now()));
                     self.review_at = Time(0);
                 }

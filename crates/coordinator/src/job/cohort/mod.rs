@@ -9,6 +9,7 @@
 //! | [`choice`] | whether a user's job runs on a store |
 //! | [`night`] | the next step of such a job |
 //! | [`stamps`] | which of the files that it does not read have been touched |
+//! | [`deletions`] | which files have been deleted from shared storage |
 //! | [`rewritten`] | whether the files that it does not read are still those that the store has |
 //! | [`staying`] | whether it can leave a store that has failed it |
 //! | [`ahead`] | how long an adoption's files are mapped before their night, and whether that takes them over |
@@ -27,6 +28,7 @@
 
 mod ahead;
 pub(super) mod choice;
+mod deletions;
 mod indexing;
 mod night;
 mod old_versions;
@@ -37,6 +39,7 @@ mod staying;
 mod steps;
 mod upkeep;
 
+pub(super) use deletions::Deletions;
 pub(super) use night::complete_report;
 pub(crate) use old_versions::files_to_keep;
 pub(super) use rewritten::has_files_to_check;

@@ -32,6 +32,8 @@ pub(super) struct StampChecks {
     suspects: Suspects,
     /// Whether there may be more than those.
     is_inconclusive: bool,
+    /// Whether it asks only which files on shared storage have been deleted.
+    seeks_deleted: bool,
 }
 
 #[derive(Default)]
@@ -59,7 +61,13 @@ impl StampChecks {
             mounted: BTreeSet::new(),
             suspects: Suspects::new(),
             is_inconclusive: false,
+            seeks_deleted: false,
         }
+    }
+
+    /// Checks whose suspects are the files that have been deleted from shared storage.
+    pub fn for_deleted(entry: &Entry) -> StampChecks {
+        StampChecks { seeks_deleted: true, ..StampChecks::new(entry) }
     }
 
     /// Takes the answers in, and asks whoever is next. Says whether no answer is awaited.
@@ -68,7 +76,7 @@ impl StampChecks {
         for name in
             cluster.meta().datasets.get(&self.dataset).iter().flat_map(|entry| entry.list_names())
         {
-            if !lists.contains_key(name) {
+            if !lists.contains_key(name) && (name.is_shared || !self.seeks_deleted) {
                 lists.insert(name.clone(), Progress::default());
             }
         }
@@ -198,7 +206,12 @@ impl StampChecks {
             update.added.push(entry);
         }
         let list = name.number(&self.dataset);
-        let question = Question::StampCheck(StampCheck { list, update, digest });
+        let question = Question::StampCheck(StampCheck {
+            list,
+            update,
+            digest,
+            seeks_deleted: self.seeks_deleted,
+        });
         let examination = cluster.examine(worker, None, vec![question]);
         Asking { worker, examination, digest, unsent }
     }

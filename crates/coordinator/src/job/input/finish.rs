@@ -193,7 +193,7 @@ impl MapStage {
                 && cx.cluster.has_attachments(id, &cx.job.program)
                 && !cx.job.crew.shuns(id)
         };
-        let workers = cx.cluster.workers().schedulable_for(cx.now(), &cx.job.program);
+        let workers = cx.cluster.workers().mappers_for(cx.now(), &cx.job.program);
         let best = workers.filter(|(id, it)| is_fit(*id) && !it.is_overbooked()).min_by_key(
             |&(id, it)| {
                 let (faults, is_remote) = (&cx.job.faults, !view.is_local(&split, id));
@@ -218,7 +218,7 @@ impl MapStage {
         let is_shared = matches!(self.locality.file(file).location, Location::Shared(_));
         let can_read = |other| other != worker && !self.locality.is_excluded(other);
         let workers = cx.cluster.workers();
-        let others = || workers.schedulable_for(cx.now(), &cx.job.program).map(|(other, _)| other);
+        let others = || workers.mappers_for(cx.now(), &cx.job.program).map(|(other, _)| other);
         if !is_shared || others().all(|other| other == worker) {
             self.bad_input(cx, file, worker, reason);
         } else if others().any(can_read) {

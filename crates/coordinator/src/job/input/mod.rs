@@ -224,6 +224,17 @@ impl MapStage {
         busy.map(|(_, it)| it.worker)
     }
 
+    /// Whether a worker that is stopping has a split that it can finish, or runs that it can flush.
+    pub fn has_work_on(&self, job: &JobCore, cluster: &Cluster, worker: NodeId) -> bool {
+        let view = self.view(job, cluster);
+        self.attempts.ids_on(worker).into_iter().map(|id| &self.attempts[id]).any(|attempt| {
+            match attempt.holds_thread() {
+                true => policy::speculation::ends_before_stop(&view, attempt),
+                false => job.plan.is_some() && !job.goal.only_maps(),
+            }
+        })
+    }
+
     /// Whether a split has begun elsewhere than at the record that is known to be its first.
     pub fn is_known_to_be_wrong(&self, split: &Split, boundaries: RecordBoundaries) -> bool {
         (split.file as usize) < self.input.file_count()
@@ -232,13 +243,22 @@ impl MapStage {
 
     // Faults.
 
-    /// Gives up flushes and rivals that seem to hang, and attempts on workers that cannot reach the others.
+    /// Gives up flushes and rivals that seem to hang, and attempts on workers that cannot reach the others or will stop first.
     pub fn reconcile(&mut self, cx: &mut Context) {
         for id in policy::speculation::timed_out_flushes(&self.view(cx.job, cx.cluster)) {
             cx.note_hang(self.attempts[id].worker, "a flush has timed out");
             self.abandon(cx, id);
         }
         for id in policy::speculation::irreplaceable_rivals(&self.view(cx.job, cx.cluster)) {
+            self.abandon(cx, id);
+        }
+        let view = self.view(cx.job, cx.cluster);
+        let is_returned = |attempt: &Attempt| {
+            cx.cluster.workers()[attempt.worker].is_stopping
+                && attempt.holds_thread()
+                && !policy::speculation::ends_before_stop(&view, attempt)
+        };
+        for id in self.attempts.ids_where(is_returned) {
             self.abandon(cx, id);
         }
         let is_apart = |id: NodeId| !cx.cluster.workers()[id].can_send() || cx.job.crew.shuns(id);

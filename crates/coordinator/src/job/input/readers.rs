@@ -79,7 +79,7 @@ fn are_most(cx: &Context, refusals: usize) -> bool {
     let (now, timeout) = (cx.now(), cx.cluster.settings().input_timeout);
     let away = Vec::from_iter(cx.cluster.workers().iter().map(|(_, it)| it).filter(|it| {
         !it.can_work(now)
-            && !it.draining
+            && it.stores()
             && (it.up || it.since.is_some_and(|since| now - since < timeout))
     }));
     refusals > 1
@@ -127,7 +127,7 @@ impl MapStage {
 
     /// The workers whose word counts on whether a path is wrong.
     fn witnesses(&self, cx: &Context) -> Vec<NodeId> {
-        let workers = cx.cluster.workers().schedulable_for(cx.now(), &cx.job.program);
+        let workers = cx.cluster.workers().mappers_for(cx.now(), &cx.job.program);
         workers.map(|(id, _)| id).filter(|id| !self.locality.is_excluded(*id)).collect()
     }
 
@@ -341,7 +341,7 @@ impl MapStage {
             self.shares.replan_soon();
         }
         let is_fit = |id| {
-            workers[id].is_schedulable(now)
+            workers[id].may_map(now)
                 && workers[id].can_run(&cx.job.program)
                 && !cx.cluster.is_stalled(id)
                 && !cx.job.seems_hung(id)
@@ -365,7 +365,7 @@ impl MapStage {
             return;
         };
         // The wait has the job take back those that it avoids.
-        let all = workers.schedulable_for(now, &cx.job.program);
+        let all = workers.mappers_for(now, &cx.job.program);
         let mut all = all.filter(|(id, _)| !cx.job.crew.avoids(*id)).peekable();
         if all.peek().is_some() && all.all(|(id, _)| self.locality.is_excluded(id)) {
             drop(all);

@@ -283,9 +283,8 @@ impl MapStage {
             let Stakes { since, map_s, .. } = self.stakes(cx, worker);
             let (now, info) = (cx.now(), &cx.cluster.workers()[worker]);
             let timeout_s = (map_s * OFFER_TIMEOUT_PART).max(MIN_OFFER_TIMEOUT_S);
-            let can_help = info.is_schedulable(now)
-                && info.can_run(&cx.job.program)
-                && !cx.job.crew.shuns(worker);
+            let can_help =
+                info.may_map(now) && info.can_run(&cx.job.program) && !cx.job.crew.shuns(worker);
             let is_awaited = match () {
                 _ if replaces => self.replace_kept(cx, worker),
                 // The runs may all be of other options, which the workers that came first will show.

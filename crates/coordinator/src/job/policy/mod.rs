@@ -151,7 +151,7 @@ impl MapView<'_> {
 
     /// Whether a worker should be given splits. One that drains is only while no other will do.
     pub fn may_map(&self, worker: NodeId) -> bool {
-        self.cluster.workers().takes_tasks(self.now(), worker, &self.job.program)
+        self.cluster.workers().takes_splits(self.now(), worker, &self.job.program)
             || self.locality.last_readers.contains_key(&worker)
                 && self.cluster.can_work_on(worker, &self.job.program)
     }

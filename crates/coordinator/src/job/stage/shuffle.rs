@@ -283,6 +283,9 @@ impl Stage {
                 self.move_away(cx, partition);
             } else if !cx.cluster.can_work_on(reducer, &cx.job.program)
                 || cx.job.crew.shuns(reducer)
+                || cx.cluster.workers()[reducer].is_stopping
+                    && entry.attempts.running().is_none()
+                    && self.wants_reduce(cx.cluster, partition)
             {
                 self.place(cx, partition, None);
             } else if self.wants_reduce(cx.cluster, partition)
@@ -326,6 +329,24 @@ impl Stage {
                 && self.outputs.places(*id).iter().any(|partition| is_needed(*id, *partition))
         });
         lost
+    }
+
+    /// Whether a worker that is stopping runs one of its tasks, or has a segment or a part that has yet to leave it.
+    pub fn has_work_on(&self, cluster: &Cluster, worker: NodeId) -> bool {
+        let is_unsent = |id, partition: Partition| {
+            let entry = &self.partitions[partition];
+            entry.reducer.is_some()
+                && entry.segment(id).is_some_and(|segment| segment.state != SegmentState::AtReducer)
+                && !self.is_reduced(cluster, partition)
+        };
+        let is_uncopied = |partition| {
+            let part = self.current_part(cluster, partition);
+            part.is_some_and(|part| cluster.replicas().holders(part.blob) == [worker])
+        };
+        let mut held = self.outputs.held_by(worker);
+        self.busy_workers().any(|busy| busy == worker)
+            || held.any(|id| self.outputs.places(id).iter().any(|place| is_unsent(id, *place)))
+            || self.partitions.ids().any(is_uncopied)
     }
 
     /// The size of the segments that another reducer would have to be sent in this one's place.

@@ -2,7 +2,8 @@
 //!
 //! Each [scene](scenes) has a fresh cluster, whose cohort lies on shared storage and in a store with three copies. As in
 //! `look-ups`, the night replaces the newest samples' files by copies, so every question has one right answer. The
-//! workers read so slowly that the night's maps take some seconds, and the failure comes while they run.
+//! workers read so slowly that the night's maps take some seconds, and the failure comes while they run. Those begin with
+//! `data add`, so a night is timed from there until its changes are delivered.
 
 mod scenes;
 
@@ -186,7 +187,7 @@ impl Stage<'_> {
         eprintln!("{}", scene.name());
         let rng = &mut StdRng::seed_from_u64(options.seed);
         let cast = &Cast::choose(lab, rng)?;
-        let map_time = self.add_files()?;
+        let map_time = self.slow_reads()?;
         let (client, changes) =
             (Client { lab, timeout: options.timeout, loud: false }, folder.join("changes"));
         let rate = if scene == Scene::Tenfold { 10.0 * RATE } else { RATE };
@@ -194,6 +195,8 @@ impl Stage<'_> {
         let (night_s, asked) = scope(|threads| {
             let night = threads.spawn(|| {
                 let began = Instant::now();
+                self.add_files()?;
+                eprintln!("the files were added in {:.1?}", began.elapsed());
                 client.run_for_changes(&storage.job(options), Some(&changes))?;
                 Ok(began.elapsed().as_secs_f64())
             });
@@ -224,15 +227,21 @@ impl Stage<'_> {
         Ok(figures)
     }
 
-    /// Makes the night's edit, and slows the workers' reads. Returns how long its maps will take.
-    fn add_files(&self) -> Result<Duration> {
+    /// Makes the night's edit.
+    fn add_files(&self) -> Result<()> {
         let Stage { lab, options, storage, .. } = *self;
         let mut add = lab.sluice()?;
         add.args(["data", "add", INPUT, "--shared", "--adopt"]).arg(&storage.tonight);
+        add.arg(format!("--timeout={}s", options.timeout.as_secs()));
         for name in storage.growth.added().iter().filter_map(|file| file.file_name()) {
             add.arg("--remove").arg(name);
         }
-        printed_by(&mut add)?;
+        printed_by(&mut add).map(drop)
+    }
+
+    /// Returns how long the night's maps will take.
+    fn slow_reads(&self) -> Result<Duration> {
+        let Stage { lab, options, storage, .. } = *self;
         if !lab.shape().caches_blobs {
             return Ok(Duration::ZERO);
         }

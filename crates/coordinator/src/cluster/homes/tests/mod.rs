@@ -9,9 +9,10 @@ use rand::{Rng, SeedableRng, rngs::StdRng};
 use rig::{BLOB_BYTES, Rig, STORE, Spent, file, keys};
 use sluice_catalog::Change;
 use sluice_catalog::cohort::{MemberKey, Source, StoreChange};
-use sluice_protocol::{BasePart, Failure, JobId, Setting, StoreRoom};
+use sluice_protocol::{BasePart, Failure, JobId, RosterEdit, Setting, StoreRoom, ToLeader};
 use sluice_slots::{Flow, NodeId};
 use std::collections::BTreeSet;
+use std::time::Duration;
 
 const RANGES: usize = 24;
 
@@ -86,6 +87,97 @@ fn only_what_a_lost_rack_held_is_copied_and_its_return_costs_nothing() {
     rig.settles_at(3);
     assert!(rig.ranges_on_each().iter().all(|ranges| (7..=9).contains(ranges)));
     assert!((lost..lost * 3 / 2).contains(&rig.sent), "{} for {lost}", rig.sent);
+}
+
+impl Rig {
+    /// The different sets of workers that have some range, and the fewest racks that any of those is in.
+    fn sets_and_racks(&self) -> (usize, usize) {
+        let sets =
+            BTreeSet::from_iter((0..self.store().range_count()).map(|range| self.readers(range)));
+        let racks = |set: &Vec<usize>| {
+            BTreeSet::from_iter(set.iter().map(|index| self.workers[*index].rack)).len()
+        };
+        (sets.len(), sets.iter().map(racks).min().unwrap())
+    }
+}
+
+#[test]
+fn homes_lie_in_few_sets_across_three_racks_and_replacements_add_few() {
+    // A worker that is left over from the sets may get each of its twelve ranges from another one.
+    for (workers, racks, ranges, most) in [(24, 3, 96, 8), (64, 8, 256, 21 + 12)] {
+        let mut rig = Rig::new(workers, racks, ranges);
+        rig.append("first");
+        rig.wait(100);
+        let (first, fewest_racks) = rig.sets_and_racks();
+        assert!(first <= most && fewest_racks == 3, "{first} sets in {fewest_racks} racks");
+        for lost in 0..3 {
+            rig.stop(lost);
+            rig.wait(20);
+            rig.add_worker(lost % racks);
+            rig.wait(70);
+        }
+        let (later, _) = rig.sets_and_racks();
+        println!("{workers} workers: {first} sets, and {later} after three replacements");
+        assert!(later <= first + 3 * 12 / 2, "{later} sets, after {first}");
+    }
+}
+
+#[test]
+fn maintenance_holds_repair_back_while_two_copies_are_left_and_for_its_time() {
+    let mut rig = Rig::filled(9, 3);
+    let excuse = |rig: &mut Rig, name: &str| {
+        let edit = RosterEdit::Maintenance(name.into(), Duration::from_secs(100));
+        rig.change(rig.cluster.edit_roster(edit).unwrap());
+    };
+    excuse(&mut rig, "rack:0");
+    rig.sent = 0;
+    [0, 3, 6].into_iter().for_each(|index| rig.stop(index));
+    rig.wait(30);
+    rig.elect(rig.cluster.meta.clone(), false);
+    rig.wait(60);
+    assert_eq!((rig.sent, rig.status().copies), (0, 2));
+    rig.wait(40);
+    rig.settles_at(3);
+
+    let mut rig = Rig::filled(9, 3);
+    let [first, second, _] = rig.readers(1)[..] else { panic!("it has three copies") };
+    for index in [first, second] {
+        excuse(&mut rig, &format!("w{index}"));
+        rig.stop(index);
+    }
+    rig.wait(30);
+    assert!(rig.readers(1).len() >= 2);
+}
+
+#[test]
+fn a_batch_whose_files_are_deleted_is_lost_without_any_try_to_join_it() {
+    let mut rig = Rig::filled(3, 3);
+    let blob = rig.store().batches()[0].blobs[1].blob;
+    for worker in rig.cluster.workers.ids() {
+        rig.cluster.note_failure(worker, &Failure::LostBlob(blob));
+    }
+    assert!(rig.cluster.lost_members(rig.store()).is_empty(), "the copies may only be damaged");
+    assert_eq!(rig.cluster.failure_for_lack_of(blob, 1), None);
+    for session in (0..3).map(crate::cluster::SessionId) {
+        rig.cluster.receive(session, ToLeader::NoRemains(blob));
+    }
+    assert_eq!(rig.cluster.lost_members(rig.store()).len(), 1);
+    assert!(matches!(rig.cluster.failure_for_lack_of(blob, 1), Some(Failure::Fatal(_))));
+}
+
+#[test]
+fn a_question_waits_for_homes_that_restart_and_names_those_that_stay_down() {
+    let mut rig = Rig::filled(6, 3);
+    let (blob, homes) = (rig.store().batches()[0].blobs[1].blob, rig.readers(1));
+    homes.iter().for_each(|home| rig.stop(*home));
+    rig.wait(3);
+    assert_eq!(rig.cluster.failure_for_lack_of(blob, 1), None);
+    rig.wait(3);
+    let failure = rig.cluster.failure_for_lack_of(blob, 1);
+    let Some(Failure::Retryable(why)) = failure else { panic!("{failure:?}") };
+    assert!(homes.iter().all(|home| why.contains(&format!("w{home}"))), "{why}");
+    rig.wait(30);
+    assert!(matches!(rig.cluster.failure_for_lack_of(blob, 1), Some(Failure::Fatal(_))));
 }
 
 #[test]
