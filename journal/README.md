@@ -80,6 +80,7 @@ These ten, in this order, explain most of the design. They use today's names and
 - [Mates in a store](mates-in-a-store.md): counting a fragment once without a record for each pair
 - [Layers](store-layers.md): sums that cost what changed, and the index of calls
 - [A year's sums, and nights with little to do](a-year-of-sums.md): old versions make their sums again, and a delivery keeps its processes
+- [Untidy input](untidy-input.md): bad files, unknown contigs, and a reference that grows
 - [A cohort in a folder or on S3](cohort-in-a-folder.md)
 - [Exports, imports and adopted objects](exports.md)
 - [Pileups by person](pileups-by-person.md): pooling when they are read, renaming without the files, and the stored format

@@ -38,6 +38,8 @@ class Filters(TypedDict, total=False):
     min_depth: int | None
     min_fraction: float | None
     """A call that fails one of these three is missing in a table of genotypes, and is no carrier."""
+    skip_unknown: bool
+    """Passes over the samples and contigs that the output lacks, empty regions and groups called NA, with a warning."""
 
 
 def checked(filters: Filters) -> dict[str, Any]:
@@ -173,6 +175,7 @@ class Questions(ABC):
         gaps: int | None = None,
         samples: Some = None,
         exclude_samples: Some = None,
+        skip_unknown: bool = False,
     ) -> pyarrow.Table:
         """Each sample's `mean_depth` in the regions, and the share of their positions that reach each threshold.
 
@@ -181,7 +184,7 @@ class Questions(ABC):
         """
         depths = None if thresholds is None else [str(depth) for depth in thresholds]
         asked = {"coverage": True, "regions": regions, "thresholds": depths, "by_region": by_region, "by_name": by_name, "gaps": gaps}
-        return self._table({**asked, "samples": samples, "exclude_samples": exclude_samples})
+        return self._table({**asked, "samples": samples, "exclude_samples": exclude_samples, "skip_unknown": skip_unknown})
 
     def sample_stats(
         self,
@@ -190,13 +193,14 @@ class Questions(ABC):
         regions: Some = None,
         samples: Some = None,
         exclude_samples: Some = None,
+        skip_unknown: bool = False,
     ) -> pyarrow.Table:
         """A row for each sample, whose `flags` and `findings` say if she is thin, contaminated, swapped or duplicated.
 
         `sexes` is a file of the sexes to check, if not those that the job was given.
         """
         asked = {"sample_stats": True, "sexes": sexes, "regions": regions}
-        return self._table({**asked, "samples": samples, "exclude_samples": exclude_samples})
+        return self._table({**asked, "samples": samples, "exclude_samples": exclude_samples, "skip_unknown": skip_unknown})
 
     def kinship(
         self,

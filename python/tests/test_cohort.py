@@ -36,3 +36,18 @@ class CohortTest(unittest.TestCase):
         self.assertEqual(cohort.sweep()["versions"], [1, 3])
         self.assertEqual(cohort.ls()["samples"], ["Ann", "Cleo"])
         self.assertGreater(cohort.verify()["bytes"], 0)
+
+    def test_bad_files_and_unknown_names_are_passed_over_on_request(self):
+        cohort = sluice.Cohort.init(self.folder / "study", reference=self.folder / "reference.fa")
+        (self.folder / "Bea.sam").write_text("@SQ\tSN:c\tLN:1000\nnot a read\n")
+        with self.assertWarnsRegex(UserWarning, "Bea.sam is set aside"):
+            added = cohort.add(self.folder.glob("*.sam"), set_aside_bad_files=True, skip_unknown=True)
+            cohort.update()
+        self.assertEqual(list(added["bad_files"]), ["Bea.sam"])
+        with self.assertRaisesRegex(sluice.SluiceError, "Bea"):
+            cohort.carriers(samples=["Ann", "Bea"])
+        with self.assertWarnsRegex(UserWarning, "passed over"):
+            carriers = cohort.carriers(samples=["Ann", "Bea"], skip_unknown=True)
+            coverage = cohort.coverage(regions=["c", "virus"], skip_unknown=True)
+        self.assertEqual(carriers["sample"].to_pylist(), ["Ann"])
+        self.assertEqual(coverage["sample"].to_pylist(), ["Ann", "Cleo"])

@@ -4,9 +4,9 @@ use crate::Cohort;
 use crate::input::{Arrival, Source, check_names_differ};
 use crate::place::LOG;
 use crate::register::{Entry, Lines, Register, Scope};
-use crate::round::{Fate, Round};
+use crate::round::{Culprits, Fate, Round};
 use serde::Serialize;
-use sluice_mapreduce::{Result, Sheet, disk};
+use sluice_mapreduce::{BadFiles, Failure, Result, Sheet, disk};
 use sluice_plan::merging::MAX_BATCH_MEMBERS;
 use sluice_protocol::{Header, name_hash};
 use std::collections::BTreeMap;
@@ -26,6 +26,10 @@ pub struct Addition {
     pub sheet: Option<Sheet>,
     /// A table of remarks, such as sexes. It may name samples that come later.
     pub remarks: Option<PathBuf>,
+    /// Whether its sheet may leave files out, and its job may pass over what it does not know.
+    pub skips_unknown: bool,
+    /// Whether it does without the new files that are bad.
+    pub sets_aside_bad_files: bool,
 }
 
 /// What has become of the files.
@@ -41,6 +45,8 @@ pub struct Added {
     pub unnamed_files: Vec<String>,
     /// The size of those that were read.
     pub read_bytes: u64,
+    /// Those that it has set aside.
+    pub bad_files: BadFiles,
 }
 
 /// What a sheet says of a file that has this path and this header.
@@ -96,12 +102,24 @@ impl Added {
         match fate {
             Fate::New => self.new_files += 1,
             Fate::Known => self.known_files += 1,
+            Fate::LeftOut => {}
             Fate::Withdrawn => self.withdrawn_files.push(source.path.clone()),
         }
     }
 }
 
 impl Cohort {
+    /// Records which of these files are set aside, so that each update names them.
+    fn record_set_aside(&self, sources: &[Source], bad: &BadFiles) -> Result<()> {
+        let recorded = self.edit(&Scope::default(), |register, _| {
+            let before = register.set_aside.clone();
+            sources.iter().for_each(|source| _ = register.set_aside.0.remove(&source.name));
+            register.set_aside.absorb(bad);
+            Ok((register.set_aside != before).then_some(()))
+        });
+        recorded.map(drop)
+    }
+
     /// Counts the files that the cohort lacks. Each call of `progress` tells of so many more bytes mapped, and of how
     /// many are to be. If it fails, the rounds that it has committed stay.
     pub fn add(&self, addition: &Addition, progress: &(dyn Fn(u64, u64) + Sync)) -> Result<Added> {
@@ -114,7 +132,9 @@ impl Cohort {
         let mut left = Vec::from_iter(&addition.sources);
         let mut total_bytes = None;
         let mut has_committed = false;
-        while !left.is_empty() {
+        let mut bad = Culprits::default();
+        let mut had_bad_files = false;
+        while !left.is_empty() && !bad.files.are_too_many() {
             let folder =
                 tempfile::tempdir_in(&self.work.scratch).map_err(disk(&self.work.scratch))?;
             self.retrying(|snapshot| {
@@ -122,6 +142,7 @@ impl Cohort {
                 let entries =
                     snapshot.entries(left.iter().map(|source| name_hash(&source.name)))?;
                 let has_sheet = register.persons.has_sheet() || addition.sheet.is_some();
+                had_bad_files |= !register.set_aside.is_empty();
                 left.retain(|source| {
                     let fate = register.fate_unread(source, entries.get(&source.name), addition);
                     fate.map(|fate| added.note(source, fate)).is_none()
@@ -131,11 +152,13 @@ impl Cohort {
                 }
                 let total_bytes =
                     *total_bytes.get_or_insert(left.iter().map(|source| source.bytes).sum());
-                let arrivals = self.examine(next_round(&left), folder.path())?;
+                let sources = next_round(&left);
+                let (count, arrivals) =
+                    (sources.len(), self.examine(sources, folder.path(), &mut bad.files)?);
                 let remarks = if has_committed { &BTreeMap::new() } else { remarks };
                 let round = Round { cohort: self, addition, remarks, arrivals };
                 let mapped = |bytes| progress(bytes, total_bytes);
-                let Some(fates) = round.run(snapshot, &settings, &mapped)? else {
+                let Some(fates) = round.run(snapshot, &settings, &mut bad, &mapped)? else {
                     return Ok(None);
                 };
                 for (Arrival { source, file, .. }, fate) in round.arrivals.iter().zip(fates) {
@@ -148,11 +171,18 @@ impl Cohort {
                         added.unnamed_files.push(source.path.clone());
                     }
                 }
-                left.drain(..round.arrivals.len());
+                left.drain(..count);
                 has_committed = true;
                 Ok(Some(()))
             })?;
         }
+        if let Some(refusal) = bad.refusal(addition) {
+            return Err(Failure::Input(refusal));
+        }
+        if had_bad_files || !bad.files.is_empty() {
+            self.record_set_aside(&addition.sources, &bad.files)?;
+        }
+        added.bad_files = bad.files;
         if !has_committed {
             self.record_remarks(remarks)?;
         }

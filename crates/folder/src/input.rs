@@ -3,7 +3,7 @@
 use crate::Cohort;
 use sluice_mapreduce::{ContentHash, ContentHasher, Failure, Inspection, Opened, Result, disk};
 use sluice_protocol::{
-    DataFile, FileLabels, HASH_CHUNK_BYTES, Location, Shown, Sought, Stamp, refuse_truncated,
+    BadFiles, DataFile, FileLabels, HASH_CHUNK_BYTES, Location, Shown, Sought, Stamp,
 };
 use sluice_storage::{Object, download, is_s3};
 use sluice_storage::{REQUESTS_AT_ONCE, side_by_side};
@@ -28,6 +28,7 @@ pub struct Source {
 }
 
 /// A source that has been hashed.
+#[derive(Clone)]
 pub struct Arrival<'a> {
     pub source: &'a Source,
     /// The file itself, or a copy of an object.
@@ -112,16 +113,18 @@ impl Source {
 }
 
 impl Cohort {
-    /// Hashes some sources, and reads their headers. Objects are copied into `folder`.
+    /// Hashes some sources, and reads their headers. Objects are copied into `folder`. Those that are truncated are added
+    /// to the `bad` ones.
     pub(crate) fn examine<'a>(
         &self,
         sources: &[&'a Source],
         folder: &Path,
+        bad: &mut BadFiles,
     ) -> Result<Vec<Arrival<'a>>> {
         let has_objects = sources.iter().any(|source| is_s3(&source.path));
         let at_once =
             sources.len().min(if has_objects { REQUESTS_AT_ONCE / 2 } else { self.work.threads });
-        side_by_side(at_once, sources.iter().enumerate(), |(place, &source)| {
+        let examined = side_by_side(at_once, sources.iter().enumerate(), |(place, &source)| {
             let local = if is_s3(&source.path) {
                 folder.join(place.to_string())
             } else {
@@ -139,16 +142,19 @@ impl Cohort {
                 Sought::Header,
             )?;
             let Shown::Header(inspection) = shown else { unreachable!("that is what was sought") };
-            let truncated = (inspection == Inspection::Truncated).then_some(source.path.as_str());
-            refuse_truncated(truncated.into_iter()).map_err(Failure::Input)?;
+            if inspection == Inspection::Truncated {
+                return Ok(Err(source));
+            }
             source.check_unchanged()?;
             let nowhere = Location::Adopted(Vec::new());
             let file = DataFile::new(source.name.clone(), source.bytes, Some(hash), nowhere);
-            Ok(Arrival {
-                source,
-                local,
-                file: DataFile { labels: FileLabels::from(&inspection), ..file },
-            })
-        })
+            let file = DataFile { labels: FileLabels::from(&inspection), ..file };
+            Ok(Ok(Arrival { source, local, file }))
+        })?;
+        for Source { name, path, .. } in examined.iter().filter_map(|one| one.as_ref().err()) {
+            let advice = "restore it from a good copy, or wait until the writing is complete";
+            bad.add(name, &format!("{path} is truncated; {advice}"));
+        }
+        Ok(examined.into_iter().flatten().collect())
     }
 }

@@ -49,6 +49,7 @@ pub use input::{Source, check_names_differ};
 pub use listing::{ListedFile, ListedVersion, Listing};
 pub use manifest::VersionId;
 pub use questions::Answered;
+pub use settings::Founding;
 pub use sweep::{Swept, untold_withdrawal};
 pub use update::Updated;
 pub use verify::Verified;
@@ -111,7 +112,9 @@ impl Cohort {
     fn snapshot(&self) -> Result<Snapshot<'_>> {
         let url = &self.url;
         let manifest = log::latest(&self.place)?.ok_or_else(|| {
-            Failure::Input(format!("{url} is no cohort; `sluice cohort init` makes one"))
+            Failure::Input(format!(
+                "{url} is no cohort; `sluice cohort init` makes one in a new folder"
+            ))
         })?;
         Ok(Snapshot { manifest, reader: Reader::new(&self.place, &self.cache) })
     }

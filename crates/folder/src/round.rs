@@ -14,7 +14,7 @@ use sluice_catalog::cohort::MemberKey;
 use sluice_mapreduce::{
     Description, Failure, Job, LocalOptions, MappedFiles, Naming, Result, Sheet, Workspace, tails,
 };
-use sluice_protocol::{DataFile, MemberId, Members, equal_inputs};
+use sluice_protocol::{BadFiles, DataFile, MemberId, Members, equal_inputs};
 use std::collections::{BTreeMap, BTreeSet, HashMap};
 
 /// What becomes of a file that is given.
@@ -23,6 +23,30 @@ pub enum Fate {
     New,
     Known,
     Withdrawn,
+    /// It is bad, or the `add` is going to fail for one that is.
+    LeftOut,
+}
+
+/// The bad files of one `add`.
+#[derive(Default)]
+pub struct Culprits {
+    pub files: BadFiles,
+    /// One of them that the cohort has counted, and was to count again.
+    counted: Option<String>,
+}
+
+impl Culprits {
+    /// Why the `add` fails, once it has looked at all of its files.
+    pub fn refusal(&self, addition: &Addition) -> Option<String> {
+        let files = &self.files;
+        match &self.counted {
+            _ if files.is_empty() => None,
+            _ if !addition.sets_aside_bad_files || files.are_too_many() => Some(files.refusal()),
+            counted => {
+                counted.as_ref().map(|file| files.refusal_since(&BadFiles::is_not_new(file)))
+            }
+        }
+    }
 }
 
 /// Some files that are counted together.
@@ -116,9 +140,13 @@ impl Round<'_> {
                     "a sample sheet has named the {name} that {path} replaces; give --sample-sheet again"
                 )));
             }
-            (None, None) if self.addition.sheet.is_some() && !has_withdrawn_sample => {
+            (None, None)
+                if self.addition.sheet.is_some()
+                    && !has_withdrawn_sample
+                    && !self.addition.skips_unknown =>
+            {
                 return Err(Failure::Input(format!(
-                    "the sample sheet names neither {path} nor any of its read groups; add a line for it"
+                    "the sample sheet names neither {path} nor any of its read groups; add a line for it, or give --skip-unknown"
                 )));
             }
             (_, Some(given)) => given,
@@ -183,40 +211,69 @@ impl Round<'_> {
         Ok(())
     }
 
-    /// Returns nothing if it must begin again.
+    /// Returns nothing if it must begin again. It adds to the `bad` files, and commits only if it may do without them.
     pub fn run(
         &self,
         snapshot: &Snapshot<'_>,
         settings: &Settings,
+        bad: &mut Culprits,
         progress: &(dyn Fn(u64) + Sync),
     ) -> Result<Option<Vec<Fate>>> {
         let Cohort { work, .. } = self.cohort;
         let mut register = snapshot.register_to_edit(&self.scope())?;
+        let is_known = |Arrival { file, .. }: &&Arrival<'_>| {
+            register.files.get(&file.name).is_some_and(|entry| Some(entry.hash) == file.hash)
+        };
+        let known =
+            Vec::from_iter(self.arrivals.iter().filter(is_known).map(|known| &known.file.name));
         let (fates, sheet) = self.enter(&mut register)?;
         let new = self.arrivals.iter().zip(&fates).filter(|(_, fate)| **fate == Fate::New);
         let new = Vec::from_iter(new.map(|(arrival, _)| arrival));
         let description = Description {
             sheet: Some(sheet).filter(|sheet| !sheet.0.is_empty()),
+            refuses_unknown: !self.addition.skips_unknown,
             ..Default::default()
         };
         let job = &*self.cohort.open_job(snapshot, settings, register.rules(), description)?;
         let key = |new: &&Arrival<'_>| {
             MemberKey::of(&register.files[&new.file.name].as_file(&new.file.name))
         };
-        let keys = Vec::from_iter(new.iter().map(|new| key(new).expect("it has a hash").0));
-
         let named =
             Vec::from_iter(new.iter().map(|new| (new.file.name.clone(), new.local.clone())));
         let workspace = Workspace::new(work.scratch.clone(), work.memory_bytes);
         let options = LocalOptions { threads: work.threads, workspace, split_bytes: None };
         let mapped = MappedFiles::map(job, &named, &settings.bounds, &options, progress);
         new.iter().try_for_each(|new| new.source.check_unchanged())?;
-        let counted = Counted { job, new, keys, mapped: mapped? };
-        let mut entered = Some((register, fates));
+        let mapped = mapped?;
+        bad.files.absorb(&mapped.bad_files);
+        bad.counted =
+            bad.counted.take().or(known.into_iter().find(|name| bad.files.has(name)).cloned());
+        if bad.refusal(self.addition).is_some() {
+            return Ok(Some(vec![Fate::LeftOut; self.arrivals.len()]));
+        }
+        let is_sound = |arrival: &&Arrival<'_>| !mapped.bad_files.has(&arrival.file.name);
+        let sound =
+            Round { arrivals: self.arrivals.iter().filter(is_sound).cloned().collect(), ..*self };
+        let new = Vec::from_iter(new.into_iter().filter(is_sound));
+        let keys = Vec::from_iter(new.iter().map(|new| key(new).expect("it has a hash").0));
+        // The sound files are entered again if the register has others.
+        let mut entered = mapped.bad_files.is_empty().then_some((register, fates));
+        let counted = Counted { job, new, keys, mapped };
         // Whoever has closed its ticket may have left the rules as they were.
         for _ in 0..crate::MAX_TRIES {
-            match self.store(snapshot, settings, &counted, entered.take())? {
-                Stored::Committed(fates) => return Ok(Some(fates)),
+            match sound.store(snapshot, settings, &counted, entered.take())? {
+                Stored::Committed(fates) => {
+                    let mut fates = fates.into_iter();
+                    let fate = |arrival: &Arrival<'_>| match counted
+                        .mapped
+                        .bad_files
+                        .has(&arrival.file.name)
+                    {
+                        true => Fate::LeftOut,
+                        false => fates.next().expect("each sound file has one"),
+                    };
+                    return Ok(Some(self.arrivals.iter().map(fate).collect()));
+                }
                 Stored::Closed => continue,
                 Stored::Outdated => break,
             }

@@ -3,10 +3,10 @@
 
 use crate::log::{self, Ticket};
 use crate::manifest::{FORMAT, Manifest};
-use crate::pack::Pack;
+use crate::pack::{Layers, Pack};
 use crate::place::{DATA, LOG};
 use crate::reader::Reader;
-use crate::register::Register;
+use crate::register::{Register, Scope};
 use crate::{Cohort, Snapshot};
 use serde::{Deserialize, Serialize};
 use sluice_mapreduce::cohort::CohortSpec;
@@ -19,7 +19,7 @@ use std::collections::BTreeMap;
 use std::io::{self, Write};
 
 /// The first layer of [`Manifest::settings`], as JSON. Its `files` are the others.
-#[derive(Serialize, Deserialize)]
+#[derive(Clone, Serialize, Deserialize)]
 pub struct Settings {
     pub kind: String,
     pub options: String,
@@ -27,6 +27,17 @@ pub struct Settings {
     pub key: ContentHash,
     pub bounds: PartitionBounds,
     files: Vec<ContentHash>,
+}
+
+/// What an `init` has found, or made.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub enum Founding {
+    /// An empty cohort.
+    New,
+    /// One that has these options already.
+    Same,
+    /// One whose reference has gained contigs.
+    Grown,
 }
 
 impl Settings {
@@ -67,9 +78,9 @@ impl Snapshot<'_> {
 }
 
 impl Cohort {
-    /// Makes a cohort for a job that is [prepared to grow](sluice_mapreduce::Registry::prepare_to_grow). Says whether
-    /// it is new. One that has the same options is left as it is.
-    pub fn init(&self, program: &Program, remarks: BTreeMap<String, String>) -> Result<bool> {
+    /// Makes a cohort for a job that is [prepared to grow](sluice_mapreduce::Registry::prepare_to_grow). One that has
+    /// the same options is left as it is, but takes a reference that has only [gained contigs](sluice_protocol::Descent).
+    pub fn init(&self, program: &Program, remarks: BTreeMap<String, String>) -> Result<Founding> {
         let mut host = self.host()?;
         for file in &program.on_demand {
             offer(&mut host, file.hash)?;
@@ -84,25 +95,66 @@ impl Cohort {
             files: [job.on_demand(), job.uploads()].concat(),
         };
         let is_new = log::latest(&self.place)?.is_none() && self.create(&settings, &host)?;
-        if !is_new {
-            let snapshot = self.snapshot()?;
-            let theirs = snapshot.settings()?;
-            if theirs.options != settings.options {
-                return Err(Failure::Input(format!(
-                    "{} is a cohort with other options; name a new folder",
-                    self.url
-                )));
-            }
-        }
+        let founding = match is_new {
+            true => Founding::New,
+            false => self.retrying(|snapshot| self.follow(snapshot, &settings, &spec, &host))?,
+        };
         self.record_remarks(&remarks)?;
-        Ok(is_new)
+        Ok(founding)
     }
 
-    fn create(&self, settings: &Settings, host: &Host) -> Result<bool> {
-        self.check_is_vacant()?;
-        self.place.prepare()?;
-        self.check_commits_are_safe()?;
-        let ticket = Ticket::first(&self.place);
+    /// Gives the cohort these settings, if they are its own or have grown from those. Returns nothing if it must try again.
+    fn follow(
+        &self,
+        snapshot: &Snapshot<'_>,
+        wanted: &Settings,
+        spec: &CohortSpec,
+        host: &Host,
+    ) -> Result<Option<Founding>> {
+        let present = snapshot.settings()?;
+        if present.options == wanted.options {
+            return Ok(Some(Founding::Same));
+        }
+        let theirs = spec_of(&*self.open_job(
+            snapshot,
+            &present,
+            LabelRules::default(),
+            Description::default(),
+        )?)?;
+        let has_grown =
+            theirs.descent.own.is_some_and(|own| spec.descent.forerunners.contains(&own));
+        if !has_grown || theirs.summary_key != spec.summary_key {
+            return Err(Failure::Input(format!(
+                "{} is a cohort with other options, and only its reference may gain contigs, at its end; name a new folder",
+                self.url
+            )));
+        }
+        let Some(ticket) = self.ticket(snapshot, |_| true)? else { return Ok(None) };
+        let layers = self.write_settings(
+            &ticket,
+            &Settings { bounds: present.bounds, ..wanted.clone() },
+            host,
+        )?;
+        let edit = |register: &mut Register| {
+            register.references += 1;
+            // Whoever is at work has the old reference.
+            register.consents += 1;
+            Ok(true)
+        };
+        let replace = |next: &mut Manifest| {
+            std::mem::replace(&mut next.settings, layers.clone()) == snapshot.manifest.settings
+        };
+        Ok(self
+            .commit_edit(ticket, &Scope::default(), None, edit, replace)?
+            .then_some(Founding::Grown))
+    }
+
+    fn write_settings(
+        &self,
+        ticket: &Ticket<'_>,
+        settings: &Settings,
+        host: &Host,
+    ) -> Result<Layers> {
         let write = |layer: Partition, out: &mut dyn Write| match layer.checked_sub(1) {
             None => serde_json::to_writer(out, settings).map_err(|error| unwritable(error.into())),
             Some(place) => {
@@ -110,14 +162,18 @@ impl Cohort {
                 io::copy(&mut file, out).map(drop).map_err(unwritable)
             }
         };
+        ticket.write(1 + settings.files.len() as Partition, (1, &self.work), write)
+    }
+
+    fn create(&self, settings: &Settings, host: &Host) -> Result<bool> {
+        self.check_is_vacant()?;
+        self.place.prepare()?;
+        self.check_commits_are_safe()?;
+        let ticket = Ticket::first(&self.place);
         let mut manifest = Manifest {
             format: FORMAT,
             cohort: format!("{:032x}", rand::random::<u128>()),
-            settings: ticket.write(
-                1 + settings.files.len() as Partition,
-                (1, &self.work),
-                write,
-            )?,
+            settings: self.write_settings(&ticket, settings, host)?,
             register: Register::default().write(
                 &Reader::new(&self.place, &self.cache),
                 &ticket,

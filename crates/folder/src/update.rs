@@ -44,6 +44,8 @@ pub struct Updated {
     pub counters: BTreeMap<String, u64>,
     /// What the user should know.
     pub warnings: Vec<String>,
+    /// The files that are set aside.
+    pub bad_files: sluice_protocol::BadFiles,
     #[serde(skip)]
     pub(crate) record: Version,
     /// The ledger's summary with the changes. These name the withdrawn, so it is not stored.
@@ -169,7 +171,7 @@ impl<'a> Night<'a> {
             Review::Relabelled { unfit, .. } => {
                 let names = self.want_files(&unfit)?;
                 Err(Failure::Input(format!(
-                    "the pileups of {names} cannot be divided as their samples now are; add those files \
+                    "the pileups of {names} cannot be divided as their samples now are, or lack the reads on a new contig; add those files \
                      again, or take them out with `sluice cohort drop`"
                 )))
             }
@@ -182,9 +184,11 @@ impl<'a> Night<'a> {
         let mut warnings = findings.warnings;
         let wanted = self.register.files.iter().filter(|(_, entry)| entry.is_wanted);
         warnings.extend(wanted.map(|(name, _)| name).next().map(|name| {
-            format!("{name} has been relabelled or has a readmitted sample, so its stored counts may not be all; add it again")
+            format!("{name} has been relabelled, or has a readmitted sample or reads on a new contig, so its stored counts may not be all; add it again")
         }));
+        warnings.extend(self.register.set_aside.warnings());
         Updated {
+            bad_files: self.register.set_aside.clone(),
             version: id,
             is_new: false,
             samples: record.samples,
@@ -207,6 +211,7 @@ impl<'a> Night<'a> {
         let Snapshot { manifest, reader } = self.snapshot;
         let wanted = self.register.files.values().filter(|entry| entry.is_wanted);
         let order = ReviewOrder {
+            set_aside: Vec::new(),
             members: manifest.current.clone(),
             earlier: earlier.map(|version| version.members.clone()).unwrap_or_default(),
             baselines,

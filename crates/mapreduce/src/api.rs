@@ -164,6 +164,9 @@ pub struct Description {
     pub sheet: Option<crate::Sheet>,
     /// What is said of each of their labels, such as a sample's sex.
     pub remarks: BTreeMap<String, String>,
+    /// Whether they are to be mapped without `--skip-unknown`, unless the cohort was made with that. What a map has
+    /// passed over is no fault afterwards.
+    pub refuses_unknown: bool,
 }
 
 /// The name for a thread or process that only keeps looking at a task. Its time is not taken for progress.

@@ -40,6 +40,7 @@ mod sample;
 mod segment;
 mod sorter;
 mod stages;
+mod standard_input;
 mod strips;
 mod tasks;
 mod temp_folder;
@@ -57,19 +58,21 @@ pub use labels::OutputLabels;
 pub use layout::{Layout, Placement, Shards};
 pub use local::{
     AFTER_A_PAUSE, LocalOptions, LocalOutput, MappedFiles, run_locally, run_locally_as,
+    run_setting_aside,
 };
 pub use look_up::{Answer, Holders, LocalHolders, LookUp};
 pub use output::{
     Manifest, OutputFormat, PartBytes, PartFile, PlainParts, assemble, assemble_in_shards,
-    write_indexes,
+    write_indexes, write_set_aside,
 };
 pub use registry::Registry;
 pub use run::{DetachedRun, Extent, Run};
 pub use sluice_protocol::{
-    Accumulators, Blame, Cautions, ContentHash, ContentHasher, Exclusive, Failure, FileKind,
-    FileReads, Fingerprint, FirstReads, JobId, KeyRange, Lane, Legend, Names, OnDemand,
-    PartitionBounds, Program, Reach, RecordBoundaries, RecordTotals, Roster, Selection,
-    SelectionPlan, Selectivity, Sequence, SkewSample, Staging, StoredRecords, TaskWarnings, tails,
+    Accumulators, BadFiles, Blame, Cautions, ContentHash, ContentHasher, Descent, Exclusive,
+    Failure, FileKind, FileReads, Fingerprint, FirstReads, JobId, KeyRange, Lane, Legend, Names,
+    OnDemand, PartitionBounds, Program, Reach, RecordBoundaries, RecordTotals, Roster, Selection,
+    SelectionPlan, Selectivity, Sequence, SkewSample, Skips, Staging, StoredRecords, TaskWarnings,
+    tails,
 };
 pub use sluice_protocol::{
     AnchorSampler, Anchors, ReadContent, ReadName, ReadPlace, ReadSample, ReadSampler, ReadSketch,
@@ -83,6 +86,7 @@ pub use sorter::Sorter;
 pub use stages::{
     Append, Base, StageInput, Staged, stage_finish, stage_forward, stage_map, stage_reduce,
 };
+pub use standard_input::{is_standard_input, open_argument};
 pub use strips::{
     Excerpt, Landmark, PartStrip, SharesReduces, join_strips, landmarks, write_strip,
 };

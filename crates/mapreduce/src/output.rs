@@ -349,6 +349,17 @@ pub fn write_indexes(
     Ok(manifest)
 }
 
+/// Lists the files that a job has set aside, if there are any, beside its output.
+pub fn write_set_aside(files: &crate::BadFiles, folder: &Path) -> Result<Manifest> {
+    if files.is_empty() {
+        return Ok(Manifest::new());
+    }
+    let (name, table) = (crate::BadFiles::FILE_NAME, files.table());
+    let path = folder.join(name);
+    fs::write(&path, &table).map_err(disk(&path))?;
+    Ok(vec![(name.into(), Rendering::of(table.as_bytes()))])
+}
+
 impl dyn Job + '_ {
     /// Calls [`assemble`] with the job's own format.
     pub fn assemble(&self, parts: &[PathBuf], folder: &Path) -> Result<()> {

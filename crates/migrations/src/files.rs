@@ -30,8 +30,12 @@ pub fn reshape(name: Name, new: &mut Value) -> Result<()> {
         "JobRecord" => new.put("unchecked_files", Value::List(Vec::new())),
         "JobReport" => {
             new.set("cancelled_by", &None::<String>)?;
+            new.set("bad_files", &sluice_protocol::BadFiles::default())?;
             new.put("unchecked_files", Value::List(Vec::new()))
         }
+        "JobSpec" => new.set("sets_aside_bad_files", &false),
+        "Cautions" => new.set("skips", &None::<sluice_protocol::Skips>),
+        "Roster" => new.set("needs_any", &false),
         "Names" => new.put("options", Value::List(Vec::new())),
         "FoundFile" => new.set("local_disk", &None::<u64>),
         "AdoptOptions" => new.set("copies", &None::<DeclaredCopies>),

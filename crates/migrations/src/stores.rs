@@ -33,7 +33,10 @@ pub fn reshape(name: Name, new: &mut Value) -> Result<()> {
             new.set("under", &Vec::<BlobId>::new())
         }
         // Only `variants` had stores, and this is the floor of its default thresholds.
-        "CohortSpec" => new.set("index_floor", &Some(3u64)),
+        "CohortSpec" => {
+            new.set("descent", &sluice_protocol::Descent::default())?;
+            new.set("index_floor", &Some(3u64))
+        }
         _ => Ok(()),
     }
 }

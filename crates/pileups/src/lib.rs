@@ -26,6 +26,7 @@ pub mod window;
 mod zeros;
 
 pub use count::mates;
+pub use count::{READS_COUNTED, READS_SKIPPED};
 pub use options::{MapOptions, PileupOptions};
 pub use simd::{Simd, Width};
 pub use storage::Storage;

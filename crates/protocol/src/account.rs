@@ -34,6 +34,9 @@ impl crate::JobReport {
         self.differing_files = differing.into_iter().collect();
         self.unproved_copies.fill(SOME_FILE.into());
         self.unchecked_files.fill(SOME_FILE.into());
+        if !std::mem::take(&mut self.bad_files).is_empty() {
+            self.bad_files.add(SOME_FILE, "its job's user is told why");
+        }
     }
 }
 

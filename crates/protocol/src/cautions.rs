@@ -23,6 +23,19 @@ pub struct Cautions {
     /// If present, those two warnings fail the job, and this says what to do. A path of a file that
     /// was dropped from its data set is known to be meant, and fails nothing.
     pub unless_meant: Option<String>,
+    /// Present if its maps may pass over records that would otherwise fail it.
+    pub skips: Option<Skips>,
+}
+
+/// What to say of the records that a job's maps have passed over.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Skips {
+    /// The counter of those.
+    pub skipped: String,
+    /// What they are, in the plural.
+    pub what: String,
+    /// The counter of the records that count. The job fails if it has skipped some, and counted none.
+    pub counted: String,
 }
 
 /// A list of labels, and what to say if they are not the job's. An empty text says nothing.
@@ -38,6 +51,8 @@ pub struct Roster {
     pub if_absent: String,
     /// Whether those two warnings fail the job.
     pub needs_all: bool,
+    /// Whether the second does if the job has none of them, even if it has no label at all.
+    pub needs_any: bool,
 }
 
 impl Cautions {
@@ -53,7 +68,9 @@ impl Cautions {
             self.rosters.iter().flat_map(|it| [&it.if_none, &it.if_unlisted, &it.if_absent]);
         let all = labels.chain(texts).chain(&self.warnings).chain(&self.paths);
         let all = all.chain(self.marks.values()).chain([&self.if_unmatched, &self.if_unmarked]);
-        let all = all.chain(&self.unless_meant);
+        let skips =
+            self.skips.iter().flat_map(|skips| [&skips.skipped, &skips.what, &skips.counted]);
+        let all = all.chain(&self.unless_meant).chain(skips);
         self.warnings.len() + self.rosters.len() <= Cautions::MAX_TEXTS
             && all.map(|text| text.len() + 1).sum::<usize>() + 8 * self.marks.len()
                 <= Cautions::MAX_BYTES
@@ -80,7 +97,9 @@ impl Cautions {
             }
         }
         let mut warnings = Vec::new();
-        for Roster { labels: listed, if_none, if_unlisted, if_absent, needs_all } in &self.rosters {
+        for Roster { labels: listed, if_none, if_unlisted, if_absent, needs_all, needs_any } in
+            &self.rosters
+        {
             if let Some(reason) =
                 about(if_none, labels.iter()).filter(|_| listed.is_disjoint(labels))
             {
@@ -88,7 +107,7 @@ impl Cautions {
             }
             let unlisted = about(if_unlisted, labels.difference(listed));
             for warning in unlisted.into_iter().chain(about(if_absent, listed.difference(labels))) {
-                if *needs_all {
+                if *needs_all || *needs_any && listed.is_disjoint(labels) {
                     return Err(warning);
                 }
                 warnings.push(warning);
@@ -98,6 +117,25 @@ impl Cautions {
         warnings.extend(unmarked);
         warnings.extend(self.warnings.iter().map(|it| quoted(it)));
         Ok(warnings)
+    }
+
+    /// The warning for a job that has these counters, or why it must fail.
+    pub fn judge_skips(&self, counters: &BTreeMap<String, u64>) -> Result<Option<String>, String> {
+        let Some(Skips { skipped, what, counted }) = &self.skips else { return Ok(None) };
+        let [skipped, counted] =
+            [skipped, counted].map(|name| counters.get(name).map_or(0, |sum| *sum));
+        match (skipped, counted) {
+            (0, _) => Ok(None),
+            (_, 0) => {
+                Err(format!("nothing is left to count without the {}: {skipped}", quoted(what)))
+            }
+            _ => Ok(Some(format!("passed over the {}: {skipped}", quoted(what)))),
+        }
+    }
+
+    /// The same for a job that has set some files aside, in which any of the marks may be.
+    pub fn without_marks(&self) -> Cautions {
+        Cautions { marks: BTreeMap::new(), ..self.clone() }
     }
 
     /// Forgets the paths that match one of these files, which must be all of the job's. The leader then

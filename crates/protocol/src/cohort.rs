@@ -56,6 +56,18 @@ pub struct CohortSpec {
     pub remarks: Arc<Remarks>,
     /// The [`IndexOrder::floor`] that its look-ups need, if its kind keeps an index.
     pub index_floor: Option<u64>,
+    /// Which other jobs' stores it can go on with.
+    pub descent: Descent,
+}
+
+/// How a job can take over the store of one with another key, as after its reference has gained contigs. It then
+/// [judges](Review::Relabelled) each member by itself, and makes sums of its own.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Descent {
+    /// Stands for its key, in a form that such a job can work out.
+    pub own: Option<u64>,
+    /// The same of the keys whose records it can use, the nearest first. Only the leader is told.
+    pub forerunners: Vec<u64>,
 }
 
 /// What a job's options say of single labels, such as a sample's sex. A label has [changed](Changes)
@@ -282,6 +294,8 @@ pub struct ReviewOrder {
     pub baselines: Vec<Baseline>,
     /// The paths that the data set has dropped, as [`Cautions::judge`](crate::Cautions::judge) takes them.
     pub dropped: Vec<u64>,
+    /// The files of the job that have no member, since they are [set aside](crate::BadFiles).
+    pub set_aside: Vec<String>,
     /// The members that are not to be called [doubtful](Review::Doubtful), since their files have been sought.
     pub excused: Members,
     /// The [`Findings::judged`] of any earlier version of the store.

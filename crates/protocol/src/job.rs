@@ -298,6 +298,9 @@ pub struct JobSpec {
     /// Present if its output must tell what has changed, for which it needs that store.
     #[serde(default)]
     pub changes: Option<crate::Since>,
+    /// Whether it commits without those of its new files that are [bad](JobReport::bad_files).
+    #[serde(default)]
+    pub sets_aside_bad_files: bool,
 }
 
 impl JobSpec {
@@ -326,6 +329,7 @@ impl JobSpec {
             stands_for_input: false,
             cohort: crate::CohortUse::Never,
             changes: None,
+            sets_aside_bad_files: false,
         }
     }
 }
@@ -507,6 +511,9 @@ pub struct JobReport {
     /// The user who has cancelled it.
     #[serde(default)]
     pub cancelled_by: Option<String>,
+    /// The files that it has found bad so far. If it has committed, it has set them aside.
+    #[serde(default)]
+    pub bad_files: crate::BadFiles,
 }
 
 /// What a job has to do with a [cohort store](crate::CohortSpec).

@@ -12,6 +12,7 @@
 
 mod access;
 mod account;
+mod bad_files;
 mod blob_label;
 mod carrying;
 mod cautions;
@@ -63,6 +64,7 @@ mod weighed;
 
 pub use access::*;
 pub use account::*;
+pub use bad_files::BadFiles;
 pub use blob_label::{BlobLabel, LabelledIds, OwnerId};
 pub use carrying::*;
 pub use cautions::*;

@@ -210,6 +210,12 @@ fn every_promise_holds_when_workers_are_stopped_or_reclaimed() {
 }
 
 #[test]
+fn nothing_is_counted_of_a_file_that_is_set_aside() {
+    let rare = ["a file was bad further on", "staged job committed", "kept run was reused"];
+    check_seeds(Variation::BadFiles, 600, &rare);
+}
+
+#[test]
 fn every_promise_holds_when_several_threads_map_a_split() {
     let rare = [
         "a slice was told its start",

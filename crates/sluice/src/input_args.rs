@@ -1,10 +1,10 @@
 //! Expands the folders and the lists among a job's inputs into the files that they stand for.
 
 use anyhow::{Context, Result, bail, ensure};
-use sluice_mapreduce::Failure;
 use sluice_mapreduce::folder::{
     HEAD_BYTES, RECEIPT, doubt_of_empty, is_hidden, is_input, is_left_by_overwrite, shows_use,
 };
+use sluice_mapreduce::{Failure, open_argument};
 use sluice_protocol::{FileKind, INDEX_EXTENSIONS, Subfolders, has_extension};
 use std::fs::{self, File};
 use std::io::{ErrorKind, Read};
@@ -55,7 +55,8 @@ fn expand_folders(
 /// As with `samtools mpileup --bam-list`, a relative path starts from the current folder.
 pub fn read_list(list: &Path) -> Result<Vec<PathBuf>> {
     let name = list.display();
-    let text = fs::read_to_string(list)
+    let text = open_argument(list)
+        .and_then(std::io::read_to_string)
         .with_context(|| format!("cannot read {name}; give --input-list a text file of paths"))?;
     // A page that reads as zeros could otherwise hide paths in a comment.
     ensure!(

@@ -1,5 +1,6 @@
 //! The options that all jobs share, and the submission that they describe.
 
+use crate::piped_inputs::PipedInputs;
 use crate::{data, input_args, progress};
 use anyhow::{Context, Result, bail, ensure};
 use clap::builder::{PossibleValuesParser, TypedValueParser};
@@ -18,7 +19,7 @@ use std::sync::Arc;
 #[derive(Args)]
 pub struct JobArgs {
     /// Files, s3:// URLs, folders of files, or data sets as data:NAME. The output of job 7 is
-    /// data:job-7
+    /// data:job-7. Without a cluster, also pipes, and - for standard input
     #[arg(required_unless_present = "input_list", value_name = "INPUT")]
     pub inputs: Vec<PathBuf>,
     /// A text file that names more inputs, one on each line
@@ -54,6 +55,12 @@ pub struct JobArgs {
     /// whose changes you have had delivered, of those with this data set and these options]
     #[arg(long, value_name = "JOB", value_parser = since)]
     since: Option<Since>,
+    /// Go on without the new files that are bad, and list them in set-aside.tsv. Their samples keep
+    /// their earlier counts, and the next job tries them again
+    // Saves a night that one damaged file would fail. It is off since the output then lacks reads that
+    // were asked for. Give it where somebody reads that list. See journal/untidy-input.md.
+    #[arg(long)]
+    pub set_aside_bad_files: bool,
     /// The largest split [default: the planner's choice]
     #[arg(long, value_name = "BYTES", value_parser = nonzero_bytes, help_heading = "Scheduling")]
     pub split_size: Option<u64>,
@@ -254,6 +261,8 @@ pub struct Submission {
     matches: ArgMatches,
     /// The objects on S3 that options named. In `matches`, their copies have taken their places.
     copied_urls: Vec<PathBuf>,
+    /// The copies among its inputs.
+    pub piped: PipedInputs,
 }
 
 /// The request for the cluster, and what else the client needs of the job's code.
@@ -285,6 +294,7 @@ impl Submission {
     pub fn new(
         all: &ArgMatches,
         copied_urls: Vec<PathBuf>,
+        is_local: bool,
         registry: &Registry,
     ) -> Result<Submission> {
         let (kind, matches) =
@@ -308,6 +318,7 @@ impl Submission {
         for list in &args.input_list {
             named.extend(input_args::read_list(list)?);
         }
+        let piped = if is_local { PipedInputs::copy(&mut named)? } else { PipedInputs::default() };
         let [on_s3, on_disk] =
             [Subfolders::Read, Subfolders::Refuse].map(|usual| args.subfolders_or(usual));
         let stamp =
@@ -346,6 +357,7 @@ impl Submission {
             adopt_list,
             matches: matches.clone(),
             copied_urls,
+            piped,
         })
     }
 
@@ -440,6 +452,7 @@ impl Submission {
             waves: self.args.waves,
             copies: self.args.copies.unwrap_or_default(),
             reuse: self.args.reuse,
+            sets_aside_bad_files: self.args.set_aside_bad_files,
             changes: (self.args.deliver == Deliver::Changes)
                 .then_some(self.args.since.unwrap_or(Since::LastDelivered)),
             ..spec

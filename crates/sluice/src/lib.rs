@@ -24,6 +24,7 @@ mod jobs;
 pub mod local_cluster;
 mod local_run;
 mod outcome;
+mod piped_inputs;
 mod probe;
 mod progress;
 mod racks_file;
@@ -108,9 +109,11 @@ async fn run(
 ) -> Result<Outcome> {
     let interrupts = &mut Interrupts::catch()?;
     // Packing a reference or proving an index can take minutes, in which Ctrl-C must be heard.
+    let is_local = matches!(command, Command::Run) && !global.has_cluster();
     let submission = async || {
         let (matches, urls, registry) = (matches.clone(), copied_urls.to_vec(), registry.clone());
-        tokio::task::spawn_blocking(move || Submission::new(&matches, urls, &registry)).await?
+        tokio::task::spawn_blocking(move || Submission::new(&matches, urls, is_local, &registry))
+            .await?
     };
     match command {
         // These have more to do after Ctrl-C than to drop their work.

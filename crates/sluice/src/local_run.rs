@@ -9,6 +9,7 @@ use serde_json::json;
 use sluice_client::{Deliver, LocalFile, check_as_listed, copy_objects};
 use sluice_mapreduce::{
     Failure, LocalOptions, Registry, Workspace, assemble_in_shards, run_locally_as,
+    run_setting_aside, write_set_aside,
 };
 use sluice_protocol::units::show_bytes;
 use sluice_protocol::{Input, JobReport, JobState};
@@ -16,8 +17,9 @@ use std::num::NonZeroUsize;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::Instant;
 
-pub async fn run(submission: Submission, registry: &Registry) -> Result<Outcome> {
+pub async fn run(mut submission: Submission, registry: &Registry) -> Result<Outcome> {
     let started = Instant::now();
+    let _copies = std::mem::take(&mut submission.piped);
     if submission.args.deliver == Deliver::Changes {
         bail!(
             "--deliver changes needs a data set on a cluster: give --cluster or set SLUICE_CLUSTER"
@@ -63,7 +65,9 @@ pub async fn run(submission: Submission, registry: &Registry) -> Result<Outcome>
             (url.unwrap_or_else(|| path.display().to_string()), path)
         });
         let mapped = AtomicU64::new(0);
-        let output = run_locally_as(&*job, &Vec::from_iter(named), &options, &|more| {
+        let run =
+            if submission.args.set_aside_bad_files { run_setting_aside } else { run_locally_as };
+        let output = run(&*job, &Vec::from_iter(named), &options, &|more| {
             shown.bytes("mapped", mapped.fetch_add(more, Relaxed) + more, input_bytes);
         })?;
         // The run vouches only for the time since it opened the files, and their folder may have
@@ -73,8 +77,9 @@ pub async fn run(submission: Submission, registry: &Registry) -> Result<Outcome>
         let pool = rayon::ThreadPoolBuilder::new().num_threads(threads).build();
         let pool =
             pool.map_err(|error| Failure::Fatal(format!("cannot start threads: {error}")))?;
-        let manifest =
+        let mut manifest =
             pool.install(|| assemble_in_shards(&*format, &output.parts, shard_bytes, folder))?;
+        manifest.extend(write_set_aside(&output.bad_files, folder)?);
         let _ = sender.send(output);
         Ok(manifest)
     });
@@ -89,6 +94,7 @@ pub async fn run(submission: Submission, registry: &Registry) -> Result<Outcome>
         flushed_bytes: made.run_bytes,
         counters: made.accumulators.counters,
         warnings: made.warnings,
+        bad_files: made.bad_files,
         ..JobReport::default()
     };
     let (kind, folder) = (submission.program.kind, destination.path().to_string_lossy());

@@ -6,7 +6,7 @@ use sluice_mapreduce::{Failure, Result, name_hash};
 use sluice_pileups::reference::{Contig, Reference};
 use sluice_pileups::selection::{
     CONTIG, TableColumn, TableRow, TableShape, at_line, beyond_contig, checksum, is_in_order,
-    read_table, unknown_contig,
+    plain_name, read_table, unknown_contig,
 };
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::RangeInclusive;
@@ -445,21 +445,6 @@ fn of_plink(code: &str) -> String {
         "2" => "F",
         other => other,
     })
-}
-
-/// One name for all spellings of a contig: in capitals, without "chr", and `X`, `Y` and `MT` for
-/// their human accessions.
-pub(crate) fn plain_name(contig: &str) -> String {
-    let name = contig.to_ascii_uppercase();
-    match name.strip_prefix("CHR").unwrap_or(&name) {
-        "M" => "MT".into(),
-        other => match other.split('.').next() {
-            Some("NC_012920" | "J01415") => "MT".into(),
-            Some("NC_000023" | "CM000685") => "X".into(),
-            Some("NC_000024" | "CM000686") => "Y".into(),
-            _ => other.into(),
-        },
-    }
 }
 
 fn digit(ploidy: &str) -> Option<u8> {

@@ -119,7 +119,10 @@ pub fn status(status: &JobStatus) -> String {
     let sick =
         sick.map(|SickWorker { worker, symptom }| format!("\n  {worker} is sick: {symptom}"));
     let doubts = doubts(report).into_iter().map(|what| format!("\n  warning: {what}"));
-    let headline = headline(status) + &String::from_iter(sick.chain(doubts)) + &warnings(report);
+    let bad = report.bad_files.0.values().filter(|_| !status.state.is_final());
+    let bad = bad.map(|reason| format!("\n  bad file: {}", on_one_line(reason)));
+    let headline =
+        headline(status) + &String::from_iter(sick.chain(doubts).chain(bad)) + &warnings(report);
     match status.state {
         JobState::Committed => {
             format!(

@@ -364,6 +364,7 @@ pub fn check_job(meta: &MetaState, spec: &JobSpec) -> Result<u64, Refusal> {
         delivered_inputs: _,
         refuses_equal_inputs: _,
         stands_for_input: _,
+        sets_aside_bad_files: _,
         selectivity: _,
         series: _,
         changes: _,

@@ -34,6 +34,7 @@ fn spec(token: u32) -> Arc<JobSpec> {
         grid: Vec::new(),
         is_worth_filling: true,
         wider_key: None,
+        descent: Default::default(),
         index_floor: Some(3),
         remarks: Default::default(),
     };

@@ -136,6 +136,19 @@ impl Provenance {
             .collect()
     }
 
+    /// Whether a file has given it any label.
+    pub(super) fn has_counted(&self, file: &KeyedFile) -> bool {
+        self.files
+            .iter()
+            .any(|own| !own.labelling.labels.is_empty() && file.known_as.contains(&own.key))
+    }
+
+    /// Whether some file that has given it a label is not among these.
+    pub(super) fn has_lost_a_file(&self, files: &FileKeys) -> bool {
+        let own = self.files_among(files);
+        own.iter().any(|(place, _, labelling)| place.is_none() && !labelling.labels.is_empty())
+    }
+
     fn bytes(&self) -> u64 {
         self.files.iter().map(|file| file.bytes).fold(0, u64::saturating_add)
     }
@@ -157,6 +170,20 @@ impl MetaState {
     fn bases_of<'a>(&'a self, user: &'a str) -> impl Iterator<Item = (JobId, &'a Provenance)> {
         let own = self.jobs.iter().rev().filter(move |(_, record)| record.spec.user == user);
         own.filter_map(|(job, _)| Some((*job, self.base(*job)?.1)))
+    }
+
+    /// The last outputs of a job's user that have its inputs, or any paths if it has only such. The newest is first.
+    pub(super) fn outputs_like<'a>(
+        &'a self,
+        spec: &'a JobSpec,
+    ) -> impl Iterator<Item = &'a Provenance> {
+        let is_alike = |job: &JobId| {
+            let other = &self.jobs[job].spec;
+            other.program.kind == spec.program.kind
+                && crate::dataset_names(&other.inputs).eq(crate::dataset_names(&spec.inputs))
+        };
+        let alike = self.bases_of(&spec.user).filter(move |(job, _)| is_alike(job));
+        alike.map(|(_, provenance)| provenance).take(MAX_CANDIDATES)
     }
 
     /// The outputs on which a job could usefully build, the best first, each with the bytes of input

@@ -4,6 +4,7 @@ pub mod baseline;
 pub mod bases;
 pub mod checkpoint;
 pub(crate) mod deliveries;
+mod new_files;
 pub(crate) mod profiles;
 mod remembered;
 pub(crate) mod rereads;

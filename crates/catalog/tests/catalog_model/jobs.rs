@@ -108,6 +108,7 @@ impl Cluster {
                 grid: Vec::new(),
                 is_worth_filling: false,
                 wider_key: None,
+                descent: Default::default(),
                 index_floor: Some(3),
                 remarks: Default::default(),
             }));

@@ -89,7 +89,7 @@ impl<'a> EarlyDelivery<'a> {
         }
         let early = delivery.written_parts();
         (delivery.output.dataset, delivery.output.is_committed) = (committed, true);
-        let finished = delivery.finish(client).await;
+        let finished = delivery.finish(client, &status.report.bad_files).await;
         match &finished {
             Ok(()) => {
                 tracing::info!("{early} parts were written before the commit");

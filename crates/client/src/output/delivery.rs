@@ -8,7 +8,7 @@ use crate::output::export::Output;
 use crate::output::files::Files;
 use crate::output::takeover::{DeliveryLog, Entry, Intent, hash_of};
 use crate::{Client, Deliver, Destination, StagingFolder};
-use sluice_mapreduce::{Registry, write_indexes};
+use sluice_mapreduce::{BadFiles, Registry, write_indexes, write_set_aside};
 use sluice_protocol::{ContentHash, Dataset, Program, Resource};
 use std::path::Path;
 
@@ -87,7 +87,7 @@ impl Delivery {
     }
 
     /// Writes the parts that are left, adds the indexes and publishes.
-    pub async fn finish(mut self, client: &mut Client) -> Result<()> {
+    pub async fn finish(mut self, client: &mut Client, set_aside: &BadFiles) -> Result<()> {
         let name = self.output.dataset.name.clone();
         let job = match Resource::in_catalog(&name) {
             Resource::Job(job) => Some(job),
@@ -97,11 +97,12 @@ impl Delivery {
         loop {
             self.write(client, 0).await?;
             let formats = Vec::from_iter(self.formats.iter_mut().map(Files::take));
+            let set_aside = set_aside.clone();
             let add_indexes = move |folder: &Path| {
                 let write = |files: Files| write_indexes(&*files.format, files.written, folder);
                 let indexes: sluice_mapreduce::Result<Vec<_>> =
                     formats.into_iter().map(write).collect();
-                Ok(indexes?.concat())
+                Ok([indexes?.concat(), write_set_aside(&set_aside, folder)?].concat())
             };
             let filled = self.staging.fill(add_indexes).await?;
             if self.staging.try_to_publish(filled, &mut Some((client, job))).await? {

@@ -55,7 +55,7 @@ impl Client {
                 self.report_delivery(&status, false).await?;
             }
             let is_taken_over = std::mem::take(&mut is_first_try) && delivery.is_taken_over();
-            let why = match delivery.finish(self).await {
+            let why = match delivery.finish(self, &status.report.bad_files).await {
                 Ok(()) => break,
                 // What was taken over has gone with that try.
                 Err(Error::Local(why)) if is_taken_over => {

@@ -84,6 +84,7 @@ impl Leader {
                 meta.growing_input(&spec).map_or(Ok(()), Entry::check_whole)?;
                 meta.check_countable(None, &spec)?;
                 let plan_size = check_job(meta, &spec)?;
+                let spec = self.cluster.meta().with_inherited_store(spec);
                 let spec = self.cluster.meta().with_news_of_sheet(spec)?;
                 self.cluster.charge(request_id.0, cost_of_items(plan_size));
                 Reply::Forecast(forecast(&mut self.cluster, spec)?)
@@ -493,6 +494,7 @@ impl Leader {
         }
         let is_own = self.cluster.is_own_token(request_id, &spec.token);
         self.cluster.meta().receipts.check_new_job(&spec.user, &spec.token, is_own)?;
+        let spec = self.cluster.meta().with_inherited_store(spec);
         let plan_size = check_job(self.cluster.meta(), &spec)?;
         if let Err(refusal) = self.cluster.meta().check_files_are_judged(&spec) {
             sluice_catalog::dataset_names(&spec.inputs)

@@ -376,6 +376,7 @@ fn the_grid_of_a_cohort_store_is_bounded_and_ascends() {
                 grid,
                 is_worth_filling,
                 wider_key: None,
+                descent: Default::default(),
                 index_floor: None,
                 remarks: Default::default(),
             }

@@ -45,6 +45,10 @@ pub struct Register {
     pub barred: BTreeSet<u64>,
     /// The names that have ever been readmitted, so that an export does not silently withdraw them again.
     pub readmitted: BTreeSet<NameHash>,
+    /// How often the reference has gained contigs, after which a file may give other records.
+    pub references: u32,
+    /// The files that the last `add` of each has found bad. A withdrawal forgets them, since nobody knows whose they are.
+    pub set_aside: sluice_protocol::BadFiles,
     /// What is said of single labels, such as a sample's sex.
     #[serde(skip)]
     pub remarks: BTreeMap<String, String>,
@@ -142,7 +146,11 @@ impl Register {
         let columns = self.files.values().flat_map(|entry| &entry.columns);
         let remarks = columns.filter_map(|column| self.remarks.get_key_value(column));
         let remarks = remarks.map(|(label, remark)| (label.clone(), remark.clone())).collect();
-        Description { sheet: (!sheet.0.is_empty()).then_some(sheet), remarks }
+        Description {
+            sheet: (!sheet.0.is_empty()).then_some(sheet),
+            remarks,
+            refuses_unknown: false,
+        }
     }
 
     /// Those of some remarks that it lacks. It keeps none on anybody who is withdrawn.
@@ -176,8 +184,14 @@ impl Register {
         });
         declared.dedup();
         let holders = Vec::from_iter(self.persons.holders_in(&file));
-        let made_of =
-            postcard::to_stdvec(&(name, file.hash, &file.labels.withdrawn, &labels, holders));
+        let made_of = postcard::to_stdvec(&(
+            name,
+            file.hash,
+            &file.labels.withdrawn,
+            &labels,
+            holders,
+            self.references,
+        ));
         let member = Member {
             digest: ContentHash::of(&made_of.expect("a vector can grow")).id().0,
             file: name_hash(name),

@@ -125,6 +125,8 @@ impl Folder for Played {
         };
         let sheet = sheet.map(|sheet| lines(files, sheet));
         let addition = Addition {
+            skips_unknown: false,
+            sets_aside_bad_files: false,
             sources: files.iter().map(write).collect(),
             replaces: true,
             sheet,

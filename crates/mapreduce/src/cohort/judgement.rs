@@ -79,6 +79,8 @@ pub fn judge_cautions(
         })?;
     }
     let dropped = HashSet::from_iter(order.dropped.iter().copied());
-    let files = files.iter().map(String::as_str);
+    let files = files.iter().chain(&order.set_aside).map(String::as_str);
+    let lenient = (!order.set_aside.is_empty()).then(|| cautions.without_marks());
+    let cautions = lenient.as_ref().unwrap_or(cautions);
     cautions.judge(labels, &marks, files, &dropped).map_err(Failure::Fatal)
 }

@@ -162,6 +162,7 @@ impl LocalStore {
         };
         let were = earlier.map(|earlier| earlier.members.clone()).unwrap_or_default();
         let order = ReviewOrder {
+            set_aside: Vec::new(),
             members: members.clone(),
             earlier: were,
             baselines: Vec::from_iter(baseline),

@@ -31,7 +31,7 @@ pub fn find_misfits(
         if !entry.was_labelled_by(key) {
             let place = stored.binary_search_by_key(&member, |own| own.id);
             let labels = &stored[place.map_err(|_| malformed())?].labels;
-            match job.fit(&names.reveal(entry.name), &entry.notes()?, labels) {
+            match job.fit(&names.reveal(entry.name), &entry.notes()?, labels)? {
                 Fit::AsItIs => {}
                 Fit::Mixed => mixed.push(member),
                 Fit::Renamed => renamed.push(member),

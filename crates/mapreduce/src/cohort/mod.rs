@@ -152,7 +152,7 @@ pub trait Summarizes: Sync {
 
     /// Whether the member whose maps have left these [notes](crate::Emit::note) of a file, and have given these
     /// labels, serves this job.
-    fn fit(&self, file: &str, notes: &[&[u8]], labels: &[&str]) -> Fit;
+    fn fit(&self, file: &str, notes: &[&[u8]], labels: &[&str]) -> Result<Fit>;
 
     /// How to copy such a member without what is withheld from this job. The copy has this
     /// job's labels if those divide no unit. There is none if the notes do not tell which records are whose.

@@ -61,6 +61,9 @@ pub fn review(
             warnings: judge_cautions(job, &cautions, &index, order, &listed)?,
             judged,
         };
+        findings
+            .warnings
+            .extend(cautions.judge_skips(&findings.counters).map_err(crate::Failure::Fatal)?);
         if let Some(chosen) = chosen {
             findings = narrow(findings, chosen, &census, &index)?;
         }

@@ -4,6 +4,7 @@
 
 use super::Executor;
 use super::files::InputFile;
+use super::mapping::OnBadFile;
 use crate::{ContentHash, Failure, ReadAt, Result};
 use sluice_protocol::{HEAD_BYTES, MAX_HEADER_BYTES, equal_inputs, refuse_gzipped_copies};
 use std::collections::BTreeMap;
@@ -34,11 +35,13 @@ impl Executor<'_> {
         Ok(())
     }
 
+    /// A bad file has none here, and is named when the job maps it.
     fn has_records(&self, file: &InputFile) -> Result<bool> {
         if file.bytes > MAX_HEADER_BYTES {
             return Ok(true);
         }
-        let mapped = self.map_files(std::slice::from_ref(file), None, &drop)?;
+        let (mapped, _) =
+            self.map_files(std::slice::from_ref(file), None, OnBadFile::ReadOn, &drop)?;
         Ok(mapped.iter().flatten().any(|result| result.run.bytes() > 0))
     }
 }

@@ -1,14 +1,19 @@
 //! The map and the shuffle of an [append](crate::cohort::append) on one machine.
 
+use super::mapping::OnBadFile;
 use super::{BATCHES_PER_THREAD, Executor, LocalOptions, files};
 use crate::cohort::{self, FileFacts, FileRecords, Labelling};
-use crate::{Failure, FlushInput, Job, MapResult, PartitionBounds, Result, Run, Workspace};
+use crate::{
+    BadFiles, Failure, FlushInput, Job, MapResult, PartitionBounds, Result, Run, Workspace,
+};
 use sluice_protocol::{Member, MemberId, Partition, compare_reads};
 use std::io::Write;
 use std::path::PathBuf;
 
 /// Some files whose records wait on this machine to become a batch.
 pub struct MappedFiles {
+    /// Those of the given files that are left out. The others keep their order.
+    pub bad_files: BadFiles,
     files: Vec<(Labelling, bool)>,
     runs: Vec<Run>,
     /// The runs lie in these.
@@ -28,15 +33,16 @@ impl MappedFiles {
         let mut executor = Executor::new(job, options.threads, &options.workspace)?;
         executor.bounds = Some(ranges);
         let files = files::open_all(files)?;
-        let mapped = executor.map_files(&files, options.split_bytes, progress);
+        let mapped = executor.map_files(&files, options.split_bytes, OnBadFile::ReadOn, progress);
         // A file that changed explains whatever else went wrong.
         executor.each(&files, files::InputFile::check_unchanged)?;
-        let mapped = mapped?;
+        let (mapped, bad_files) = mapped?;
+        let sound = files.iter().zip(mapped).filter(|(file, _)| !bad_files.has(&file.name));
 
         let mut described = Vec::new();
         let mut reads = Vec::new();
         let mut splits = Vec::new();
-        for ((number, file), results) in (0..).zip(&files).zip(mapped) {
+        for (number, (file, results)) in (0..).zip(sound) {
             let mut facts = FileFacts { name: file.name.clone(), ..FileFacts::default() };
             let mut runs = Vec::new();
             for MapResult { run, accumulators, note, .. } in results {
@@ -71,7 +77,7 @@ impl MappedFiles {
             let files = group.chunk_by_mut(|one, next| one.file == next.file).map(of_one_file);
             cohort::flush(job, files.collect(), ranges, executor.workspace())
         })?;
-        Ok(MappedFiles { files: described, runs, _folders: executor.into_folders() })
+        Ok(MappedFiles { bad_files, files: described, runs, _folders: executor.into_folders() })
     }
 
     /// Whether the file at this place has given any record.

@@ -4,8 +4,9 @@
 use super::files::InputFile;
 use super::{Executor, retrying};
 use crate::tasks::{catching_panics, map_locally};
-use crate::{Failure, InputSplit, MapResult, Result};
+use crate::{BadFiles, Failure, InputSplit, MapResult, Result};
 use std::ops::{Range, RangeInclusive};
+use std::sync::OnceLock;
 use std::sync::atomic::{AtomicBool, Ordering};
 
 /// Each split combines only its own records, so large ones are cheaper; but threads end together
@@ -22,36 +23,85 @@ enum Guess {
     WholeFile(MapResult),
 }
 
+/// How far a job goes once it has met a bad file.
+#[derive(Clone, Copy, PartialEq)]
+pub(super) enum OnBadFile {
+    Fail,
+    /// It ends the pass that it is in, over the files' headers and ends or over their records, so as to name the others.
+    EndThePass,
+    ReadOn,
+}
+
+/// What the splits of one file have found out about it.
+struct Progress<'a> {
+    file: &'a InputFile,
+    is_indivisible: AtomicBool,
+    /// Why it is bad.
+    fault: OnceLock<String>,
+}
+
+impl Progress<'_> {
+    /// Does some work on the file, unless it is bad. If the job `reads_on`, a fault of the file is only noted.
+    fn attempt<T>(&self, reads_on: bool, work: impl FnOnce() -> Result<T>) -> Result<Option<T>> {
+        match self.fault.get().is_none().then(work).transpose() {
+            Err(Failure::Input(why))
+                if reads_on && BadFiles::is_fault_of(&self.file.name, &why) =>
+            {
+                self.fault.get_or_init(|| why);
+                Ok(None)
+            }
+            outcome => outcome,
+        }
+    }
+}
+
+fn bad_among(states: &[Progress<'_>]) -> BadFiles {
+    let mut bad = BadFiles::default();
+    for Progress { file, fault, .. } in states {
+        fault.get().inspect(|why| bad.add(&file.name, why));
+    }
+    bad
+}
+
 impl Executor<'_> {
-    /// Returns, for each file, outputs that tile it exactly once.
+    /// Returns, for each file, outputs that tile it exactly once. A bad file has none.
     pub(super) fn map_files(
         &self,
         files: &[InputFile],
         split_bytes: Option<u64>,
+        on_bad_file: OnBadFile,
         progress: &(dyn Fn(u64) + Sync),
-    ) -> Result<Vec<Vec<MapResult>>> {
-        self.each(files, |file| self.check_input(file))?;
+    ) -> Result<(Vec<Vec<MapResult>>, BadFiles)> {
+        let begin = |file| Progress { file, is_indivisible: false.into(), fault: OnceLock::new() };
+        let states = Vec::from_iter(files.iter().map(begin));
+        let reads_on = on_bad_file != OnBadFile::Fail;
+        self.each(&states, |state| state.attempt(reads_on, || self.check_input(state.file)))?;
+        if on_bad_file == OnBadFile::EndThePass && !bad_among(&states).is_empty() {
+            return Err(Failure::Input(bad_among(&states).refusal()));
+        }
         let sizes = Vec::from_iter(files.iter().map(|file| file.bytes));
         let ranges =
             divide(&sizes, self.threads(), split_bytes.map_or(SPLIT_BYTES, |bytes| bytes..=bytes));
-        let indivisible: Vec<_> = files.iter().map(|_| AtomicBool::new(false)).collect();
-        let splits = files.iter().zip(&ranges).zip(&indivisible).flat_map(
-            |((file, ranges), indivisible)| {
-                ranges.iter().map(move |range| (file, range.clone(), indivisible))
-            },
-        );
-        let guesses = self.each(splits, |(file, range, indivisible)| {
-            let guess = self.guess(file, range.clone(), indivisible)?;
+        let splits = states
+            .iter()
+            .zip(&ranges)
+            .flat_map(|(state, ranges)| ranges.iter().map(move |range| (state, range.clone())));
+        let guesses = self.each(splits, |(state, range)| {
+            let guess = || self.guess(state.file, range.clone(), &state.is_indivisible);
+            let guess = state.attempt(reads_on, guess)?.unwrap_or(Guess::Skipped);
             progress(range.end - range.start);
             Ok((range, guess))
         })?;
 
         let mut guesses = guesses.into_iter();
-        let by_file = files
+        let by_file = states
             .iter()
             .zip(&ranges)
-            .map(|(file, ranges)| (file, guesses.by_ref().take(ranges.len()).collect()));
-        self.each(by_file, |(file, guesses)| self.chain(file, guesses))
+            .map(|(state, ranges)| (state, guesses.by_ref().take(ranges.len()).collect()));
+        let mapped = self.each(by_file, |(state, guesses)| {
+            Ok(state.attempt(reads_on, || self.chain(state.file, guesses))?.unwrap_or_default())
+        })?;
+        Ok((mapped, bad_among(&states)))
     }
 
     fn check_input(&self, file: &InputFile) -> Result<()> {

@@ -13,10 +13,11 @@ pub use for_store::MappedFiles;
 
 use crate::tasks::catching_panics;
 use crate::{
-    Accumulators, Failure, Job, MapResult, PartitionBounds, PartitionContext, RecordTotals, Result,
-    Run, Workspace, disk, flush, reduce,
+    Accumulators, BadFiles, Failure, Job, MapResult, PartitionBounds, PartitionContext,
+    RecordTotals, Result, Run, Workspace, disk, flush, reduce,
 };
 use executor::Executor;
+use mapping::OnBadFile;
 use sluice_protocol::{FileReads, MapOutputId, compare_reads};
 use std::collections::BTreeSet;
 use std::fs::File;
@@ -61,6 +62,8 @@ pub struct LocalOutput {
     pub warnings: Vec<String>,
     /// The inodes of the files that it has read.
     pub inodes: BTreeSet<u64>,
+    /// The files that it has [set aside](run_setting_aside).
+    pub bad_files: BadFiles,
 }
 
 /// Runs a job over `files`. Each call of `progress` tells of so many more bytes of input mapped.
@@ -82,14 +85,45 @@ pub fn run_locally_as(
     options: &LocalOptions,
     progress: &(dyn Fn(u64) + Sync),
 ) -> Result<LocalOutput> {
+    run(job, files, options, false, progress)
+}
+
+/// The same, but it does without the files that are bad.
+pub fn run_setting_aside(
+    job: &dyn Job,
+    files: &[(String, PathBuf)],
+    options: &LocalOptions,
+    progress: &(dyn Fn(u64) + Sync),
+) -> Result<LocalOutput> {
+    run(job, files, options, true, progress)
+}
+
+fn run(
+    job: &dyn Job,
+    files: &[(String, PathBuf)],
+    options: &LocalOptions,
+    sets_aside: bool,
+    progress: &(dyn Fn(u64) + Sync),
+) -> Result<LocalOutput> {
+    let on_bad_file = match job.summarizes() {
+        _ if sets_aside => OnBadFile::ReadOn,
+        Some(_) => OnBadFile::EndThePass,
+        None => OnBadFile::Fail,
+    };
     let executor = Executor::new(job, options.threads, &options.workspace)?;
     let files = files::open_all(files)?;
     let checked =
         if job.refuses_equal_inputs() { executor.refuse_equal_files(&files) } else { Ok(()) };
-    let mapped = checked.and_then(|()| executor.map_files(&files, options.split_bytes, progress));
+    let mapped = checked
+        .and_then(|()| executor.map_files(&files, options.split_bytes, on_bad_file, progress));
     // A file that changed explains whatever else went wrong.
     executor.each(&files, files::InputFile::check_unchanged)?;
-    let mapped = mapped?;
+    let (mapped, bad_files) = mapped?;
+    if !bad_files.is_empty() && !sets_aside {
+        return Err(Failure::Input(bad_files.refusal()));
+    } else if !bad_files.is_empty() && mapped.iter().all(Vec::is_empty) {
+        return Err(Failure::Input(bad_files.refusal_since(BadFiles::NOTHING_LEFT)));
+    }
     let reads = files.iter().zip(&mapped).map(|(file, outputs)| {
         let mut reads = FileReads::default();
         outputs.iter().for_each(|output| reads.absorb(&output.accumulators.reads));
@@ -101,10 +135,13 @@ pub fn run_locally_as(
     let mut accumulators = Accumulators::default();
     mapped.iter().for_each(|output| accumulators.absorb(&output.accumulators));
     let names = files.iter().map(|file| file.name.as_str());
-    let mut warnings = job
-        .cautions()
+    let cautions =
+        if bad_files.is_empty() { job.cautions() } else { job.cautions().without_marks() };
+    let mut warnings = cautions
         .judge(&accumulators.labels, &accumulators.marks, names, &Default::default())
         .map_err(Failure::Input)?;
+    warnings.extend(cautions.judge_skips(&accumulators.counters).map_err(Failure::Input)?);
+    warnings.extend(bad_files.warnings());
     let bounds = catching_panics(|| Ok(executor.choose_bounds(&mapped)))?;
     let flushed = executor.flush_all(mapped, &bounds)?;
     let parts = executor.each(0..bounds.partitions(), |index| {
@@ -119,7 +156,7 @@ pub fn run_locally_as(
     // Freeing a large file's pages takes long enough to be worth sharing out.
     executor.each(flushed, |run| Ok(run.bytes()))?;
     let inodes = files.iter().map(files::InputFile::inode).collect();
-    Ok(LocalOutput { parts, accumulators, run_bytes, warnings, inodes })
+    Ok(LocalOutput { parts, accumulators, run_bytes, warnings, inodes, bad_files })
 }
 
 impl Executor<'_> {

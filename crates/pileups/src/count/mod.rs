@@ -28,7 +28,7 @@ pub use read::{
 };
 
 use crate::input::{Format, Group, Header, Samples};
-use crate::note::{Note, marks};
+use crate::note::{Contigs, Note, Skipped, marks};
 use crate::options::MapOptions;
 use crate::reference::{PageCache, Reference};
 use crate::window::Window;
@@ -38,6 +38,7 @@ use fingerprints::Fingerprints;
 use kernel::Kernel;
 use mates::Meeting;
 use order::ReadOrder;
+use rustc_hash::FxHashSet;
 use sampling::Sampling;
 use sluice_mapreduce::{Emit, Failure, InputSplit, Result};
 use std::cell::Cell;
@@ -52,6 +53,8 @@ enum Outcome {
     Flagged,
     LowMapq,
     PastTheEnd,
+    /// It is counted apart, since few jobs have any.
+    OnUnknownContig,
 }
 
 impl Outcome {
@@ -68,9 +71,14 @@ impl Outcome {
     }
 }
 
+/// The counter of the reads that count.
+pub const READS_COUNTED: &str = "reads_counted";
+/// That of the reads which [`MapOptions::skips_unknown`] passes over.
+pub const READS_SKIPPED: &str = "reads_dropped_on_unknown_contigs";
+
 /// The job's counters, by [`Outcome`].
 const COUNTERS: [&str; 5] = [
-    "reads_counted",
+    READS_COUNTED,
     "reads_dropped_unmapped",
     "reads_dropped_by_flags",
     "reads_dropped_by_mapq",
@@ -96,7 +104,9 @@ pub struct Counter<'a> {
     kernel: Kernel<'a>,
     backlog: Backlog<'a>,
     mates: Meeting<'a>,
-    outcomes: [u64; COUNTERS.len()],
+    outcomes: [u64; COUNTERS.len() + 1],
+    /// The header's contigs on which reads were passed over.
+    skipped: FxHashSet<u32>,
     /// Whether a read without a known group was counted.
     saw_ungrouped: bool,
     saw_unlisted: bool,
@@ -138,6 +148,7 @@ impl<'a> Counter<'a> {
             backlog: Backlog::new(reference, options.pileup.min_baseq, memory_bytes / 3),
             mates: Meeting::new(&options.pileup, reference, &header.samples.units, split),
             outcomes: [0; _],
+            skipped: FxHashSet::default(),
             saw_ungrouped: false,
             saw_unlisted: false,
             omitted_ungrouped: false,
@@ -193,6 +204,9 @@ impl<'a> Counter<'a> {
                 self.add_dropped(read, place, details)?;
                 filtered
             }
+            Some((number, _)) if self.options.skips_unknown && self.skips(number) => {
+                Outcome::OnUnknownContig
+            }
             Some((number, position)) => {
                 let listed = &self.header.contigs[number as usize];
                 let contig = listed.in_reference(self.reference)?.map_err(bad)?;
@@ -247,6 +261,13 @@ impl<'a> Counter<'a> {
         };
         self.outcomes[outcome as usize] += 1;
         Ok(())
+    }
+
+    /// Whether the reference lacks this contig of the header, which is then noted.
+    fn skips(&mut self, contig: u32) -> bool {
+        let is_unknown = self.header.contigs[contig as usize].namesake(self.reference).is_none();
+        self.skipped.extend(is_unknown.then_some(contig));
+        is_unknown
     }
 
     /// Whether a read's sample is withdrawn, or not chosen.
@@ -337,8 +358,8 @@ impl<'a> Counter<'a> {
     }
 
     /// Reads outside the regions are left out of the report too, which an index then does not
-    /// change. Those on a contig that the reference lacks stay in, or a misspelt contig would give
-    /// no rows and no error. So do those that show the header to be wrong.
+    /// change. Those that [may be on a misspelt contig](Header::is_outside) stay in, and so do those
+    /// that show the header to be wrong.
     #[inline(always)]
     pub fn is_in_regions(&self, read: &Read<'_>, span: u64) -> bool {
         let Some(regions) = &self.options.regions else { return true };
@@ -349,7 +370,9 @@ impl<'a> Counter<'a> {
         let mut next = self.next_region.get();
         if next.contig != contig || !(next.from..next.until).contains(&position) {
             let listed = &self.header.contigs[contig as usize];
-            let Some(number) = listed.namesake(self.reference) else { return true };
+            let Some(number) = listed.namesake(self.reference) else {
+                return !self.header.is_outside(contig, regions, self.reference);
+            };
             let (start, until) = match regions.first_from((number, position.into())) {
                 Some(region) if region.contig == number => (region.start.into(), region.end),
                 _ => (u64::MAX, u32::MAX),
@@ -375,6 +398,15 @@ impl<'a> Counter<'a> {
         let out = self.kernel.builders.out;
         self.mates.emit_claims(out)?;
         COUNTERS.iter().zip(self.outcomes).for_each(|(counter, reads)| out.count(counter, reads));
+        let mut skipped = Skipped::default();
+        self.skipped
+            .iter()
+            .for_each(|contig| skipped.add(&self.header.contigs[*contig as usize].name));
+        let contigs = Contigs::of(self.reference, skipped);
+        if let Some(premise) = contigs.premise() {
+            out.count(READS_SKIPPED, self.outcomes[Outcome::OnUnknownContig as usize]);
+            out.premise(premise);
+        }
         let samples = &self.header.samples;
         // Nothing is known of a file that was not read.
         let met_ungrouped =
@@ -392,6 +424,7 @@ impl<'a> Counter<'a> {
             self.header,
             met_ungrouped,
             self.saw_unlisted,
+            contigs,
         ));
         if let Some(window) = self.order.watermark(self.header, self.reference) {
             out.advance(&window.key());

@@ -5,6 +5,8 @@ use super::split_reader::SplitReader;
 use crate::names::{NameIndex, Named};
 use crate::options::MapOptions;
 use crate::reference::Reference;
+use crate::selection::{Regions, plain_name};
+use rustc_hash::FxHashSet;
 use sluice_mapreduce::Result;
 use std::collections::VecDeque;
 use std::sync::{Arc, Mutex, OnceLock, PoisonError};
@@ -69,7 +71,9 @@ impl HeaderContig {
             )))
         };
         let Some(number) = reference.contig_id(&self.name) else {
-            return differs(format!("which {path} lacks"));
+            return differs(format!("which {path} lacks")).map(|refusal| {
+                refusal.map_err(|why| format!("{why}, or --skip-unknown to pass over such reads"))
+            });
         };
         let length = reference.contigs()[number as usize].length;
         if length != self.length {
@@ -97,6 +101,7 @@ pub struct Header {
     /// Whether it says that the reads are sorted by coordinate.
     says_sorted: bool,
     has_reference_order: OnceLock<bool>,
+    are_outside: OnceLock<Vec<bool>>,
 }
 
 impl Header {
@@ -148,6 +153,7 @@ impl Header {
             bits_per_base: None,
             says_sorted,
             has_reference_order,
+            are_outside: OnceLock::new(),
         })
     }
 
@@ -155,6 +161,28 @@ impl Header {
     pub fn is_sorted_like(&self, reference: &Reference) -> bool {
         let ids = self.contigs.iter().filter_map(|listed| reference.contig_id(&listed.name));
         self.says_sorted && *self.has_reference_order.get_or_init(|| ids.is_sorted_by(|a, b| a < b))
+    }
+
+    /// Whether a contig that the reference lacks lies outside the job's regions. It may instead be one of theirs under
+    /// another name, and passing over its reads would then give no rows and no error.
+    pub fn is_outside(&self, contig: u32, regions: &Regions, reference: &Reference) -> bool {
+        let are_outside = self.are_outside.get_or_init(|| {
+            let shares_contigs =
+                self.contigs.iter().any(|listed| listed.namesake(reference).is_some());
+            let mut wanted = Vec::from_iter(regions.iter().map(|region| region.contig as usize));
+            wanted.dedup();
+            let wanted = wanted.into_iter().map(|number| &reference.contigs()[number]);
+            let missing = wanted.filter(|contig| self.contig_id(contig.name.as_bytes()).is_none());
+            let (lengths, names): (FxHashSet<_>, FxHashSet<_>) =
+                missing.map(|contig| (contig.length, plain_name(&contig.name))).unzip();
+            let is_outside = |HeaderContig { name, length, .. }: &HeaderContig| {
+                shares_contigs
+                    && !lengths.contains(length)
+                    && !names.contains(&plain_name(&String::from_utf8_lossy(name)))
+            };
+            self.contigs.iter().map(is_outside).collect()
+        });
+        are_outside[contig as usize]
     }
 
     /// A contig's index in the header.

@@ -1,4 +1,4 @@
-//! Readers of BAM, CRAM and SAM. Each format can be split at any byte without an index, and no
+//! Readers of BAM, CRAM and SAM. Each format can be split at any byte without an index, unless it is SAM in gzip, and no
 //! input, however corrupt, makes a reader panic.
 
 mod bam;
@@ -18,6 +18,7 @@ mod sam;
 mod samples;
 mod split_guesser;
 mod split_reader;
+mod zipped_sam;
 
 pub use cram::check_rans;
 pub(crate) use header::Header;
@@ -53,13 +54,14 @@ pub(crate) enum Format {
     Bam,
     Cram,
     Sam,
+    ZippedSam,
 }
 
 impl Format {
     /// About twice what a base usually takes, with its share of all else in the file.
     pub(crate) fn bits_per_base(self) -> u64 {
         match self {
-            Format::Bam => 12,
+            Format::Bam | Format::ZippedSam => 12,
             Format::Cram => 5,
             Format::Sam => 48,
         }
@@ -69,6 +71,7 @@ impl Format {
     fn of(file: &mut SplitReader<'_>) -> Result<Format> {
         match file.read_at_least(0, FORMAT_BYTES)? {
             [] => Err(file.bad_input("byte 0", "the file is empty", RESTORE_ADVICE)),
+            start if zipped_sam::begins(start) => Ok(Format::ZippedSam),
             start if start.starts_with(bgzf::MAGIC) => Ok(Format::Bam),
             [b'C', b'R', b'A', b'M', ..] => Ok(Format::Cram),
             start if sam::begins(start) => Ok(Format::Sam),
@@ -88,6 +91,7 @@ pub fn map(
         Format::Bam => bam::map(job, file, out),
         Format::Cram => cram::map(job, file, out),
         Format::Sam => sam::map(job, file, out),
+        Format::ZippedSam => zipped_sam::map(job, file, out),
     }
 }
 
@@ -118,6 +122,7 @@ pub fn inspect(whole: &InputSplit<'_>) -> Result<Inspection> {
         ),
         Format::Cram => (cram::header_text(&mut file).map(|(text, _)| text), cram::check_end(end)),
         Format::Sam => (sam::header_text(&mut file), sam::check_end(end)),
+        Format::ZippedSam => (zipped_sam::header_text(&file), zipped_sam::check_end(end)),
     };
     if let Err(Failure::Input(_)) = end {
         return Ok(Inspection::Truncated);
@@ -143,6 +148,7 @@ pub fn has_ungrouped(whole: &InputSplit<'_>) -> Result<bool> {
         Ok(Format::Bam) => bam::scan(file, visit)?,
         Ok(Format::Cram) => cram::scan(file, visit)?,
         Ok(Format::Sam) => sam::scan(file, visit)?,
+        Ok(Format::ZippedSam) => zipped_sam::scan(file, visit)?,
         // It is for another kind of job.
         Err(Failure::Input(_)) => {}
         Err(failure) => return Err(failure),
@@ -160,6 +166,7 @@ pub fn check(job: &Mapper<'_>, whole: &InputSplit<'_>) -> Result<()> {
         Format::Bam => (bam::parse_header(job, &mut BgzfReader::new(file)), bam::check_end(end)),
         Format::Cram => (cram::read_header(job, &mut file), cram::check_end(end)),
         Format::Sam => (sam::read_header(job, &mut file), sam::check_end(end)),
+        Format::ZippedSam => (zipped_sam::read_header(job, &file), zipped_sam::check_end(end)),
     };
     match header {
         // Only the start of a long header lies on the worker that holds the file's end.

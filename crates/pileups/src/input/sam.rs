@@ -109,7 +109,7 @@ pub fn header_text(file: &mut SplitReader<'_>) -> Result<Vec<u8>> {
     Ok(text)
 }
 
-fn parse<'a>(
+pub(super) fn parse<'a>(
     line: &'a [u8],
     header: &Header,
     needs_mates: bool,

@@ -201,7 +201,9 @@ impl LaneMap {
         let mut map = LaneMap::named(options.sheet, options.pileup.pooled, path, groups)?;
         let owners = Owners::of(&options.choice.rules, path);
         match options.sheet {
-            Some(sheet) if options.choice.is_in_a_folder => sheet.check_groups(path, groups)?,
+            Some(sheet) if options.choice.is_in_a_folder || options.skips_unknown => {
+                sheet.check_groups(path, groups)?
+            }
             sheet => check_sheet(sheet, owners, path, groups)?,
         }
         let declares_rest = map.declares_rest();
@@ -303,6 +305,6 @@ fn check_sheet(
             "a data set drops the folders above its files, so write the names that \
              `sluice data ls NAME` gives",
         ),
-        None => (problem.into(), "add a line for it"),
+        None => (problem.into(), "add a line for it, or give --skip-unknown"),
     })
 }

@@ -2,9 +2,10 @@
 //!
 //! A unit is taken whole or not at all. So its lanes can be given to another sample, or left out, only together.
 
-use super::Note;
+use super::{Contigs, Note};
 use crate::input::{LaneMap, LaneUse, Owners, group_of_lane, own_sample};
 use crate::options::MapOptions;
+use crate::reference::Reference;
 use sluice_mapreduce::Whose;
 use sluice_mapreduce::cohort::{FileCopy, Fit};
 use sluice_mapreduce::pseudonyms::{is_pseudonym, pseudonym};
@@ -28,6 +29,12 @@ impl Member {
         let notes = Option::<Vec<_>>::from_iter(notes)?;
         let mut note = notes.iter().max_by_key(|note| note.head.has_rest)?.clone();
         note.head.saw_unlisted = notes.iter().any(|note| note.head.saw_unlisted);
+        if let Some(all) = &mut note.contigs {
+            notes
+                .iter()
+                .flat_map(|note| &note.contigs)
+                .for_each(|own| all.skipped.absorb(&own.skipped));
+        }
         let has_split_without_rest = notes.iter().any(|note| !note.head.has_rest);
         Some(Member { note, has_split_without_rest })
     }
@@ -106,12 +113,13 @@ impl Note {
 
 impl MapOptions<'_> {
     /// See [`sluice_mapreduce::cohort::Summarizes::fit`].
-    pub fn fit(&self, file: &str, notes: &[&[u8]], labels: &[&str]) -> Fit {
+    pub fn fit(&self, reference: &Reference, file: &str, notes: &[&[u8]], labels: &[&str]) -> Fit {
         let Some(Member { note, .. }) = Member::read(self, file, notes, labels) else {
             return Fit::Unfit;
         };
         match note.lanes_of(self, file) {
             None => Fit::Unfit,
+            _ if !note.contigs.iter().all(|contigs| contigs.serve(reference)) => Fit::Unfit,
             Some(wanted) if note.lanes.gives_same_samples(&wanted, note.head.has_rest) => {
                 let owners = Owners::of(&self.choice.rules, file);
                 if note.mixes_persons(owners) { Fit::Mixed } else { Fit::AsItIs }
@@ -146,6 +154,7 @@ impl MapOptions<'_> {
                 copy.whole_labels.remove(&lane.sample);
             }
         }
+        copy.labelling.premises.extend(note.contigs.as_ref().and_then(Contigs::premise));
         for has_rest in [has_rest, has_rest && !original.has_split_without_rest] {
             let mut split = note.clone();
             split.head.has_rest = has_rest;

@@ -1,12 +1,15 @@
 //! The note that each map leaves of its file's read groups, and of what it has made of them. From it a later job
 //! learns without opening the file whether it can use that map's pileups, and which of them are whose.
 //!
-//! A cohort store keeps the notes, so this is a stored format: a [`Head`], and then a [`LaneMap`]. Earlier releases
+//! A cohort store keeps the notes, so this is a stored format: a [`Head`], a [`LaneMap`] and [`Contigs`]. Earlier releases
 //! wrote only the first.
 
+mod contigs;
 mod copy;
 mod hashed;
 mod withheld;
+
+pub use contigs::{Contigs, Skipped};
 
 use crate::input::{Header, LaneMap, ReadGroup, named_by_group};
 use crate::options::MapOptions;
@@ -48,6 +51,8 @@ impl Head {
 pub struct Note {
     head: Head,
     lanes: LaneMap,
+    /// A note without these is of the reference that its store was made for, and of a map that skipped nothing.
+    contigs: Option<Contigs>,
 }
 
 impl Note {
@@ -57,6 +62,7 @@ impl Note {
         header: &Header,
         has_rest: bool,
         saw_unlisted: bool,
+        contigs: Contigs,
     ) -> Vec<u8> {
         let head = Head {
             read_groups: header.read_groups.clone(),
@@ -67,7 +73,7 @@ impl Note {
             has_regions: options.regions.is_some(),
             index_chunks: options.index_chunks.checksum(file),
         };
-        let note = Note { head, lanes: header.samples.lanes.clone() };
+        let note = Note { head, lanes: header.samples.lanes.clone(), contigs: Some(contigs) };
         note.encode(options, file)
     }
 
@@ -75,17 +81,18 @@ impl Note {
     fn encode(mut self, options: &MapOptions<'_>, file: &str) -> Vec<u8> {
         self.mask(options, file);
         self.head.hash_of_names = ContentHash::default();
-        postcard::to_stdvec(&(&self.head, &self.lanes)).expect("a vector can grow")
+        postcard::to_stdvec(&(&self.head, &self.lanes, &self.contigs)).expect("a vector can grow")
     }
 
     /// Reads a note of a file. Those who know the `labels` that its maps gave can read more of the old ones.
     fn read(options: &MapOptions<'_>, file: &str, bytes: &[u8], labels: &[&str]) -> Option<Note> {
         let (head, rest) = Head::read(options, file, bytes)?;
-        let lanes: LaneMap = match rest {
-            [] => hashed::recover(&head, options, file, labels)?,
-            _ => postcard::from_bytes(rest).ok()?,
+        let (lanes, rest): (LaneMap, _) = match rest {
+            [] => (hashed::recover(&head, options, file, labels)?, rest),
+            _ => postcard::take_from_bytes(rest).ok()?,
         };
-        (lanes.lanes.len() == head.read_groups.len() + 1).then_some(Note { head, lanes })
+        let contigs = if rest.is_empty() { None } else { postcard::from_bytes(rest).ok()? };
+        (lanes.lanes.len() == head.read_groups.len() + 1).then_some(Note { head, lanes, contigs })
     }
 
     /// What a job would make of the file, if it would look at the same reads as this map, and find no fault in them.
@@ -99,6 +106,8 @@ impl Note {
         let is_alike = self.head.marks == hash(&marks(options, read_groups))
             && !(saw_unlisted && options.sheet.is_some_and(names_others))
             && !(has_undeclared && has_regions != options.regions.is_some())
+            && (options.skips_unknown
+                || self.contigs.iter().all(|contigs| contigs.skipped.is_empty()))
             && self.head.index_chunks == options.index_chunks.checksum(file);
         is_alike.then_some(wanted)
     }

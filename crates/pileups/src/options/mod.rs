@@ -21,6 +21,8 @@ pub struct MapOptions<'a> {
     pub index_chunks: &'a IndexChunks,
     /// The files that the client has compared with their indexes.
     pub proved: &'a ProvedFiles,
+    /// Whether reads on contigs that the reference lacks are passed over, and the sheet may leave files out.
+    pub skips_unknown: bool,
 }
 
 #[cfg(test)]
@@ -40,7 +42,15 @@ pub mod tests {
 
         pub fn options(&self) -> MapOptions<'_> {
             let Given(pileup, (choice, index_chunks, proved)) = self;
-            MapOptions { pileup: *pileup, choice, sheet: None, regions: None, index_chunks, proved }
+            MapOptions {
+                pileup: *pileup,
+                choice,
+                sheet: None,
+                regions: None,
+                index_chunks,
+                proved,
+                skips_unknown: false,
+            }
         }
     }
 }

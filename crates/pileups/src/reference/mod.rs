@@ -43,6 +43,7 @@ pub struct Reference {
     packed: Packed,
     numbers: NameIndex,
     ranks: OnceLock<Arc<[u32]>>,
+    prefix_hashes: OnceLock<Vec<u64>>,
     cache: Option<Cache>,
     /// Where the job has pinned it.
     pin: Option<PathBuf>,
@@ -193,6 +194,7 @@ impl Reference {
             hash,
             numbers: NameIndex::of(packed.contigs()),
             ranks: OnceLock::new(),
+            prefix_hashes: OnceLock::new(),
             packed,
             cache: cache.cloned(),
             pin: None,
@@ -203,6 +205,15 @@ impl Reference {
     /// Identifies the contigs' names and bases.
     pub fn hash(&self) -> ContentHash {
         self.hash
+    }
+
+    /// For each contig, what identifies the reference that ends with it.
+    pub fn prefix_hashes(&self) -> &[u64] {
+        let add = |hash: &mut u64, Contig { name, length, md5, .. }: &Contig| {
+            *hash = crate::selection::checksum(&(*hash, name, length, md5));
+            Some(*hash)
+        };
+        self.prefix_hashes.get_or_init(|| self.contigs().iter().scan(0, add).collect())
     }
 
     /// The FASTA file, as the job names it.

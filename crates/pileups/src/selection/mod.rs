@@ -1,14 +1,20 @@
 //! The sample sheet, the chosen samples and the regions of a job, and how such text files are read. The
 //! client parses them into the job's options, so workers need no access to them.
 
+mod passed_over;
+mod region_files;
 mod region_strings;
 mod regions;
+mod sample_lists;
 mod sample_sheet;
 mod subset;
 mod table;
 
-pub use region_strings::parse_regions;
-pub use regions::{CONTIG, Region, Regions, inline_bed_files};
+pub use passed_over::{OR_SKIP, PassedOver, no_region_left};
+pub use region_files::CONTIG;
+pub use region_strings::{parse_known_regions, parse_regions};
+pub use regions::{Region, Regions, inline_region_files};
+pub use sample_lists::{plinks_samples, read_names};
 pub use sample_sheet::SampleSheet;
 pub use subset::SampleChoice;
 pub use table::{
@@ -22,8 +28,7 @@ use base64::prelude::{BASE64_STANDARD, Engine};
 use serde::de::{DeserializeOwned, Error as _};
 use serde::ser::Error as _;
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
-use sluice_mapreduce::{ContentHash, Failure, Result};
-use std::fs::File;
+use sluice_mapreduce::{ContentHash, Failure, Result, open_argument};
 use std::io::{BufRead, BufReader, Read};
 use std::path::Path;
 use xxhash_rust::xxh3::xxh3_64;
@@ -74,9 +79,9 @@ pub fn hash(value: &impl Serialize) -> ContentHash {
 /// What spreadsheets put before the text of a file.
 pub const BYTE_ORDER_MARK: &str = "\u{feff}";
 
-/// Opens a text file, gzipped or not.
+/// Opens a text file, gzipped or not. It may be `-`, for standard input.
 pub fn open_text(path: &Path) -> Result<Box<dyn BufRead>> {
-    let mut file = BufReader::new(File::open(path).map_err(unreadable(path))?);
+    let mut file = BufReader::new(open_argument(path).map_err(unreadable(path))?);
     match file.fill_buf().map_err(unreadable(path))? {
         [] if is_named_as_gzip(&path.to_string_lossy()) => {
             Err(unreadable(path)(lacks_end_marker()))
@@ -115,14 +120,19 @@ pub fn for_each_line(
     Ok(())
 }
 
-/// Reads a file that has a sample's name on each line that is not blank.
-pub fn read_names(path: &Path) -> Result<Vec<String>> {
-    let mut text = String::new();
-    open_text(path)?.read_to_string(&mut text).map_err(unreadable(path))?;
-    let lines = text.trim_start_matches(BYTE_ORDER_MARK).split(['\n', '\r']);
-    let names = Vec::from_iter(lines.filter(|line| !line.trim().is_empty()).map(String::from));
-    let is_empty = || Failure::Input(format!("{}: this file names no sample", path.display()));
-    Some(names).filter(|names| !names.is_empty()).ok_or_else(is_empty)
+/// One name for all spellings of a contig: in capitals, without "chr", and `X`, `Y` and `MT` for
+/// their human accessions.
+pub fn plain_name(contig: &str) -> String {
+    let name = contig.to_ascii_uppercase();
+    match name.strip_prefix("CHR").unwrap_or(&name) {
+        "M" => "MT".into(),
+        other => match other.split('.').next() {
+            Some("NC_012920" | "J01415") => "MT".into(),
+            Some("NC_000023" | "CM000685") => "X".into(),
+            Some("NC_000024" | "CM000686") => "Y".into(),
+            _ => other.into(),
+        },
+    }
 }
 
 /// What to say of a name that is no contig's.

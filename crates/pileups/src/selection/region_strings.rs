@@ -1,7 +1,7 @@
 //! Regions as samtools writes them on a command line, such as `chr7:55,000,000-55,300,000`.
 
 use super::regions::Region;
-use super::unknown_contig;
+use super::{PassedOver, unknown_contig};
 
 /// Parses regions that are separated by commas. Each is `CONTIG`, `CONTIG:FIRST-LAST`,
 /// `CONTIG:FIRST` (to the contig's end) or `CONTIG:-LAST`. Positions count from 1 and include both
@@ -10,7 +10,39 @@ pub fn parse_regions(
     text: &str,
     contig_id: impl Fn(&str) -> Option<u32>,
 ) -> Result<Vec<Region>, String> {
-    split_list(text, &contig_id)?.iter().map(|region| parse_region(region, &contig_id)).collect()
+    parse_known_regions(text, contig_id, None)
+}
+
+/// The same, but those on other contigs are only counted, if there is a count of the `unknown`.
+pub fn parse_known_regions(
+    text: &str,
+    contig_id: impl Fn(&str) -> Option<u32>,
+    mut unknown: Option<&mut PassedOver>,
+) -> Result<Vec<Region>, String> {
+    let mut regions = Vec::new();
+    for text in split_list(text, &contig_id)? {
+        match (
+            parse_region(&text, &contig_id),
+            unknown.as_mut().zip(unknown_contig_of(&text, &contig_id)),
+        ) {
+            (Err(_), Some((unknown, contig))) => unknown.add(contig),
+            (parsed, _) => regions.push(parsed?),
+        }
+    }
+    Ok(regions)
+}
+
+/// The contig of a region that is sound but for that. What looks like the name of a file that is missing is none.
+fn unknown_contig_of(text: &str, contig_id: impl Fn(&str) -> Option<u32>) -> Option<&str> {
+    let braced = text.strip_prefix('{').and_then(|rest| rest.split_once('}'));
+    let is_extension = |end: &str| end.contains(|letter: char| letter.is_ascii_alphabetic());
+    let is_like_a_file =
+        text.contains('/') || text.rsplit_once('.').is_some_and(|(_, end)| is_extension(end));
+    let (contig, range) = match braced {
+        Some((contig, rest)) => (contig, rest.strip_prefix(':').unwrap_or(rest)),
+        None => text.rsplit_once(':').or((!is_like_a_file).then_some((text, "")))?,
+    };
+    (!contig.is_empty() && contig_id(contig).is_none() && bounds(range).is_some()).then_some(contig)
 }
 
 /// Splits at the commas between regions, and drops those that group a position's digits.
@@ -58,14 +90,14 @@ fn parse_region(text: &str, contig_id: impl Fn(&str) -> Option<u32>) -> Result<R
 }
 
 /// The start and the end of `FIRST-LAST`, counted from 0. Either may be left out.
-fn bounds(range: &str) -> Option<(u32, u32)> {
+pub(super) fn bounds(range: &str) -> Option<(u32, u32)> {
     let (first, last) = range.split_once('-').unwrap_or((range, ""));
     let start = if first.is_empty() { 0 } else { position(first)?.checked_sub(1)? };
     let end = if last.is_empty() { u32::MAX } else { position(last)? };
     (start < end).then_some((start, end))
 }
 
-fn position(digits: &str) -> Option<u32> {
+pub(super) fn position(digits: &str) -> Option<u32> {
     digits.parse().ok().filter(|_| !digits.starts_with('+'))
 }
 

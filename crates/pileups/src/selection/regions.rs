@@ -1,31 +1,13 @@
 //! The parts of the genome that a job is restricted to.
 
-use super::table::{Column, Row, Shape, at, is_for_a_browser, is_in_order, read_table_with};
-use super::{beyond_contig, parse_regions, unknown_contig};
+use super::passed_over::{OR_SKIP, PassedOver, no_region_left, warning_of_empty};
+use super::region_files::{RegionLine, for_each_region};
+use super::{beyond_contig, parse_known_regions, parse_regions, unknown_contig};
 use crate::reference::Reference;
 use crate::window::Window;
 use serde::{Deserialize, Serialize};
 use sluice_mapreduce::{Failure, Result};
 use std::path::{Path, PathBuf};
-
-/// The titles that a column of contigs may have.
-pub const CONTIG: Column = &["chrom", "chr", "chromosome", "contig"];
-/// "From" and "to" are the titles of bcftools' regions, which count from 1.
-const FIRST: Column = &["start", "chromstart", "begin"];
-const LAST: Column = &["end", "chromend", "stop"];
-const NAME: Column = &["name", "gene", "genename", "genesymbol", "hgncsymbol", "symbol"];
-const BED: Shape<'static> = Shape {
-    columns: &[CONTIG, FIRST, LAST],
-    remarks: &[&[], &["bp", "0based", "inclusive"], &["bp", "exclusive"]],
-    counts_from: Some(0),
-    has_samples: false,
-    explains_itself: super::table::has_two_positions,
-    may_be_at: |title, place| {
-        is_in_order(&[CONTIG, FIRST, LAST], title, place)
-            && !matches!((title, place), ("from" | "pos" | "position", 1))
-            && !(place == 1 && title.contains("1based"))
-    },
-};
 
 /// Positions from `start` up to `end`, counted from 0.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -67,25 +49,51 @@ impl Regions {
         )
     }
 
-    /// The union of the values of `--regions`. Each names a BED file, or else is a list of regions.
-    pub fn from_arguments(arguments: &[PathBuf], reference: &Reference) -> Result<Regions> {
+    /// The union of the values of `--regions`, and the warnings. Each names a file, or else is a list of regions.
+    pub fn from_arguments(
+        arguments: &[PathBuf],
+        reference: &Reference,
+        skips_unknown: bool,
+    ) -> Result<(Regions, Vec<String>)> {
+        let contig_id = |name: &str| reference.contig_id(name.as_bytes());
         let mut regions = Vec::new();
+        let mut unknown = PassedOver::default();
+        let mut empty = 0;
         for argument in arguments {
             let text = argument.to_string_lossy();
-            let parsed = parse_regions(&text, |name| reference.contig_id(name.as_bytes()));
-            if is_bed_file(argument) {
-                if parsed.is_ok() {
+            if is_file(argument) {
+                if parse_regions(&text, contig_id).is_ok() {
                     return Err(Regions::both_a_file_and_a_region(&text));
                 }
-                regions.extend(Regions::read_bed(argument, reference)?);
+                empty += for_each_region(
+                    argument,
+                    skips_unknown,
+                    |RegionLine { contig, start, end, .. }| {
+                        match contig_id(&contig) {
+                            Some(contig) => {
+                                regions.push(Region { contig, start, end }.checked(reference)?)
+                            }
+                            None if skips_unknown => unknown.add(&contig),
+                            None => return Err(format!("{}, {OR_SKIP}", unknown_contig(&contig))),
+                        }
+                        Ok(())
+                    },
+                )?;
                 continue;
             }
             let refuse = |why| Failure::Input(format!("--regions {text}: {why}"));
+            let parsed =
+                parse_known_regions(&text, contig_id, skips_unknown.then_some(&mut unknown));
             for region in
                 parsed.map_err(|why| refuse(format!("there is no such file, and {why}")))?
             {
                 regions.push(region.checked(reference).map_err(refuse)?);
             }
+        }
+        let warnings =
+            Vec::from_iter(unknown.warning_of_regions().into_iter().chain(warning_of_empty(empty)));
+        if regions.is_empty() && !warnings.is_empty() {
+            return Err(no_region_left(&warnings));
         }
         for region in &mut regions {
             // An open end stops with the contig, or the job would plan for 2³² positions.
@@ -94,7 +102,7 @@ impl Regions {
                 region.end = length.try_into().unwrap_or(u32::MAX);
             }
         }
-        Ok(Regions::new(regions))
+        Ok((Regions::new(regions), warnings))
     }
 
     /// Refuses an argument that can be meant in two ways.
@@ -103,17 +111,6 @@ impl Regions {
             "--regions {text}: this is both a file and a region; \
              write ./{text} for the file, or the contig's name in braces"
         ))
-    }
-
-    fn read_bed(path: &Path, reference: &Reference) -> Result<Vec<Region>> {
-        let mut regions = Vec::new();
-        for_each_bed_region(path, |BedLine { contig, start, end, .. }| {
-            let contig =
-                reference.contig_id(contig.as_bytes()).ok_or_else(|| unknown_contig(&contig))?;
-            regions.push(Region { contig, start, end }.checked(reference)?);
-            Ok(())
-        })?;
-        Ok(regions)
     }
 
     /// Merges the regions that are at most `gap` bases apart.
@@ -192,20 +189,31 @@ impl Regions {
     }
 }
 
-/// The values of `--regions`, with each BED file replaced by its regions as samtools writes them. Each comes with the
+/// The values of `--regions`, with each file replaced by its regions as samtools writes them. Each comes with the
 /// name that its line has, or with an empty one.
-pub fn inline_bed_files(arguments: &[String]) -> Result<Vec<(String, String)>> {
+pub fn inline_region_files(
+    arguments: &[String],
+    skips_empty: bool,
+    warnings: &mut Vec<String>,
+) -> Result<Vec<(String, String)>> {
     let mut regions = Vec::new();
+    let mut empty = 0;
     for argument in arguments {
-        if !is_bed_file(argument.as_ref()) {
+        if !is_file(argument.as_ref()) {
             regions.push((argument.clone(), String::new()));
             continue;
         }
-        for_each_bed_region(argument.as_ref(), |BedLine { contig, start, end, name }| {
-            regions.push((format!("{{{contig}}}:{}-{end}", start + 1), name));
-            Ok(())
-        })?;
+        empty += for_each_region(
+            argument.as_ref(),
+            skips_empty,
+            |RegionLine { contig, start, end, name }| {
+                let end = if end == u32::MAX { String::new() } else { end.to_string() };
+                regions.push((format!("{{{contig}}}:{}-{end}", start + 1), name));
+                Ok(())
+            },
+        )?;
     }
+    warnings.extend(warning_of_empty(empty));
     match arguments.first().filter(|_| regions.is_empty()) {
         Some(file) => Err(Failure::Input(format!("--regions {file}: this file has no regions"))),
         None => Ok(regions),
@@ -213,43 +221,6 @@ pub fn inline_bed_files(arguments: &[String]) -> Result<Vec<(String, String)>> {
 }
 
 /// The file may be a pipe, and an output folder is often named after a contig.
-fn is_bed_file(argument: &Path) -> bool {
-    argument.exists() && !argument.is_dir()
-}
-
-struct BedLine {
-    contig: String,
-    start: u32,
-    end: u32,
-    /// It is empty if the line has none.
-    name: String,
-}
-
-/// Calls `visit` with each line of a BED file.
-fn for_each_bed_region(
-    path: &Path,
-    mut visit: impl FnMut(BedLine) -> std::result::Result<(), String>,
-) -> Result<()> {
-    let table =
-        read_table_with(path, &BED, Some(NAME), |(Row::Plain(cells) | Row::Titled(cells))| {
-            let number = |column: usize| cells.get(column)?.parse::<u32>().ok();
-            match number(1).zip(number(2)) {
-                None if is_for_a_browser(cells[0]) => Ok(None),
-                Some((start, end)) if start < end => {
-                    let name =
-                        cells.get(3).copied().filter(|name| *name != ".").unwrap_or_default();
-                    Ok(Some(BedLine { contig: cells[0].into(), start, end, name: name.into() }))
-                }
-                Some((start, end)) if start == end => Err(format!(
-                    "this region is empty; BED counts from 0 and leaves out the end, \
-                 so position {end} is {} to {end}",
-                    end.saturating_sub(1)
-                )),
-                _ => Err("this is not a region; BED has a contig, a start and a later end, \
-                      both in digits alone, and a comment begins with #"
-                    .into()),
-            }
-        })?;
-    let mut rows = table.rows.into_iter();
-    rows.try_for_each(|(number, line)| visit(line).map_err(|problem| at(path, number, &problem)))
+fn is_file(argument: &Path) -> bool {
+    sluice_mapreduce::is_standard_input(argument) || argument.exists() && !argument.is_dir()
 }

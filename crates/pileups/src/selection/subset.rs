@@ -1,6 +1,7 @@
 //! Whose reads a job counts: the samples that its user has chosen, less those who are withdrawn.
 
-use super::{Compressed, read_names};
+use super::Compressed;
+use super::sample_lists::read_unseen_names;
 use serde::{Deserialize, Serialize};
 use sluice_mapreduce::{ContentHash, Failure, LabelRules, Result, Roster};
 use std::collections::BTreeSet;
@@ -42,7 +43,7 @@ impl SampleChoice {
     pub fn prepare(&mut self) -> Result<()> {
         let mut names = BTreeSet::from_iter(self.samples.iter().cloned());
         if let Some(path) = &self.samples_file {
-            names.extend(read_names(path)?);
+            names.extend(read_unseen_names(path)?);
         } else if names.is_empty() {
             return Ok(());
         }
@@ -92,13 +93,14 @@ impl SampleChoice {
         self.mapped().map(|_| self.qualify(keys[0])).into_iter().chain(keys).collect()
     }
 
-    /// Fails a job that lacks a chosen sample.
-    pub fn roster(&self) -> Option<Roster> {
+    /// Fails a job that lacks a chosen sample, or if it `skips_unknown` all of them.
+    pub fn roster(&self, skips_unknown: bool) -> Option<Roster> {
+        let if_absent = "these samples are chosen, but the input lacks them or they are withdrawn";
         Some(Roster {
             labels: self.chosen()?.clone(),
-            if_absent: "these samples are chosen, but the input lacks them or they are withdrawn"
-                .into(),
-            needs_all: true,
+            if_absent: if_absent.into(),
+            needs_all: !skips_unknown,
+            needs_any: true,
             ..Roster::default()
         })
     }

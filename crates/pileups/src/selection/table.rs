@@ -81,20 +81,20 @@ pub fn read_table<T>(
     shape: &Shape<'_>,
     parse: impl Fn(Row<'_>) -> std::result::Result<Option<T>, String>,
 ) -> Result<Table<T>> {
-    read_table_with(path, shape, None, parse)
+    parse_table(path, &read_text(path, open_text(path)?)?, shape, None, parse)
 }
 
-/// The same, but a [titled](Row::Titled) row ends with its cell of a `further` column, which has no say in how the
+/// The same for its [text](read_text), but a [titled](Row::Titled) row ends with its cell of a `further` column, which has no say in how the
 /// table is read. If no title names that, it is the next one, provided that the others are in their plain order.
-pub(super) fn read_table_with<T>(
+pub(super) fn parse_table<T>(
     path: &Path,
+    text: &str,
     shape: &Shape<'_>,
     further: Option<Column>,
     parse: impl Fn(Row<'_>) -> std::result::Result<Option<T>, String>,
 ) -> Result<Table<T>> {
-    let text = read_text(path)?;
-    let separator = shape.separator_of(&text);
-    let titles = shape.titles_of(&text, separator).map_err(|(line, why)| at(path, line, &why))?;
+    let separator = shape.separator_of(text);
+    let titles = shape.titles_of(text, separator).map_err(|(line, why)| at(path, line, &why))?;
     let titles = titles.map(|titles| Titles {
         further: further.map(|column| titles.place_of_further(column)),
         ..titles
@@ -107,7 +107,7 @@ pub(super) fn read_table_with<T>(
     let begins_as_plain = titles.as_ref().is_none_or(|titles| titles.places[0] == Some(0));
     let begins_with_sample = shape.has_samples && begins_as_plain;
     let (mut rows, mut doubtful) = (Vec::new(), Vec::new());
-    for line in lines(&text, separator) {
+    for line in lines(text, separator) {
         let line = if titles.is_none() && !shape.has_samples { line.split_as_bed() } else { line };
         let (number, cells) = (line.number, line.cells());
         let refuse = |why: &str| Err(at(path, number, why));
@@ -218,9 +218,9 @@ fn is_formulas_error(cell: &str) -> bool {
 }
 
 /// The file's lines, each ended by a line feed, and then [`END`].
-fn read_text(path: &Path) -> Result<String> {
+pub(super) fn read_text(path: &Path, mut file: impl std::io::Read) -> Result<String> {
     let mut bytes = Vec::new();
-    open_text(path)?.read_to_end(&mut bytes).map_err(unreadable(path))?;
+    file.read_to_end(&mut bytes).map_err(unreadable(path))?;
     let text = str::from_utf8(&bytes).map_err(|error| {
         let line = bytes[..error.valid_up_to()].split(|&byte| byte == b'\n').count();
         at(path, line as u64, "this is not text in UTF-8; save the table as \"CSV UTF-8\"")

@@ -43,6 +43,7 @@ pub(crate) fn fit(ranges: u32, thresholds: u8) -> CohortUse {
             grid,
             is_worth_filling: true,
             wider_key: None,
+            descent: Default::default(),
             index_floor: Some(3),
             remarks: Default::default(),
         }

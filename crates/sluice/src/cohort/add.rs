@@ -3,7 +3,7 @@
 use super::Session;
 use super::args::{AddArgs, KIND, Part};
 use crate::local_run::Clear;
-use crate::outcome::Outcome;
+use crate::outcome::{Outcome, on_one_line, say};
 use crate::progress::Progress;
 use crate::samples::warn_of;
 use crate::{input_args, show};
@@ -26,6 +26,8 @@ pub async fn run(args: AddArgs, registry: &Registry) -> Result<Outcome> {
             replaces: args.replace,
             sheet: args.sample_sheet.map(|path| registry.read_sheet(&path)).transpose()?,
             remarks: args.sexes,
+            skips_unknown: args.skip_unknown,
+            sets_aside_bad_files: args.set_aside_bad_files,
         };
         let mapped = AtomicU64::new(0);
         let show = |more, total_bytes| {
@@ -36,6 +38,9 @@ pub async fn run(args: AddArgs, registry: &Registry) -> Result<Outcome> {
     let added = session.call(add).await?;
     warn_of(&added.withdrawn_files, "these files stay out, since they are withdrawn");
     warn_of(&added.unnamed_files, "no sample sheet names these files, so they go by their headers");
+    for warning in added.bad_files.warnings() {
+        say(format_args!("warning: {}", on_one_line(&warning)));
+    }
     let text = format!(
         "added {} to {}, which had {} of those given; read {}",
         show::count(added.new_files as u64, "file"),

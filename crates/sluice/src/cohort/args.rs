@@ -146,6 +146,14 @@ pub struct AddArgs {
     /// Record or correct sexes, from lines of a sample and M or F, or from a PED file
     #[arg(long, value_name = "FILE")]
     pub sexes: Option<PathBuf>,
+    /// Pass over the reads on contigs that the reference lacks, and let the sample sheet name only some files
+    // Off by default: see --skip-unknown in crates/variants/src/options/mod.rs, and journal/untidy-input.md.
+    #[arg(long)]
+    pub skip_unknown: bool,
+    /// Go on without the new files that are bad. Each update names them, until they are added or dropped
+    // Off by default: see --set-aside-bad-files in job_args.rs, and journal/untidy-input.md.
+    #[arg(long)]
+    pub set_aside_bad_files: bool,
     #[command(flatten)]
     pub machine: Machine,
 }

@@ -10,7 +10,7 @@ use clap::ArgMatches;
 use serde_json::json;
 use sluice_client::{Destination, StagingFolder, is_s3};
 use sluice_folder::{Answered, Since, VersionId};
-use sluice_mapreduce::{Answer, Registry, assemble_in_shards};
+use sluice_mapreduce::{Answer, BadFiles, Registry, assemble_in_shards, write_set_aside};
 use std::io::{ErrorKind, Write};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
@@ -45,12 +45,13 @@ async fn publish(
     destination: &Destination,
     staging: StagingFolder,
     answers: Vec<Answer>,
+    set_aside: BadFiles,
 ) -> Result<()> {
     destination.check_shards(answers.iter().map(|answer| &*answer.format))?;
     let shard_bytes = destination.shard_bytes();
     let scratch = staging.scratch();
     let assemble = move |folder: &Path| {
-        let mut manifest = Vec::new();
+        let mut manifest = write_set_aside(&set_aside, folder)?;
         for (number, Answer { format, parts }) in answers.iter().enumerate() {
             // Their renderings are made beside them, and are then moved.
             let moved = |(place, part): (usize, &PathBuf)| {
@@ -106,7 +107,7 @@ pub(super) async fn update(
     let Some((destination, staging)) = staged else { return Ok(Outcome::new(&*updated, text)) };
     let made = updated.clone();
     let answers = session.call(move |cohort| Ok(cohort.changes_of(&made)?)).await?;
-    publish(&destination, staging, answers).await?;
+    publish(&destination, staging, answers, updated.bad_files.clone()).await?;
     let made = updated.clone();
     if let Err(error) = session.call(move |cohort| Ok(cohort.note_delivery(&made)?)).await {
         say(format_args!(
@@ -153,7 +154,7 @@ pub async fn fetch(
         };
         return session.call(print).await;
     };
-    publish(&destination, staging, vec![answer]).await?;
+    publish(&destination, staging, vec![answer], BadFiles::default()).await?;
     let folder = destination.path().to_string_lossy();
     let text = format!("output is in {folder}, from version {asked} of {}", session.url);
     Ok(Outcome::new(json!({ "version": asked, "folder": folder }), text))

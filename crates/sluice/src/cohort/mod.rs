@@ -15,7 +15,7 @@ use anyhow::{Context, Result, anyhow};
 use args::{Machine, Url};
 use clap::ArgMatches;
 use serde_json::json;
-use sluice_folder::{Cohort, Listing, Workplace};
+use sluice_folder::{Cohort, Founding, Listing, Workplace};
 use sluice_mapreduce::Registry;
 use sluice_protocol::Preview;
 use sluice_protocol::units::show_bytes;
@@ -122,11 +122,15 @@ async fn init(session: Session, matches: &ArgMatches, registry: Registry) -> Res
         let (program, remarks) = progress::preparing(registry.preparation(args::KIND)?, prepare)?;
         Ok(cohort.init(&program, remarks)?)
     };
-    let is_new = session.call(make).await?;
+    let founding = session.call(make).await?;
+    let is_new = founding == Founding::New;
     let url = &session.url;
-    let text = match is_new {
-        true => format!("{url} is an empty cohort; `sluice cohort add {url} FILE...` counts files"),
-        false => format!("{url} is a cohort with these options already"),
+    let text = match founding {
+        Founding::Grown => format!("{url} has the new contigs from its next update on"),
+        Founding::New => {
+            format!("{url} is an empty cohort; `sluice cohort add {url} FILE...` counts files")
+        }
+        Founding::Same => format!("{url} is a cohort with these options already"),
     };
     Ok(Outcome::new(json!({ "url": url, "is_new": is_new }), text))
 }

@@ -82,7 +82,8 @@ fn no_reads_in_a_folder_are_passed_over_unless_the_user_asks() {
     sandbox.shell("mv reads/batch2/B.bam reads/B.aligned");
     sandbox.fails(&job("out"), "reads/B.aligned holds aligned reads");
     sandbox.shell("samtools view -h reads/B.aligned | bgzip >reads/B.sam.gz; rm reads/B.aligned");
-    sandbox.fails(&job("out"), "reads/B.sam.gz");
+    sandbox.ok(&job("zipped"));
+    assert_eq!(samples(&sandbox, "zipped"), "A B");
     sandbox.shell("rm reads/B.sam.gz; ln -s /unmounted/batch3 reads");
     sandbox.fails(&job("out"), "reads/batch3 is a broken link");
 }

@@ -74,6 +74,7 @@ mod store_losses;
 mod thinned_lists;
 mod unread_input;
 mod unread_losses;
+mod untidy;
 mod verdicts;
 mod whose_files;
 mod withdrawn_histories;

@@ -51,10 +51,14 @@ impl Variants {
         self.withhold_input();
         self.choice = Default::default();
         self.sexes = None;
-        Ok(Description { sheet, remarks })
+        Ok(Description { sheet, remarks, refuses_unknown: false })
     }
 
-    pub(super) fn take_description(&mut self, Description { sheet, remarks }: Description) {
+    pub(super) fn take_description(
+        &mut self,
+        Description { sheet, remarks, refuses_unknown }: Description,
+    ) {
+        self.skip_unknown |= !refuses_unknown;
         self.choice.is_in_a_folder = true;
         self.prepared.0.sheet = sheet.map(SampleSheet::from);
         if let Some(ploidy) = &mut self.style.0.genotypes {

@@ -14,7 +14,7 @@ use crate::sites::{Block as SiteBlock, SiteRules, Sites};
 use serde::{Deserialize, Serialize};
 use sluice_mapreduce::{
     Cache, Cautions, ContentHash, Failure, FileKind, Host, Job, JobFactory, KeyRange, OutputFormat,
-    Result, Roster,
+    Result, Roster, Skips,
 };
 use sluice_mapreduce::{InputSplit, Inspection, LabelRules};
 use sluice_pileups::input::{IndexChunks, ProvedFiles};
@@ -64,8 +64,16 @@ pub struct Variants {
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     allow_unused_lines: bool,
 
-    /// Report only alleles whose POS lies in these regions: a BED file, or a list such as
-    /// chr7:55000000-55300000,chrX. May be repeated. A BAM file's index saves reading the rest
+    /// Pass over the reads on contigs that the reference lacks, and over the samples, contigs, files and
+    /// empty regions of a list that the job lacks. The sample sheet may then name only some files
+    // Takes lists and files as they come. It is off since a misspelt name then costs reads or rows, with
+    // only a warning. Give it for reads on decoys, and for lists of a wider cohort. See journal/untidy-input.md.
+    #[arg(long)]
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    skip_unknown: bool,
+
+    /// Report only alleles whose POS lies in these regions: a list such as chr7:55000000-55300000,chrX, or a
+    /// file of those, of BED, of positions, a VCF or an interval list. May be repeated. A BAM file's index saves reading the rest
     // Saves reading: one region of 295 MB of BAM took 2 s of CPU the first time, to prove the
     // index, and 0.05 s after that (one run each, busy machine). It is off since all other rows are
     // left out. Give it if you need only those regions. See journal/bugs/index-of-other-reads.md.
@@ -228,6 +236,7 @@ impl Variants {
             regions: self.mapped_regions(),
             index_chunks,
             proved: &self.proved.0,
+            skips_unknown: self.skip_unknown,
         }
     }
 
@@ -279,7 +288,8 @@ impl Variants {
             // These only spare a refusal.
             allow_unshifted_reads: _,
             allow_duplicates: _,
-            // This differs for each file, and so is in each map's note.
+            // These differ for each file, and so are in each map's note.
+            skip_unknown: _,
             choice: _,
         } = self;
         // The sheet and the chunks differ for each file, and so are in each map's note.
@@ -341,7 +351,12 @@ impl Variants {
     /// What the options ask for that can be judged only when all files and samples are known.
     pub(crate) fn cautions(&self) -> Cautions {
         let mut cautions = Cautions { warnings: self.warnings.clone(), ..Cautions::default() };
-        cautions.rosters.extend(self.choice.roster());
+        cautions.rosters.extend(self.choice.roster(self.skip_unknown));
+        cautions.skips = self.skip_unknown.then(|| Skips {
+            skipped: sluice_pileups::READS_SKIPPED.into(),
+            what: "reads on contigs that the reference lacks".into(),
+            counted: sluice_pileups::READS_COUNTED.into(),
+        });
         let ploidy = self.style.0.genotypes.as_ref();
         if self.sexes.is_none() && ploidy.is_some_and(Ploidy::goes_by_sex) {
             cautions.warnings.push("without --sexes, all samples are taken for F".into());
@@ -379,7 +394,7 @@ impl Variants {
                 "--sample-sheet names these read groups, which no file of the job has".into();
             let advice =
                 "correct those lines, or give --allow-unused-lines if they are left out on purpose";
-            cautions.unless_meant = (!self.allow_unused_lines).then(|| advice.into());
+            cautions.unless_meant = (!self.allows_unused_lines()).then(|| advice.into());
             cautions.rosters.push(Roster {
                 labels: sheet
                     .samples()
@@ -387,10 +402,19 @@ impl Variants {
                     .cloned()
                     .collect(),
                 if_absent: "no line of --sample-sheet for these samples matched any reads".into(),
+                if_unlisted: match self.skip_unknown && !self.choice.is_in_a_folder {
+                    true => "--sample-sheet does not name these samples, which go by their headers"
+                        .into(),
+                    false => String::new(),
+                },
                 ..Roster::default()
             });
         }
         cautions
+    }
+
+    fn allows_unused_lines(&self) -> bool {
+        self.allow_unused_lines || self.skip_unknown
     }
 
     fn read_style(&self, reference: &Reference) -> Result<Style> {
@@ -400,7 +424,7 @@ impl Variants {
             ));
         }
         let mut ploidy = match (&self.ploidy_file, self.ploidy) {
-            (Some(path), _) => Ploidy::read(path, reference, self.allow_unused_lines)?,
+            (Some(path), _) => Ploidy::read(path, reference, self.allows_unused_lines())?,
             (None, Some(preset)) => Ploidy::of_preset(preset, reference)?,
             (None, None) => Ploidy::default(),
         };
@@ -409,7 +433,8 @@ impl Variants {
             return Err(Failure::Input(format!(
                 "this ploidy goes by sex; list the samples with --sexes, or {TAKE_FOR_F}"
             )));
-        } else if let Some(sex) = ploidy.unused_sexes().first().filter(|_| !self.allow_unused_lines)
+        } else if let Some(sex) =
+            ploidy.unused_sexes().first().filter(|_| !self.allows_unused_lines())
         {
             return Err(Failure::Input(format!(
                 "--ploidy-file has lines for {sex}, which is no sample's sex; spell it as --sexes \
@@ -489,7 +514,10 @@ impl JobFactory for Variants {
         prepared.reference = reference.hash();
         prepared.sheet = self.sample_sheet.as_deref().map(SampleSheet::read).transpose()?;
         if !self.regions.is_empty() {
-            prepared.regions = Some(Regions::from_arguments(&self.regions, &reference)?);
+            let (regions, warnings) =
+                Regions::from_arguments(&self.regions, &reference, self.skip_unknown)?;
+            prepared.regions = Some(regions);
+            self.warnings.extend(Some(warnings.join("; ")).filter(|all| !all.is_empty()));
         }
         if let Some(path) = &self.sites {
             let rules = SiteRules {
@@ -497,6 +525,7 @@ impl JobFactory for Variants {
                 regions: prepared.regions.as_ref(),
                 keep_ids: self.keep_ids,
                 skip_unusable: self.skip_unusable_sites,
+                skip_unknown: self.skip_unknown,
                 genotypes: self.genotypes,
                 only_sites: self.only_sites,
             };

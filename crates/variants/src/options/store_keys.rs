@@ -5,8 +5,9 @@
 use super::{Prepared, Variants};
 use crate::output::Style;
 use crate::ploidy::Ploidy;
-use sluice_mapreduce::ContentHash;
-use sluice_pileups::selection::{Compressed, hash};
+use sluice_mapreduce::{ContentHash, Descent};
+use sluice_pileups::reference::Reference;
+use sluice_pileups::selection::{Compressed, checksum, hash};
 
 /// This is part of every store's name, and is never raised: a store under another name would be filled from the read
 /// files, which may be archived. A new encoding of pileups, or a new fingerprint, is read beside the old ones instead.
@@ -14,12 +15,22 @@ use sluice_pileups::selection::{Compressed, hash};
 const PILEUPS_REVISION: u32 = 1;
 /// Raise this if the same pileups are to give other sums or rows.
 const SUMS_REVISION: u32 = 1;
+/// A reference may gain so many contigs and keep its store.
+const MAX_GAINED_CONTIGS: usize = 10_000;
 
 impl Variants {
     /// Stands for all that a file's pileups depend on, besides its content and its samples' names.
     pub(crate) fn store_key(&self) -> ContentHash {
         // The first is that of the pileups which this job makes itself.
         hash(&(PILEUPS_REVISION, self.pileup_keys()[0]))
+    }
+
+    /// The stores of the references that this job's begins with. Keys have their contigs by number, so only the last may be new.
+    pub(crate) fn descent(&self, reference: &Reference) -> Descent {
+        let options = hash(&(PILEUPS_REVISION, self.pileup, self.mapped_regions()));
+        let mut keys =
+            reference.prefix_hashes().iter().rev().map(|contigs| checksum(&(options, contigs)));
+        Descent { own: keys.next(), forerunners: keys.take(MAX_GAINED_CONTIGS).collect() }
     }
 
     /// The same for the pileups of the whole genome, if this job makes only those of its sites. A job with
@@ -63,6 +74,7 @@ impl Variants {
             allow_unused_lines: _,
             allow_unknown_sexes: _,
             allow_duplicates: _,
+            skip_unknown: _,
             allow_unshifted_reads: _,
             proved: _,
         } = self;
@@ -83,9 +95,9 @@ impl Variants {
     /// Stands for all by which a job [accepts](sluice_mapreduce::Reusable::accepts) a file's pileups,
     /// and that is not in the store's key.
     pub(crate) fn labelling_key(&self) -> ContentHash {
-        let Prepared { sheet, index_chunks, regions, reference: _, former_sites: _ } =
+        let Prepared { sheet, index_chunks, regions, reference, former_sites: _ } =
             &self.prepared.0;
-        let key = hash(&(sheet, index_chunks));
+        let key = hash(&(sheet, index_chunks, reference, self.skip_unknown));
         let rules = &self.choice.rules;
         let key = match rules.withdrawn.is_empty() && rules.files.is_empty() {
             true => key,

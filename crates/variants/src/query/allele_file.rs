@@ -4,11 +4,11 @@
 //! regions are held, in 16 bytes each.
 
 use super::assembly::Sample;
-use crate::ploidy::plain_name;
 use crate::sites::{change, for_each_published_row};
 use rustc_hash::FxHashMap;
-use sluice_mapreduce::{Failure, Holders, Result, disk};
+use sluice_mapreduce::{Failure, Holders, Result, disk, is_standard_input, open_argument};
 use sluice_pileups::pileup::Change;
+use sluice_pileups::selection::plain_name;
 use sluice_pileups::selection::{
     BYTE_ORDER_MARK, CONTIG, Regions, TableColumn, TableRow, TableShape, is_in_order, open_text,
     read_table, unknown_contig, unreadable,
@@ -267,22 +267,18 @@ fn cells_of(row: TableRow<'_>) -> Option<[&str; 4]> {
         {
             Some([contig, position, old, new])
         }
-        TableRow::Plain(cells) => {
-            let mut fields = cells.first()?.rsplitn(4, [':', '-', '_']);
-            let [new, old, position, contig] = std::array::from_fn(|_| fields.next());
-            Some([contig?, position?, old?, new?])
-        }
+        TableRow::Plain(cells) => super::alleles::fields_of(cells.first()?),
     }
 }
 
 /// The path of a file that can be opened twice. A pipe is given a `copy`, which also serves if the question is asked
 /// again, as a cohort in a folder may do. The pipe would be empty by then.
 fn rereadable(path: &Path, copy: &Path) -> Result<PathBuf> {
-    if path.metadata().map_err(unreadable(path))?.is_file() {
+    if !is_standard_input(path) && path.metadata().map_err(unreadable(path))?.is_file() {
         return Ok(path.into());
     }
     if !copy.exists() {
-        let mut source = File::open(path).map_err(unreadable(path))?;
+        let mut source = open_argument(path).map_err(unreadable(path))?;
         let mut file = File::create(copy).map_err(disk(copy))?;
         io::copy(&mut source, &mut file).map_err(unreadable(path))?;
     }

@@ -39,12 +39,25 @@ pub struct NamedAllele {
     pub change: Change,
 }
 
+/// The `CHROM`, `POS`, `REF` and `ALT` of an allele that is one word. Only the first may have the signs that divide them.
+pub fn fields_of(word: &str) -> Option<[&str; 4]> {
+    let mut fields = word.rsplitn(4, [':', '-', '_']);
+    let [new, old, position, contig] = std::array::from_fn(|_| fields.next());
+    Some([contig?, position?, old?, new?])
+}
+
 impl NamedAllele {
-    /// Parses `CHROM:POS:REF:ALT`.
+    /// Parses `CHROM:POS:REF:ALT`, or the same with dashes or underscores.
     pub fn parse(text: &str) -> Result<NamedAllele> {
         let refuse = |why: &str| Failure::Input(format!("--alleles {text}: {why}"));
-        let [allele, reference, position, contig] = Vec::from_iter(text.rsplitn(4, ':'))[..] else {
-            return Err(refuse("write an allele as CHROM:POS:REF:ALT, with one ALT"));
+        // With colons, a dash is some programs' empty allele.
+        let with_colons = <[&str; 4]>::try_from(Vec::from_iter(text.rsplitn(4, ':'))).ok();
+        let with_colons =
+            with_colons.map(|[new, old, position, contig]| [contig, position, old, new]);
+        let Some([contig, position, reference, allele]) = with_colons.or(fields_of(text)) else {
+            return Err(refuse(
+                "write an allele as CHROM:POS:REF:ALT, with one ALT, or give a file as --alleles-file",
+            ));
         };
         let position = position.parse::<u32>().ok().filter(|position| *position > 0);
         let position = position.ok_or_else(|| refuse("POS is not a position, counted from 1"))?;

@@ -15,7 +15,7 @@ use crate::output::CallFilter;
 use crate::ploidy::Ploidy;
 use clap::{ArgMatches, FromArgMatches};
 use sluice_mapreduce::{Failure, JobId, LookUp, Result};
-use sluice_pileups::selection::{inline_bed_files, read_names};
+use sluice_pileups::selection::{inline_region_files, read_names};
 use std::collections::BTreeSet;
 use std::path::{Path, PathBuf};
 
@@ -43,7 +43,7 @@ const USUAL_THRESHOLDS: [u64; 4] = [1, 10, 20, 30];
 #[command(next_help_heading = "Questions about variants")]
 pub struct FetchOptions {
     /// Only the rows whose POS lies in these regions, such as chr7:55000000-55300000,chrM, or in
-    /// those of a BED file
+    /// those of a file: BED, such lines, contigs and positions, a VCF or an interval list
     #[arg(long, value_name = "REGIONS|BED")]
     regions: Vec<String>,
 
@@ -66,6 +66,11 @@ pub struct FetchOptions {
     #[arg(long)]
     allow_partial: bool,
 
+    /// Pass over the samples and contigs of a list that the cohort lacks, empty regions, and groups
+    /// called NA, and count them in a warning
+    #[arg(long)]
+    skip_unknown: bool,
+
     /// Only the rows that the output of this earlier job lacks. With --kinship, the relatives of the
     /// samples that it lacks
     #[arg(long, value_name = "JOB", value_parser = job_id)]
@@ -75,7 +80,7 @@ pub struct FetchOptions {
     #[arg(long)]
     samples: Vec<String>,
 
-    /// The same from a file, which has a name on each line
+    /// The same from a file, which has a name on each line, or PLINK's two columns. - is standard input
     #[arg(long, value_name = "FILE", conflicts_with = "samples")]
     samples_file: Option<PathBuf>,
 
@@ -185,9 +190,9 @@ impl FetchOptions {
     pub fn look_up(matches: &ArgMatches) -> Result<Option<Box<dyn LookUp>>> {
         let mut options = FetchOptions::from_arg_matches(matches)
             .map_err(|error| Failure::Input(error.to_string()))?;
-        if options
-            == (FetchOptions { allow_partial: options.allow_partial, ..FetchOptions::default() })
-        {
+        let FetchOptions { allow_partial, skip_unknown, .. } = options;
+        let nothing = || FetchOptions { allow_partial, skip_unknown, ..FetchOptions::default() };
+        if options == nothing() {
             return Ok(None);
         }
         let mut files = Vec::from_iter(options.regions.iter().map(PathBuf::from));
@@ -201,14 +206,16 @@ impl FetchOptions {
             Ok(found) => found.is_file(),
             Err(error) => error.kind() != std::io::ErrorKind::NotFound,
         });
-        let FetchOptions { new_since: since, format, allow_partial, .. } = options;
-        let is_whole = options == FetchOptions { format, allow_partial, ..FetchOptions::default() };
+        let FetchOptions { new_since: since, format, .. } = options;
+        let is_whole = options == FetchOptions { format, ..nothing() };
         let sexes = options.sexes.as_deref().map(Ploidy::read_sexes_to_check).transpose()?;
         options.check()?;
         let pedigree = options.pedigree.as_deref().map(Pedigree::read).transpose()?;
+        let mut warnings = Vec::new();
         Ok(Some(Box::new(Asked {
             allele_files: std::mem::take(&mut options.allele_files),
-            query: options.into_query(pedigree.as_ref())?,
+            query: options.into_query(pedigree.as_ref(), &mut warnings)?,
+            warnings,
             pedigree,
             since,
             format,
@@ -273,9 +280,13 @@ impl FetchOptions {
         }
     }
 
-    fn into_query(self, pedigree: Option<&Pedigree>) -> Result<Query> {
+    fn into_query(self, pedigree: Option<&Pedigree>, warnings: &mut Vec<String>) -> Result<Query> {
         let question = self.question();
-        let groups = self.groups.as_deref().map(Groups::read).transpose()?;
+        let groups = self
+            .groups
+            .as_deref()
+            .map(|file| Groups::read(file, self.skip_unknown, warnings))
+            .transpose()?;
         let frequencies = groups.or(self.frequencies.then(Groups::default));
         let in_file = |path: &Option<PathBuf>| path.as_deref().map_or(Ok(Vec::new()), read_names);
         let samples = SampleNames {
@@ -292,7 +303,7 @@ impl FetchOptions {
         let alleles = Some(alleles.collect::<Result<Vec<_>>>()?).filter(|all| !all.is_empty());
         let may_be_region = |text: &&String| !text.contains('/') && Path::new(text).is_file();
         let region_files = self.regions.iter().filter(may_be_region).cloned().collect();
-        let mut names = inline_bed_files(&self.regions)?;
+        let mut names = inline_region_files(&self.regions, self.skip_unknown, warnings)?;
         let regions = names.iter().map(|(region, _)| region.clone()).collect();
         if let Some((region, _)) = names.iter().find(|(_, name)| self.by_name && name.is_empty()) {
             return Err(Failure::Input(format!(
@@ -314,6 +325,7 @@ impl FetchOptions {
             has_own_sums,
             filters: Filters { bounds: self.bounds, calls: self.calls, page: None },
             comparison,
+            skips_unknown: self.skip_unknown,
         })
     }
 }

@@ -51,13 +51,21 @@ impl Comparison {
         chosen: &mut Vec<&'n str>,
         all: &[&'n str],
         keeps_all: bool,
+        skips_unknown: bool,
         warnings: &mut Vec<String>,
     ) -> Result<Compared> {
         let known = FxHashSet::from_iter(all.iter().copied());
-        if let Some(name) = self.background.iter().find(|name| !known.contains(name.as_str())) {
-            return Err(Failure::Input(format!(
-                "--background: `{name}` is not a sample of this job"
-            )));
+        let listed = super::names::lines_among(&self.background, &known);
+        let background = super::names::only_known(
+            "--background",
+            listed,
+            &known,
+            skips_unknown.then_some(warnings),
+        )?;
+        if background.is_empty() && !self.background.is_empty() {
+            return Err(Failure::Input(
+                "--background: this job has none of these samples; spell them as it does".into(),
+            ));
         }
         let mut trios = Vec::new();
         if let Some(pedigree) = &self.parents {
@@ -75,7 +83,7 @@ impl Comparison {
             })
         };
         let trios = trios.into_iter().map(|trio| trio.map(&mut column_of)).collect();
-        let mut background = Vec::from_iter(self.background.iter().map(|name| column_of(name)));
+        let mut background = Vec::from_iter(background.into_iter().map(column_of));
         background.sort_unstable();
         background.dedup();
         Ok(Compared { chosen: count, trios: self.parents.as_ref().map(|_| trios), background })

@@ -25,6 +25,8 @@ use std::path::PathBuf;
 /// All that the options of one `sluice fetch` ask for.
 pub(super) struct Asked {
     pub query: Query,
+    /// What was passed over in the files that it names.
+    pub warnings: Vec<String>,
     pub allele_files: AlleleFiles,
     /// The job whose rows are left out.
     pub since: Option<JobId>,
@@ -54,6 +56,7 @@ impl LookUp for Asked {
     }
 
     fn answer(&self, holders: &mut dyn Holders, is_printed: bool) -> Result<Answer> {
+        self.warnings.iter().for_each(|warning| holders.warn(warning));
         let is_binary = matches!(self.format, Some(AnswerFormat::Bcf | AnswerFormat::Parquet));
         let has_rows = matches!(self.query.question, Question::Rows | Question::Sites);
         if is_printed && self.query.question == Question::Pgen {
@@ -64,6 +67,9 @@ impl LookUp for Asked {
             ));
         }
         match &self.query.question {
+            Question::Sites if self.format == Some(AnswerFormat::Tsv) => {
+                super::site_table::of(&self.ask(holders)?, holders.scratch())
+            }
             Question::Rows | Question::Sites => {
                 let rendering = self.rendering(holders, is_printed)?;
                 let format: Box<dyn OutputFormat> = match is_printed && is_binary {
@@ -118,7 +124,7 @@ impl AnswerFormat {
                 "a .pgen has the samples' genotypes; leave out --no-samples, or give another format".into(),
             )),
             AnswerFormat::Tsv => {
-                Err(Failure::Input("rows have no --format tsv; give another".into()))
+                Err(Failure::Input("rows have no --format tsv; give another, or --no-samples for their sites".into()))
             }
         }
     }
@@ -156,12 +162,14 @@ impl Asked {
     fn ask(&self, holders: &mut dyn Holders) -> Result<Vec<PathBuf>> {
         match (&self.query.alleles, self.since) {
             (Some(alleles), _) => {
-                let (answers, reach) = ask_alleles(holders, &self.query, alleles)?;
-                let amendments = spellings::find(holders, reach, &self.query, self.if_partial)?;
+                let alleles = self.known_alleles(holders, alleles)?;
+                let query = Query { alleles: Some(alleles.clone()), ..self.query.clone() };
+                let (answers, reach) = ask_alleles(holders, &query, &alleles)?;
+                let amendments = spellings::find(holders, reach, &query, self.if_partial)?;
                 if amendments.iter().all(Amendment::is_empty) {
                     return Ok(answers);
                 }
-                let query = Query { amendments, ..self.query.clone() };
+                let query = Query { amendments, ..query };
                 let mut answers = holders.ask(reach, query.selection())?;
                 Findings::take_from(&mut answers).map(|_| answers)
             }
@@ -181,6 +189,30 @@ impl Asked {
                 Findings::take_from(&mut answers).map(|_| answers)
             }
         }
+    }
+
+    /// Leaves out those on contigs that the output lacks, if they are to be passed over. If all are, they are refused later.
+    fn known_alleles(
+        &self,
+        holders: &mut dyn Holders,
+        alleles: &[NamedAllele],
+    ) -> Result<Vec<NamedAllele>> {
+        if !self.query.skips_unknown {
+            return Ok(alleles.into());
+        }
+        let header = header_of(holders)?;
+        let contigs = FxHashSet::from_iter(header.contigs().map(|(name, _)| name));
+        let (known, others): (Vec<_>, Vec<_>) =
+            alleles.iter().cloned().partition(|allele| contigs.contains(&*allele.contig));
+        if known.is_empty() {
+            return Ok(others);
+        }
+        let mut unknown = sluice_pileups::selection::PassedOver::default();
+        others.iter().for_each(|allele| unknown.add(&allele.contig));
+        unknown
+            .warning("--alleles", "alleles on contigs that the reference lacks")
+            .inspect(|warning| holders.warn(warning));
+        Ok(known)
     }
 
     /// `query` is its own, or has the same regions.

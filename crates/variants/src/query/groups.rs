@@ -8,8 +8,8 @@ use crate::output::{AlleleCount, Row};
 use serde::{Deserialize, Serialize};
 use sluice_mapreduce::{Failure, Result};
 use sluice_pileups::selection::{
-    TableRow, TableShape, UsersTable, at_line, is_in_order, marks_a_missing_value, read_table,
-    title_letters,
+    PassedOver, TableRow, TableShape, UsersTable, at_line, is_in_order, marks_a_missing_value,
+    read_table, title_letters,
 };
 use std::collections::{BTreeMap, BTreeSet, HashMap};
 use std::fmt::Write;
@@ -40,10 +40,17 @@ impl Groups {
         }
     }
 
-    pub fn read(argument: &str) -> Result<Groups> {
+    /// If it `skips_missing`, a mark such as `NA` stands for no group.
+    pub fn read(argument: &str, skips_missing: bool, warnings: &mut Vec<String>) -> Result<Groups> {
         let (path, titles) = Groups::split(argument);
         let refuse = |why: String| Failure::Input(format!("--groups {argument}: {why}"));
-        let (mut cells_of, table) = (BTreeMap::new(), read_rows(path, &titles)?);
+        let (mut cells_of, mut table) = (BTreeMap::new(), read_rows(path, &titles)?);
+        let mut missing = PassedOver::default();
+        let cells = table.rows.iter_mut().flat_map(|(_, (_, cells))| cells);
+        for cell in cells.filter(|cell| skips_missing && marks_a_missing_value(cell)) {
+            missing.add(&std::mem::take(cell));
+        }
+        warnings.extend(missing.warning("--groups", "marks of a missing value"));
         let named = |cells: &'_ Vec<String>| {
             let columns = cells.iter().enumerate();
             let all = columns.flat_map(|(column, cell)| {
@@ -176,7 +183,9 @@ fn may_be_a_decimal(cell: &str) -> bool {
 fn check_label(label: &str, is_group: impl Fn(&str) -> bool) -> std::result::Result<(), String> {
     let mut parts = label.split([',', ';', '|']).map(str::trim).filter(|part| *part != label);
     if marks_a_missing_value(label) {
-        Err(format!("{label} may mark a missing value; leave the cell empty, or rename the group"))
+        Err(format!(
+            "{label} may mark a missing value; give --skip-unknown if so, or rename the group"
+        ))
     } else if let Some(part) = parts.find(|part| is_group(part)) {
         Err(format!(
             "{label:?} may be one group, or a list that has {part}; rename it, or write a list \

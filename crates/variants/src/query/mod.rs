@@ -22,6 +22,7 @@
 //! | [`coverage`], [`quality`] | the questions whose answers have a line for each sample |
 //! | [`kinship`] | the pairs of relatives |
 //! | [`pgen`] | the genotypes for PLINK 2 |
+//! | [`site_table`] | the sites as text with tabs |
 //! | [`series`] | answers that come in pieces |
 //! | [`partial`] | refusing an answer that would lack something unseen |
 //! | [`client`] | asking, and putting the answers together |
@@ -48,6 +49,7 @@ mod plan;
 mod quality;
 mod region_names;
 mod series;
+mod site_table;
 mod spellings;
 
 pub use args::FetchOptions;
@@ -115,13 +117,21 @@ struct Query {
     has_own_sums: bool,
     filters: Filters,
     comparison: Comparison,
+    /// Whether the samples and the contigs that the output lacks are passed over.
+    skips_unknown: bool,
 }
 
 impl Query {
     /// Asks for all sites in the same regions.
     fn of_sites(&self) -> Query {
         let (regions, region_files) = (self.regions.clone(), self.region_files.clone());
-        Query { question: Question::Sites, regions, region_files, ..Query::default() }
+        Query {
+            question: Question::Sites,
+            regions,
+            region_files,
+            skips_unknown: self.skips_unknown,
+            ..Query::default()
+        }
     }
 
     /// Whether its [`Query::amendments`] have a cell for every sample of the cohort, and not only for the chosen.

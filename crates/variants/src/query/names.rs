@@ -1,9 +1,10 @@
-//! The samples that a question is about. A name that the output lacks is refused, and so is a choice of nobody.
+//! The samples that a question is about. A name that the output lacks is refused or passed over, and a choice of nobody is refused.
 
 use rustc_hash::FxHashSet;
 use serde::{Deserialize, Serialize};
 use sluice_mapreduce::cohort::{BatchesRead, Subset};
 use sluice_mapreduce::{Failure, Result};
+use sluice_pileups::selection::{OR_SKIP, PassedOver, plinks_samples};
 use std::ops::Range;
 
 /// Some samples, in the user's words. If none are chosen, all are meant but the excluded.
@@ -25,23 +26,39 @@ impl SampleNames {
     pub fn few_candidates(&self) -> Option<Vec<&str>> {
         let lists = self.chosen_lists.iter().chain(&self.excluded_lists);
         let whole = lists.clone().chain(&self.chosen).chain(&self.excluded).map(String::as_str);
-        let names = FxHashSet::from_iter(whole.chain(lists.flat_map(|list| list.split(','))));
+        let of_plink = whole.clone().filter_map(|line| line.split_whitespace().nth(1));
+        let names = FxHashSet::from_iter(
+            whole.chain(lists.flat_map(|list| list.split(','))).chain(of_plink),
+        );
         let lists_them = !self.chosen.is_empty() || !self.chosen_lists.is_empty();
         (lists_them && names.len() <= Samples::MAX_NAMED).then(|| names.into_iter().collect())
     }
 
-    /// Those that it means among `all`, in the order of the answer.
-    pub fn among<'n>(&'n self, all: &[&'n str]) -> Result<Vec<&'n str>> {
+    /// Those that it means among `all`, in the order of the answer. Others are passed over if there are `warnings` to add to.
+    pub fn among<'n>(
+        &'n self,
+        all: &[&'n str],
+        mut warnings: Option<&mut Vec<String>>,
+    ) -> Result<Vec<&'n str>> {
         let known = &FxHashSet::from_iter(all.iter().copied());
-        let mut chosen = spell_out("--samples", &self.chosen_lists, &self.chosen, known)?;
+        let mut chosen = spell_out(
+            "--samples",
+            &self.chosen_lists,
+            &self.chosen,
+            known,
+            warnings.as_deref_mut(),
+        )?;
         let mut seen = FxHashSet::default();
-        if let Some(name) = chosen.iter().find(|name| !seen.insert(**name)) {
-            return Err(Failure::Input(format!("--samples: `{name}` is named twice")));
-        }
-        if chosen.is_empty() {
+        chosen.retain(|name| seen.insert(*name));
+        if self.chosen.is_empty() && self.chosen_lists.is_empty() {
             chosen.extend(all);
+        } else if chosen.is_empty() {
+            return Err(Failure::Input(
+                "--samples: this job has none of these samples; spell them as it does".into(),
+            ));
         }
-        let excluded = spell_out("--exclude-samples", &self.excluded_lists, &self.excluded, known)?;
+        let excluded =
+            spell_out("--exclude-samples", &self.excluded_lists, &self.excluded, known, warnings)?;
         let excluded = FxHashSet::from_iter(excluded);
         chosen.retain(|name| !excluded.contains(name));
         let nobody = "--exclude-samples leaves no sample; for the sites alone, give --no-samples";
@@ -54,8 +71,9 @@ fn spell_out<'n>(
     lists: &'n [String],
     of_file: &'n [String],
     known: &FxHashSet<&str>,
+    warnings: Option<&mut Vec<String>>,
 ) -> Result<Vec<&'n str>> {
-    let mut names = Vec::from_iter(of_file.iter().map(String::as_str));
+    let mut names = lines_among(of_file, known);
     for list in lists {
         let is_whole = list.contains(',') && known.contains(list.as_str());
         if is_whole && list.split(',').all(|name| known.contains(name)) {
@@ -66,12 +84,40 @@ fn spell_out<'n>(
         }
         names.extend(list.split(|letter| letter == ',' && !is_whole));
     }
-    match names.iter().position(|name| !known.contains(name)) {
-        Some(place) => {
-            let (name, file) = (names[place], if place < of_file.len() { "-file" } else { "" });
-            Err(Failure::Input(format!("{option}{file}: `{name}` is not a sample of this job")))
+    let first = names.iter().position(|name| !known.contains(name));
+    let file = if first.is_some_and(|place| place < of_file.len()) { "-file" } else { "" };
+    only_known(&format!("{option}{file}"), names, known, warnings)
+}
+
+/// The names that the lines of a file stand for.
+pub fn lines_among<'n>(lines: &'n [String], known: &FxHashSet<&str>) -> Vec<&'n str> {
+    let tidy = |line: &'n String| if known.contains(line.as_str()) { line } else { line.trim() };
+    let lines = Vec::from_iter(lines.iter().map(tidy));
+    plinks_samples(&lines, |name| known.contains(name)).unwrap_or(lines)
+}
+
+/// Passes over the names that are not known if there are `warnings` to add to, and otherwise refuses them.
+pub fn only_known<'n>(
+    option: &str,
+    mut names: Vec<&'n str>,
+    known: &FxHashSet<&str>,
+    warnings: Option<&mut Vec<String>>,
+) -> Result<Vec<&'n str>> {
+    let unknown = Vec::from_iter(names.extract_if(.., |name| !known.contains(name)));
+    match (unknown.first(), warnings) {
+        (Some(name), None) => {
+            let advice =
+                if names.is_empty() { String::new() } else { format!("; correct it, {OR_SKIP}") };
+            Err(Failure::Input(format!("{option}: `{name}` is not a sample of this job{advice}")))
         }
-        None => Ok(names),
+        (_, warnings) => {
+            let mut passed = PassedOver::default();
+            unknown.iter().for_each(|name| passed.add(name));
+            warnings
+                .into_iter()
+                .for_each(|all| all.extend(passed.warning(option, "samples that this job lacks")));
+            Ok(names)
+        }
     }
 }
 

@@ -156,7 +156,9 @@ impl Pages {
         let header = header_of(holders)?;
         let contigs = Vec::from_iter(header.contigs());
         let numbers = FxHashMap::from_iter(contigs.iter().map(|(name, _)| *name).zip(0..));
-        let regions = Regions::new(regions_of(query, &numbers)?);
+        let mut warnings = Vec::new();
+        let regions = Regions::new(regions_of(query, &numbers, &mut warnings)?);
+        warnings.iter().for_each(|warning| holders.warn(warning));
         let listed = files.read(
             holders,
             (&contigs, &numbers),

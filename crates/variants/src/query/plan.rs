@@ -15,7 +15,10 @@ use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
 use sluice_mapreduce::cohort::{BatchesRead, Version};
 use sluice_mapreduce::{Failure, KeyRange, PartBytes, Result, Selection, SelectionPlan};
-use sluice_pileups::selection::{Region, Regions, beyond_contig, parse_regions};
+use sluice_pileups::selection::{
+    OR_SKIP, PassedOver, Region, Regions, beyond_contig, no_region_left, parse_known_regions,
+    parse_regions,
+};
 use sluice_pileups::window::Window;
 use std::io;
 
@@ -69,7 +72,8 @@ impl Plan {
     fn make(query: Query, header: &Header, version: Option<&Version<'_>>) -> Result<SelectionPlan> {
         let contigs = Vec::from_iter(header.contigs());
         let numbers = FxHashMap::from_iter(contigs.iter().map(|(name, _)| *name).zip(0..));
-        let mut regions = regions_of(&query, &numbers)?;
+        let mut warnings = Vec::new();
+        let mut regions = regions_of(&query, &numbers, &mut warnings)?;
         check_genotypes(&query, header)?;
         let amends_cohort = query.amends_cohort();
         // The empty answer about a region that the reference lacks would pass for "nobody has it".
@@ -78,7 +82,6 @@ impl Plan {
         if let Some(problem) = regions.iter().find_map(beyond) {
             return Err(Failure::Input(format!("--regions: {problem}")));
         }
-        let mut warnings = Vec::new();
         let mut amendments = query.amendments.into_iter();
         let place = |allele: NamedAllele| {
             allele.place(&numbers, &contigs, amendments.next().unwrap_or_default())
@@ -93,14 +96,26 @@ impl Plan {
         let needs_names = query.frequencies.is_some()
             || query.comparison.is_given()
             || coverage.is_some_and(|asked| asked.lines != Lines::BySample);
-        let (mut samples, mut names) = choose(&query.samples, needs_names, header, version)?;
+        let (mut samples, mut names) = choose(
+            &query.samples,
+            needs_names,
+            header,
+            version,
+            query.skips_unknown.then_some(&mut warnings),
+        )?;
         let everyone = SampleNames::default();
-        let all = || Ok(choose(&everyone, true, header, version)?.1);
+        let all = || Ok(choose(&everyone, true, header, version, None)?.1);
         let frequencies = query.frequencies.map(|groups| groups.of(&names, all, &mut warnings));
         let mut compared = None;
         if query.comparison.is_given() {
             let (all, keeps_all) = (all()?, frequencies.is_some());
-            compared = Some(query.comparison.widen(&mut names, &all, keeps_all, &mut warnings)?);
+            compared = Some(query.comparison.widen(
+                &mut names,
+                &all,
+                keeps_all,
+                query.skips_unknown,
+                &mut warnings,
+            )?);
             samples = samples_named(&names, &all, version)?;
         }
         // The carriers among a few samples cost only their own pileups, and the cohort's frequencies would cost all.
@@ -256,22 +271,47 @@ fn named_regions<'n>(
 ) -> Result<Vec<(Region, &'n str)>> {
     let mut named = Vec::new();
     for (text, name) in names {
-        let regions = parse_regions(text, |contig| contigs.get(contig).copied());
+        // Their unknown contigs have been refused or counted already.
+        let regions = parse_known_regions(
+            text,
+            |contig| contigs.get(contig).copied(),
+            Some(&mut PassedOver::default()),
+        );
         named.extend(regions.map_err(Failure::Input)?.into_iter().map(|one| (one, name.as_str())));
     }
     Ok(named)
 }
 
-pub(super) fn regions_of(query: &Query, contigs: &FxHashMap<&str, u32>) -> Result<Vec<Region>> {
-    let parse = |text: &str| parse_regions(text, |name| contigs.get(name).copied());
-    if let Some(text) = query.region_files.iter().find(|text| parse(text).is_ok()) {
+/// None are returned only if the query has none.
+pub(super) fn regions_of(
+    query: &Query,
+    contigs: &FxHashMap<&str, u32>,
+    warnings: &mut Vec<String>,
+) -> Result<Vec<Region>> {
+    let contig_id = |name: &str| contigs.get(name).copied();
+    if let Some(text) =
+        query.region_files.iter().find(|text| parse_regions(text, contig_id).is_ok())
+    {
         return Err(Regions::both_a_file_and_a_region(text));
     }
     let mut regions = Vec::new();
+    let mut unknown = PassedOver::default();
+    let mut first_unknown = None;
     for text in &query.regions {
-        let parsed = parse(text).map_err(|why| Failure::Input(format!("--regions {text}: {why}")));
-        regions.extend(parsed?);
+        let parsed = parse_known_regions(text, contig_id, Some(&mut unknown));
+        regions.extend(parsed.map_err(|why| Failure::Input(format!("--regions {text}: {why}")))?);
+        first_unknown = first_unknown.or((!unknown.is_empty()).then_some(text));
     }
+    if let Some(text) = first_unknown.filter(|_| !query.skips_unknown) {
+        let why = parse_regions(text, contig_id).err().unwrap_or_default();
+        let advice = if regions.is_empty() { String::new() } else { format!(", {OR_SKIP}") };
+        return Err(Failure::Input(format!("--regions {text}: {why}{advice}")));
+    }
+    let warning = unknown.warning_of_regions();
+    if regions.is_empty() && warning.is_some() {
+        return Err(no_region_left(warning.as_slice()));
+    }
+    warnings.extend(warning);
     Ok(regions)
 }
 
@@ -281,11 +321,12 @@ fn choose<'a>(
     needs_names: bool,
     header: &'a Header,
     version: Option<&'a Version<'_>>,
+    warnings: Option<&mut Vec<String>>,
 ) -> Result<(Samples, Vec<&'a str>)> {
     if let Some((version, candidates)) = version.zip(asked.few_candidates()) {
         let mut subset = version.subset(&candidates)?;
         let known = version.labels(&subset)?;
-        let names = asked.among(&known)?;
+        let names = asked.among(&known, warnings)?;
         if names.len() < known.len() {
             subset = version.subset(&names)?;
         }
@@ -300,7 +341,7 @@ fn choose<'a>(
     if asked.are_all() {
         return Ok((Samples::All, all));
     }
-    let names = asked.among(&all)?;
+    let names = asked.among(&all, warnings)?;
     Ok((samples_named(&names, &all, None)?, names))
 }
 

@@ -26,18 +26,29 @@ pub struct SiteRules<'a> {
     pub regions: Option<&'a Regions>,
     pub keep_ids: bool,
     pub skip_unusable: bool,
+    /// Whether it skips at least those on contigs that the reference lacks.
+    pub skip_unknown: bool,
     pub genotypes: bool,
     pub only_sites: bool,
 }
 
 impl SiteRules<'_> {
     pub(super) fn hash(self) -> ContentHash {
-        let SiteRules { reference, regions, keep_ids, skip_unusable, genotypes, only_sites } = self;
+        let SiteRules {
+            reference,
+            regions,
+            keep_ids,
+            skip_unusable,
+            skip_unknown,
+            genotypes,
+            only_sites,
+        } = self;
         hash(&(
             reference.hash(),
             regions,
             keep_ids,
             skip_unusable,
+            skip_unknown,
             genotypes,
             genotypes && only_sites,
         ))
@@ -230,7 +241,8 @@ impl<'a> Vetting<'a> {
         alleles: u64,
         problem: impl FnOnce() -> String,
     ) -> Result<()> {
-        if !self.rules.skip_unusable {
+        if !(self.rules.skip_unusable || self.rules.skip_unknown && reason == Reason::UnknownContig)
+        {
             let problem = format!("{}, or give --skip-unusable-sites", problem());
             return Err(row.number.refuse(self.path, &problem));
         }
@@ -260,7 +272,9 @@ impl<'a> Vetting<'a> {
         let right = self.usable + all - wrong - skipped(Reason::UnknownContig);
         let verdict = if wrong >= MIN_WRONG_OF_OTHER_ASSEMBLY && wrong > right {
             "REF is mostly wrong, so the rest may be right only by chance"
-        } else if self.rules.skip_unusable && self.usable == 0 && all > 0 {
+        } else if self.usable == 0
+            && (self.rules.skip_unusable && all > 0 || skipped(Reason::UnknownContig) > 0)
+        {
             "none of its sites can be used"
         } else {
             let warning =

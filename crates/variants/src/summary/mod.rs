@@ -107,11 +107,13 @@ impl Schema for Pileups {
 
 impl Summarizes for Counting {
     fn spec(&self) -> std::result::Result<CohortSpec, String> {
+        let reference = self.reference().map_err(|failure| failure.to_string())?;
         Ok(CohortSpec {
+            descent: self.options.descent(reference),
             key: self.options.store_key(),
             wider_key: self.options.wider_store_key(),
             summary_key: self.options.summary_key(),
-            grid: grid(self.reference().map_err(|failure| failure.to_string())?),
+            grid: grid(reference),
             is_worth_filling: self.options.prepared.0.regions.is_none()
                 && self.options.choice.takes_all(),
             remarks: self.remarks().into(),
@@ -131,8 +133,8 @@ impl Summarizes for Counting {
         Ok(sexes(&Summary::open(summary)?.manifest.style))
     }
 
-    fn fit(&self, file: &str, notes: &[&[u8]], labels: &[&str]) -> Fit {
-        self.options.of_map().fit(file, notes, labels)
+    fn fit(&self, file: &str, notes: &[&[u8]], labels: &[&str]) -> Result<Fit> {
+        Ok(self.options.of_map().fit(self.reference()?, file, notes, labels))
     }
 
     fn copy(&self, file: &str, notes: &[&[u8]], labels: &[&str]) -> Option<FileCopy> {

@@ -485,7 +485,7 @@ fn a_version_that_was_stored_in_the_first_form_is_still_read() {
         std::fs::write(path("fourth"), postcard::to_stdvec(&fresh).unwrap()).unwrap();
     }
     // The second form's ledger has a sample of each file's reads, and its batches say what they were merged from.
-    // The third's has the lane map and the sketch of each file. The fourth's blobs name their sections.
+    // The third's has the lane map and the sketch of each file. The fourth's blobs name their sections, and its notes their reference.
     let [stored, second, third, latest]: [Parts; 4] = ["first", "second", "third", "fourth"]
         .map(|form| postcard::from_bytes(&std::fs::read(path(form)).unwrap()).unwrap());
     for format in ["vcf", "sites", "new-samples", "changes"] {

@@ -151,7 +151,11 @@ fn a_line_that_is_not_applied_is_refused_by_its_number() {
         (sexes, "f\twoman\t0\t0\t2\t1\nf\tman\t0 0\t1\t2\n", ["line 2", "mixes spaces"]),
         ("--regions", "#chrom\tstart\tlength\none\t1\t5\n", ["line 2", "not a region"]),
         // These positions count from 1.
-        ("--regions", "@HD\tVN:1.6\nCONTIG\tSTART\tEND\none\t1\t5\n", ["line 1", "GATK"]),
+        (
+            "--regions",
+            "@HD\tVN:1.6\nCONTIG\tSTART\tEND\none\t1\t5\n",
+            ["line 2", "an interval has"],
+        ),
         ("--regions", "#chr\tstart (1-based)\tend\none\t1\t5\n", ["line 2", "not a region"]),
         ("--regions", "#CHROM\tFROM\tTO\none\t1\t5\n", ["line 1", "not expected"]),
         ("--regions", "CHROM\tFROM\tTO\none\t1\t5\n", ["line 1", "not a region"]),

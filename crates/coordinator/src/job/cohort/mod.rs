@@ -8,6 +8,7 @@
 //! |---|---|
 //! | [`choice`] | whether a user's job runs on a store |
 //! | [`night`] | the next step of such a job |
+//! | [`set_aside`] | what becomes of the new files that are bad |
 //! | [`stamps`] | which of the files that it does not read have been touched |
 //! | [`deletions`] | which files have been deleted from shared storage |
 //! | [`rewritten`] | whether the files that it does not read are still those that the store has |
@@ -33,6 +34,7 @@ mod indexing;
 mod night;
 mod old_versions;
 mod rewritten;
+mod set_aside;
 mod stacking;
 mod stamps;
 mod staying;
@@ -173,7 +175,12 @@ impl Cohorts {
         let _span = job.span.clone().entered();
         let phase = std::mem::replace(&mut job.core.phase, Phase::Ending);
         let Some(step) = job.core.goal.step() else { return };
-        let night = job.core.goal.night().and_then(|night| self.nights.get_mut(&night));
+        let mut night = job.core.goal.night().and_then(|night| self.nights.get_mut(&night));
+        if matches!(phase, Phase::Concluded(Conclusion::Fail(_)))
+            && night.as_mut().is_some_and(|night| night.goes_on_after(cluster, job))
+        {
+            return self.close(cluster, running, id);
+        }
         match (phase, night) {
             (Phase::Concluded(Conclusion::Commit(output)), night) => {
                 return match (step.commit(output, &job.stages.map), night) {

@@ -10,6 +10,7 @@
 //! done the ones before. A round may begin [beside](Night::next_round) earlier ones. The user sees one job, whose report adds the steps up.
 
 use super::rewritten::RewriteCheck;
+use super::set_aside::SetAside;
 use super::stamps::StampChecks;
 use super::staying::FileSearch;
 use super::steps::{self, Order};
@@ -62,6 +63,7 @@ pub(super) struct Night {
     /// Begun with its first step, and awaited before its version.
     stamps: Option<StampChecks>,
     rewritten: RewriteCheck,
+    set_aside: SetAside,
     /// Whether some file is only in the store, which it then uses however little else that has.
     has_archived_files: bool,
     /// Its search for the files for whose sake it [stays](super::staying), and how often it has stayed.
@@ -129,6 +131,7 @@ impl Night {
             has_more_rounds: false,
             stamps: None,
             rewritten: RewriteCheck::default(),
+            set_aside: SetAside::default(),
             has_archived_files: false,
             stay: None,
             stays: 0,
@@ -288,8 +291,12 @@ impl Night {
                 self.awaits_holders = true;
                 return self.next_step(cluster, running);
             }
-            coverage => coverage?,
+            coverage => self.set_aside.leave_out(coverage?),
         };
+        if let Some(refusal) = self.set_aside.refusal(spec, &coverage) {
+            self.fail(cluster, None, refusal);
+            return Ok(Next::Wait);
+        }
         if let Some((why, store)) =
             choice::lacks_most(cluster, spec, &coverage, &self.renamed).zip(meta.store_for(spec))
             && !self.has_archived_files
@@ -328,7 +335,7 @@ impl Night {
             }
             let (mut baselines, warning) =
                 meta.baselines(job, spec, &coverage.members, || file_keys(cluster, job, spec))?;
-            self.so_far.warnings = Vec::from_iter(warning);
+            self.so_far.warnings = self.set_aside.files.warnings().chain(warning).collect();
             let members = coverage.members;
             let missed = cluster.missed_members(store);
             for baseline in &mut baselines {
@@ -367,7 +374,7 @@ impl Night {
                 return self.next_step(cluster, running);
             }
             let excused = self.doubted.union(&cluster.meta().stores[&id].to_renew);
-            self.order(id).version(cluster, members, baselines, excused)
+            self.order(id).version(cluster, members, baselines, excused, &self.set_aside.files)
         } else if let Some(other) = append_to(running, id) {
             if other.core.goal.is_background() && !other.core.is_over() {
                 return Ok(Next::Displace(other.core.id));
@@ -429,8 +436,8 @@ impl Night {
         }
         self.has_more_rounds = false;
         let store = cluster.meta().store_for(&self.spec)?;
-        let mut lacking =
-            choice::coverage(cluster, Some(self.job), &self.spec, &self.stale).ok()?.lacking;
+        let coverage = choice::coverage(cluster, Some(self.job), &self.spec, &self.stale).ok()?;
+        let mut lacking = self.set_aside.leave_out(coverage).lacking;
         let taken = FxHashSet::from_iter(rounds.flat_map(|round| round.core.goal.new_files()));
         let useless = self.useless();
         lacking.retain(|file| {
@@ -567,6 +574,11 @@ impl Night {
         }
     }
 
+    /// Whether a step has failed only for files that it can leave to the end.
+    pub fn goes_on_after(&mut self, cluster: &Cluster, step: &RunningJob) -> bool {
+        self.set_aside.take_in(cluster, &self.spec, step)
+    }
+
     pub fn note_setback(&mut self) {
         self.setbacks += 1;
     }
@@ -698,13 +710,14 @@ impl Night {
         cluster: &Cluster,
         step: Option<&RunningJob>,
     ) -> (Option<String>, JobReport) {
-        let (waiting_for, report) = match step {
+        let (waiting_for, mut report) = match step {
             Some(step) => (report::waiting_for(step, cluster), report::report(step, cluster)),
             None => (
                 None,
                 JobReport { elapsed_s: self.elapsed(cluster).as_secs_f64(), ..self.so_far.clone() },
             ),
         };
+        report.bad_files.absorb(&self.set_aside.files);
         let in_this_round = step.map(|step| step.view(cluster).input.file_count() as u32);
         let filling = match (&report.store, &self.state) {
             (_, State::AwaitingDisks) => {

@@ -154,7 +154,8 @@ impl OldVersions {
             let spec = &JobSpec { program: upkeep::runnable(cluster, &spec), ..spec };
             let members = version.members.clone();
             let order = Order { store: store.id, spec, sponsor: Sponsor::Export(job) };
-            let step = order.version(cluster, members.clone(), Vec::new(), members);
+            let step =
+                order.version(cluster, members.clone(), Vec::new(), members, &Default::default());
             self.remade.insert(job);
             running.insert(step.core.id, steps::launch(cluster, step));
         }

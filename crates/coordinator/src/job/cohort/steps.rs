@@ -147,6 +147,7 @@ impl Order<'_> {
         members: Members,
         baselines: Vec<Baseline>,
         excused: Members,
+        set_aside: &sluice_protocol::BadFiles,
     ) -> RunningJob {
         let (meta, spec) = (cluster.meta(), self.spec);
         let store = &meta.stores[&self.store];
@@ -181,6 +182,7 @@ impl Order<'_> {
             members,
             baselines,
             excused,
+            set_aside: set_aside.0.keys().cloned().collect(),
             judged: store.judged().clone(),
         };
         let stack = earlier.as_ref().map(|earlier| store.stack(earlier)).unwrap_or_default();

@@ -356,7 +356,13 @@ impl Upkeep {
             Chore::MoveHead if store.current().is_empty() || !can_move => StoreChange::DropHead,
             Chore::MoveHead => {
                 let members = store.current().clone();
-                return Some(order.version(cluster, members.clone(), Vec::new(), members));
+                return Some(order.version(
+                    cluster,
+                    members.clone(),
+                    Vec::new(),
+                    members,
+                    &Default::default(),
+                ));
             }
             Chore::Strike(members) => StoreChange::Strike(members),
             Chore::Merge(replaced, members) if members.is_empty() => {
@@ -458,7 +464,9 @@ impl Upkeep {
         let spec = &JobSpec { program, ..spec.clone() };
         let order = Order { store, spec, sponsor: Sponsor::Fill(fill.job) };
         let step = match files.is_empty() {
-            true => order.version(cluster, members.clone(), Vec::new(), members),
+            true => {
+                order.version(cluster, members.clone(), Vec::new(), members, &Default::default())
+            }
             false => order.append(cluster, files),
         };
         running.insert(step.core.id, steps::launch(cluster, step));

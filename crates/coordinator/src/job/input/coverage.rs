@@ -44,6 +44,8 @@ struct File {
     claims: Tiling<Claim>,
     open_claims: u32,
     is_verified: bool,
+    /// Whether it is [bad](super::bad_files). It then passes for verified, and nothing of it is free.
+    is_set_aside: bool,
     is_indivisible: bool,
     /// Where the first record at or after an offset begins. Kept only once a guess has been wrong.
     known_starts: BTreeMap<u64, u64>,
@@ -64,6 +66,7 @@ impl File {
             claims: Tiling::new(bytes.max(1)),
             open_claims: 0,
             is_verified: false,
+            is_set_aside: false,
             is_indivisible: false,
             known_starts: BTreeMap::new(),
             likely_starts: BTreeMap::new(),
@@ -162,18 +165,35 @@ impl InputCoverage {
     /// Whether a split can be claimed. A part of a file that has to be mapped whole cannot.
     pub fn is_free(&self, split: &Split) -> bool {
         self.files.get(split.file as usize).is_some_and(|file| {
-            file.claims.is_free(&non_empty(&split.range))
+            !file.is_set_aside
+                && file.claims.is_free(&non_empty(&split.range))
                 && (!file.is_indivisible || split.range == (0..file.bytes))
         })
     }
 
     /// Whether every byte of a file is claimed.
     pub fn is_claimed(&self, file: u32) -> bool {
-        self.files[file as usize].claims.is_complete()
+        self.is_set_aside(file) || self.files[file as usize].claims.is_complete()
+    }
+
+    /// Waits no longer for a file.
+    pub fn set_aside(&mut self, file: u32) {
+        let file = &mut self.files[file as usize];
+        file.is_set_aside = true;
+        self.unverified_files -= usize::from(!std::mem::replace(&mut file.is_verified, true));
+        self.bytes = self.bytes.saturating_sub(file.claims.uncovered().min(file.bytes));
+    }
+
+    pub fn is_set_aside(&self, file: u32) -> bool {
+        self.files[file as usize].is_set_aside
+    }
+
+    pub fn has_set_all_aside(&self) -> bool {
+        self.files.iter().all(|file| file.is_set_aside)
     }
 
     pub fn unclaimed_bytes(&self, file: u32) -> u64 {
-        self.files[file as usize].claims.uncovered()
+        if self.is_set_aside(file) { 0 } else { self.files[file as usize].claims.uncovered() }
     }
 
     /// Whether no byte of a file is claimed, or is to be mapped again exactly as it was.
@@ -250,7 +270,9 @@ impl InputCoverage {
 
     fn remove_claim(&mut self, split: &Split) -> Option<Claim> {
         let file = &mut self.files[split.file as usize];
-        self.unverified_files += usize::from(std::mem::take(&mut file.is_verified));
+        if !file.is_set_aside {
+            self.unverified_files += usize::from(std::mem::take(&mut file.is_verified));
+        }
         let claim = file.claims.remove(split.range.start)?;
         match claim {
             Claim::Open => file.open_claims -= 1,
@@ -365,7 +387,7 @@ impl InputCoverage {
     pub fn unfinished_files(&self) -> impl Iterator<Item = u32> {
         (0..)
             .zip(&self.files)
-            .filter(|(_, file)| !file.claims.is_complete())
+            .filter(|(_, file)| !file.is_set_aside && !file.claims.is_complete())
             .map(|(index, _)| index)
     }
 
@@ -373,7 +395,7 @@ impl InputCoverage {
     /// be divided is one piece, which belongs to the range that begins it.
     pub fn free_pieces(&self, index: u32, within: Range<u64>, max_bytes: u64) -> Vec<Split> {
         let file = &self.files[index as usize];
-        if file.is_indivisible || file.bytes == 0 {
+        if file.is_indivisible || file.bytes == 0 || file.is_set_aside {
             let whole = Split { file: index, range: 0..file.bytes };
             return Vec::from_iter((within.start == 0 && self.is_free(&whole)).then_some(whole));
         }
@@ -415,7 +437,7 @@ impl InputCoverage {
                         mapped += 1;
                         mapped_bytes += range.end.min(file.bytes) - range.start;
                     }
-                    _ if file.is_verified => {
+                    _ if file.is_verified && !file.is_set_aside => {
                         panic!("a verified file has a split that is not mapped")
                     }
                     Claim::Open => open += 1,
@@ -423,7 +445,10 @@ impl InputCoverage {
                 }
             }
             assert_eq!(file.open_claims as usize, open - before);
-            assert!(!file.is_verified || file.claims.is_complete(), "a verified file has a gap");
+            assert!(
+                !file.is_verified || file.is_set_aside || file.claims.is_complete(),
+                "a verified file has a gap"
+            );
         }
         assert_eq!(self.mapped_bytes, mapped_bytes);
         assert_eq!(self.unverified_files, self.files.iter().filter(|it| !it.is_verified).count());

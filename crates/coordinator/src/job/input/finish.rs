@@ -244,10 +244,12 @@ impl MapStage {
     }
 
     pub(super) fn bad_input(&mut self, cx: &mut Context, file: u32, worker: NodeId, reason: &str) {
-        if !self.locality.distrust(file, worker, cx.cluster.workers().len())
+        if self.input.is_set_aside(file) {
+            return;
+        } else if !self.locality.distrust(file, worker, cx.cluster.workers().len())
             || self.is_confirmed(cx, file, reason)
         {
-            return cx.job.fail(reason.to_owned());
+            return self.condemn(cx, file, reason);
         }
         self.readers.complaint = Some(reason.to_owned());
         self.readers.complaints_by_file.insert(file, reason.to_owned());

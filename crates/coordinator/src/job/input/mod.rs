@@ -11,9 +11,10 @@
 //!
 //! [`MapStage`] joins the tables, and carries out what [`policy`] decides. Its steps are in
 //! [`planning`], [`readers`], [`reuse`], [`start`], [`finish`], [`outputs`], [`recompute`], [`copies`],
-//! [`exposure`], [`logged`], [`comparison`] and [`duplicates`], and what it does about faults is here.
+//! [`exposure`], [`logged`], [`comparison`], [`duplicates`] and [`bad_files`], and what it does about faults is here.
 
 pub(super) mod attempts;
+mod bad_files;
 mod checks;
 mod comparison;
 mod copies;
@@ -77,6 +78,7 @@ pub(super) struct MapStage {
     readers: Readers,
     comparison: Comparison,
     duplicates: Duplicates,
+    condemned: bad_files::Condemned,
     /// The workers without which the input was adopted.
     pub absent: Absent,
     kept: KeptInput,
@@ -111,6 +113,7 @@ impl MapStage {
             readers: Readers::default(),
             comparison: Comparison::default(),
             duplicates: Duplicates::default(),
+            condemned: Default::default(),
             absent: Absent::default(),
             kept: KeptInput::default(),
             exposure: Default::default(),
@@ -136,7 +139,7 @@ impl MapStage {
 
     /// Whether all of the input is in map outputs whose records join up.
     pub fn is_complete(&self) -> bool {
-        self.input.is_verified() && self.attempts.is_empty()
+        self.input.is_verified() && self.attempts.is_empty() && !self.condemned.is_fatal()
     }
 
     /// How many waves are believed to have all of their input in map outputs. The last is among
@@ -182,7 +185,13 @@ impl MapStage {
     ) -> Result<Vec<String>, String> {
         let files = (0..self.input.file_count() as u32).map(|file| &*self.locality.file(file).name);
         let marks = self.outputs.values().flat_map(|output| &output.accumulators.marks);
-        cautions.judge(&self.labels.to_set(), &marks.copied().collect(), files, dropped)
+        let lenient = (!self.bad_files().is_empty()).then(|| cautions.without_marks());
+        let cautions = lenient.as_ref().unwrap_or(cautions);
+        let mut warnings =
+            cautions.judge(&self.labels.to_set(), &marks.copied().collect(), files, dropped)?;
+        warnings.extend(cautions.judge_skips(&self.counters())?);
+        warnings.extend(self.bad_files().warnings());
+        Ok(warnings)
     }
 
     /// For all of the input that is not on shared storage, the lists of workers that have a copy.

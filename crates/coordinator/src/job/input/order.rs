@@ -33,6 +33,8 @@ struct File {
     marked: BTreeSet<u64>,
     /// Some split of it gave no watermark, or a lower one than a split before it.
     is_unordered: bool,
+    /// It holds nothing up, since it is [bad](super::bad_files).
+    is_set_aside: bool,
     /// The end of its flushed prefix, if it has one.
     flushed_to: Option<u64>,
     front: Partition,
@@ -66,6 +68,7 @@ impl File {
 
     fn find_front(&self, bounds: &PartitionBounds) -> Partition {
         match self.flushed_to {
+            _ if self.is_set_aside => bounds.partitions(),
             Some(end) if end == self.bytes => bounds.partitions(),
             Some(end) if !self.is_unordered => {
                 self.marked_before(end).map_or(0, |split| split.partition)
@@ -121,6 +124,11 @@ impl InputOrder {
         file.splits.remove(&split.range.start);
         file.marked.remove(&split.range.start);
         self.update_front(split);
+    }
+
+    pub fn set_aside(&mut self, file: u32) {
+        self.files[file as usize].is_set_aside = true;
+        self.update_front(&Split { file, range: 0..0 });
     }
 
     fn update_front(&mut self, changed: &Split) {

@@ -207,6 +207,7 @@ pub(super) fn report(job: &RunningJob, cluster: &Cluster) -> JobReport {
         unproved_copies: Vec::new(),
         unchecked_files: Vec::new(),
         cancelled_by: None,
+        bad_files: stages.map.bad_files().clone(),
         store: match &job.core.goal {
             Goal::Output(why) => why.clone().map(StoreReport::Unused),
             Goal::Store(_) => None,

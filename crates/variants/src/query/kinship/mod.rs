@@ -42,7 +42,10 @@ pub(super) fn ask(
     let names = Vec::from_iter(genotypes.names.iter().map(String::as_str));
     let asked =
         SampleNames { excluded: Vec::new(), excluded_lists: Vec::new(), ..query.samples.clone() };
-    let mut chosen = FxHashSet::from_iter(asked.among(&names)?);
+    let mut warnings = Vec::new();
+    let mut chosen =
+        FxHashSet::from_iter(asked.among(&names, query.skips_unknown.then_some(&mut warnings))?);
+    warnings.iter().for_each(|warning| holders.warn(warning));
     old.iter().for_each(|name| _ = chosen.remove(name.as_str()));
     let is_chosen = Vec::from_iter(names.iter().map(|name| chosen.contains(name)));
     let pairs_of = |samples: usize| samples as u64 * samples.saturating_sub(1) as u64 / 2;

@@ -35,7 +35,7 @@ pub enum Chromosome {
 
 impl Chromosome {
     pub fn of(contig: &str) -> Chromosome {
-        match &*crate::ploidy::plain_name(contig) {
+        match &*sluice_pileups::selection::plain_name(contig) {
             "X" => Chromosome::X,
             "Y" => Chromosome::Y,
             "MT" => Chromosome::Mitochondrion,

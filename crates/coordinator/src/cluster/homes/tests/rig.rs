@@ -107,6 +107,7 @@ impl Rig {
                 grid,
                 is_worth_filling: true,
                 wider_key: None,
+                descent: Default::default(),
                 index_floor: None,
                 remarks: Default::default(),
             }

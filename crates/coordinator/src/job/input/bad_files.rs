@@ -1,0 +1,94 @@
+//! What follows when no copy of a file will do.
+//!
+//! Most jobs fail at once. One whose runs are kept loses little by reading on, and so finds all of its [`BadFiles`]. A bad file
+//! counts as mapped from then on, and takes no further split. If the job is to commit without it, all that it has given is
+//! undone first. Nothing of this is replicated: a new leader finds the same files bad.
+
+use super::*;
+use crate::job::goal::Goal;
+
+#[derive(Default)]
+pub(super) struct Condemned {
+    files: BadFiles,
+    /// Whether some of their records may be in map outputs, so that the job can only fail.
+    is_fatal: bool,
+    /// Why a job that was to set them aside cannot.
+    obstacle: Option<String>,
+}
+
+impl Condemned {
+    pub fn is_fatal(&self) -> bool {
+        self.is_fatal
+    }
+}
+
+impl MapStage {
+    /// The files that have been found bad.
+    pub fn bad_files(&self) -> &BadFiles {
+        &self.condemned.files
+    }
+
+    /// Whether every other file has been mapped, so that there are no more.
+    pub fn has_found_all_bad_files(&self) -> bool {
+        !self.bad_files().is_empty() && self.input.is_verified()
+    }
+
+    pub(super) fn condemn(&mut self, cx: &mut Context, file: u32, reason: &str) {
+        let (spec, name) = (cx.job.spec.clone(), &self.locality.file(file).name);
+        let (reads_on, may_commit) = match &cx.job.goal {
+            Goal::Output(_) => (
+                spec.sets_aside_bad_files || spec.cohort != CohortUse::Never,
+                spec.sets_aside_bad_files,
+            ),
+            // The night goes on with another step.
+            goal => (goal.night().is_some(), false),
+        };
+        if !reads_on || !BadFiles::is_fault_of(name, reason) {
+            return cx.job.fail(reason.to_owned());
+        }
+        tracing::warn!(reason, "the job reads on without a bad file");
+        self.condemned.files.add(name, reason);
+        if may_commit && self.condemned.obstacle.is_none() && !self.is_new(cx, file) {
+            self.condemned.obstacle = Some(BadFiles::is_not_new(name));
+        }
+        self.condemned.is_fatal = !may_commit || self.condemned.obstacle.is_some();
+        match self.condemned.is_fatal {
+            true => self
+                .abandon_where(cx, |attempt| attempt.split.file == file && attempt.holds_thread()),
+            false => self.undo(cx, file),
+        }
+        self.input.set_aside(file);
+        self.order.set_aside(file);
+        self.locality.excuse_readers_of(file);
+        // Its pilots will not come.
+        self.strata = Strata::default();
+        self.shares.invalidate();
+        self.same_reads.begin_afresh();
+        if cx.job.base.is_some() && self.is_complete() {
+            cx.compare_all_with_base(&self.labellings());
+        }
+        self.fail_for_bad_files(cx);
+        self.propose_plan_if_due(cx);
+        cx.reconcile_in(std::time::Duration::ZERO);
+    }
+
+    fn is_new(&self, cx: &Context, file: u32) -> bool {
+        let (meta, spec, data) = (cx.cluster.meta(), &cx.job.spec, self.locality.file(file));
+        let keys = self.file_keys(cx.cluster, spec);
+        !meta.is_in_a_store(spec, data) && !meta.is_in_an_output(spec, &keys, (file as usize, data))
+    }
+
+    /// Fails the job if it has bad files that it cannot do without, once it has found them all.
+    pub fn fail_for_bad_files(&mut self, cx: &mut Context) {
+        let Condemned { files, is_fatal, obstacle } = &self.condemned;
+        if !files.are_too_many() && !self.has_found_all_bad_files() {
+            return;
+        }
+        let is_nothing_left = !is_fatal && self.input.has_set_all_aside();
+        match obstacle.as_deref().or(is_nothing_left.then_some(BadFiles::NOTHING_LEFT)) {
+            Some(obstacle) => cx.job.fail(files.refusal_since(obstacle)),
+            None if *is_fatal || files.are_too_many() => cx.job.fail(files.refusal()),
+            None => {}
+        }
+    }
+}

@@ -1,0 +1,113 @@
+//! Reads on contigs that the reference lacks, and a reference that gains contigs.
+
+use super::{
+    REFERENCE, assert_warns, carriers_in, carriers_of_folder, carriers_of_job, sam, write_reference,
+};
+use crate::sandbox::{Sandbox, has_tool};
+
+const WITHOUT: &str = "Ann@c:100 Bea@c:200 Cleo@c:300";
+const WITH_VIRUS: &str = "Ann@c:100 Bea@c:200 Cleo@c:300 Bea@virus:7";
+const PASSED_OVER: &str = "passed over the reads on contigs that the reference lacks";
+
+/// Bea has reads on the virus, and Cleo on the decoy.
+fn write_files(sandbox: &Sandbox) {
+    write_reference(sandbox, "reference.fa", &["c"]);
+    write_reference(sandbox, "grown.fa", &["c", "virus"]);
+    sandbox.write("reads/ann.sam", sam("Ann", &[("c", 100)]));
+    sandbox.write("reads/bea.sam", sam("Bea", &[("c", 200), ("virus", 7)]));
+    sandbox.write("reads/cleo.sam", sam("Cleo", &[("c", 300), ("decoy", 9)]));
+}
+
+#[test]
+fn they_fail_a_job_unless_they_are_skipped_or_lie_outside_its_regions() {
+    let sandbox = Sandbox::new();
+    write_files(&sandbox);
+    let mut folders = vec!["reads"];
+    if has_tool("samtools") {
+        write_reference(&sandbox, "all.fa", &["c", "virus", "decoy"]);
+        let convert = "samtools view -T all.fa -o $kind/$name.$kind reads/$name.sam";
+        sandbox.shell(&format!("for kind in bam cram; do mkdir $kind; for name in ann bea cleo; do {convert}; done; done"));
+        folders.extend(["bam", "cram"]);
+    }
+    let run = format!("run variants {REFERENCE} --overwrite -o out");
+    for folder in folders {
+        sandbox.fails(&format!("{run} {folder}"), "--skip-unknown");
+        let job = sandbox.ok(&format!("{run} --skip-unknown {folder}"));
+        assert_warns(&job["report"]["warnings"], &format!("{PASSED_OVER}: 10"));
+        assert_eq!(carriers_of_folder(&sandbox, "out"), WITHOUT);
+        sandbox.ok(&format!("{run} --regions c {folder}"));
+        assert_eq!(carriers_of_folder(&sandbox, "out"), WITHOUT);
+    }
+}
+
+#[test]
+fn a_wrong_reference_still_fails() {
+    let sandbox = Sandbox::new();
+    write_files(&sandbox);
+    let run = |reference: &str| format!("run variants --reference {reference} -o out reads");
+    sandbox.write("short.fa", ">c\nAAAA\n");
+    sandbox.fails(&format!("{} --skip-unknown", run("short.fa")), "whose length is 10000");
+    write_reference(&sandbox, "renamed.fa", &["chrc"]);
+    sandbox.fails(&format!("{} --skip-unknown", run("renamed.fa")), "nothing is left to count");
+    sandbox.fails(&format!("{} --regions chrc", run("renamed.fa")), "lacks");
+    // The header's `c` may be this `other`, which it lacks and which is as long.
+    write_reference(&sandbox, "mixed.fa", &["other", "virus"]);
+    sandbox.fails(&format!("{} --regions other", run("mixed.fa")), "it is on contig c");
+}
+
+#[test]
+fn a_store_reads_again_only_the_files_that_have_reads_on_a_gained_contig() {
+    let sandbox = Sandbox::with_cluster("--threads 1 --schedulers 1");
+    write_files(&sandbox);
+    sandbox.shell("sluice data adopt cohort $PWD/reads");
+    let night = |options: &str| format!("run variants {options} --deliver changes data:cohort");
+    let first = sandbox.ok(&night(&format!("{REFERENCE} --skip-unknown")));
+    assert_warns(&first["report"]["warnings"], &format!("{PASSED_OVER}: 10"));
+    assert_eq!(carriers_of_job(&sandbox, &first), WITHOUT);
+    // Neither the store nor the kept runs hide those reads from a job that lacks the option.
+    sandbox.fails(&night(REFERENCE), "bea.sam");
+    sandbox.fails(&format!("run variants {REFERENCE} data:cohort"), "cleo.sam");
+
+    sandbox.shell("rm reads/ann.sam reads/cleo.sam");
+    let grown = sandbox.ok(&night("--reference grown.fa --skip-unknown"));
+    assert_warns(&grown["report"]["warnings"], &format!("{PASSED_OVER}: 5"));
+    assert_eq!(carriers_of_job(&sandbox, &grown), WITH_VIRUS);
+    assert_eq!(carriers_of_job(&sandbox, &first), WITHOUT);
+
+    // Another reference has another contig in that place.
+    write_reference(&sandbox, "other.fa", &["c", "bacterium"]);
+    for reference in ["other.fa", "reference.fa"] {
+        let job = sandbox.ok(&night(&format!("--reference {reference} --skip-unknown")));
+        assert_eq!(carriers_of_job(&sandbox, &job), WITHOUT);
+    }
+}
+
+#[test]
+fn so_does_a_cohort_in_a_folder() {
+    let sandbox = Sandbox::new();
+    write_files(&sandbox);
+    sandbox.ok(&format!("cohort init study {REFERENCE}"));
+    sandbox.fails("cohort add study reads", "--skip-unknown");
+    sandbox.ok("cohort add study --skip-unknown reads");
+    assert_warns(
+        &sandbox.ok("cohort update study -o first")["warnings"],
+        &format!("{PASSED_OVER}: 10"),
+    );
+    assert_eq!(carriers_in(&sandbox, "sluice fetch study"), WITHOUT);
+
+    write_reference(&sandbox, "other.fa", &["virus", "c"]);
+    sandbox.fails("cohort init study --reference other.fa", "other options");
+    sandbox.fails("cohort init study --reference grown.fa --genotypes", "other options");
+    sandbox.ok("cohort init study --reference grown.fa");
+    sandbox.fails(&format!("cohort init study {REFERENCE}"), "other options");
+    sandbox.fails("cohort update study", "bea.sam");
+    assert_eq!(sandbox.ok("cohort add study --skip-unknown reads")["new_files"], 1);
+    assert_eq!(crate::folders::changes(&sandbox, "study"), "#since job-1 Bea changed");
+    assert_eq!(carriers_in(&sandbox, "sluice fetch study"), WITH_VIRUS);
+    assert_eq!(carriers_in(&sandbox, "sluice fetch study --version 1"), WITHOUT);
+    sandbox.ok("run variants --reference grown.fa --skip-unknown -o plain reads");
+    sandbox.ok("fetch study -o stored");
+    assert!(sandbox.vcf("plain") == sandbox.vcf("stored"));
+    sandbox.ok("cohort sweep study");
+    sandbox.ok("cohort verify study");
+}
