@@ -12,6 +12,7 @@ use super::one_machine::{Runner, cpu_for_each, measure};
 use super::trial::{INPUT, sizes};
 use super::{Figures, Options, is_right};
 use anyhow::{Result, ensure};
+use clap::ValueEnum;
 use serde_json::json;
 use sluice_cohort::{Assay, Cohort, Human, Platform};
 use std::path::{Path, PathBuf};
@@ -30,23 +31,41 @@ const PORT_RATE: u64 = 50_000_000;
 const V3_0: &str = "cram,version=3.0";
 const V3_1: &str = "cram,version=3.1";
 
-/// Reads that are made once, and for each kind of file that holds them how its figures' names begin, and its format.
-struct Reads(Assay, Platform, &'static [(&'static str, &'static str)]);
+/// Reads that are made once, and counted in one or more kinds of file.
+#[derive(Clone, Copy, Debug, PartialEq, clap::ValueEnum)]
+pub enum Reads {
+    /// Two people on one chromosome, with four levels of quality. They also make the night.
+    FourLevels,
+    /// The same with eight levels.
+    EightLevels,
+    /// Two exomes.
+    Exome,
+    /// One person on four chromosomes.
+    Large,
+}
 
-const READS: [Reads; 4] = [
-    Reads(
-        Assay::Chromosome,
-        Platform::Novaseq,
-        &[("four_levels_3_0", V3_0), ("four_levels_3_1", V3_1), ("bam", "bam")],
-    ),
-    Reads(
-        Assay::Chromosome,
-        Platform::Binned,
-        &[("eight_levels_3_0", V3_0), ("eight_levels_3_1", V3_1)],
-    ),
-    Reads(Assay::Exome, Platform::Novaseq, &[("exome", V3_0)]),
-    Reads(Assay::QuarterGenome, Platform::Novaseq, &[("large", V3_0)]),
-];
+impl Reads {
+    fn shape(self) -> (Assay, Platform) {
+        match self {
+            Reads::FourLevels => (Assay::Chromosome, Platform::Novaseq),
+            Reads::EightLevels => (Assay::Chromosome, Platform::Binned),
+            Reads::Exome => (Assay::Exome, Platform::Novaseq),
+            Reads::Large => (Assay::QuarterGenome, Platform::Novaseq),
+        }
+    }
+
+    /// For each kind of file, how its figures' names begin, and its format.
+    fn kinds(self) -> &'static [(&'static str, &'static str)] {
+        match self {
+            Reads::FourLevels => {
+                &[("four_levels_3_0", V3_0), ("four_levels_3_1", V3_1), ("bam", "bam")]
+            }
+            Reads::EightLevels => &[("eight_levels_3_0", V3_0), ("eight_levels_3_1", V3_1)],
+            Reads::Exome => &[("exome", V3_0)],
+            Reads::Large => &[("large", V3_0)],
+        }
+    }
+}
 
 pub(super) fn run(options: &Options, scratch: &Path) -> Result<Figures> {
     let (bases, people) = (options.genome_size.unwrap_or(BASES), options.samples.unwrap_or(2));
@@ -54,8 +73,9 @@ pub(super) fn run(options: &Options, scratch: &Path) -> Result<Figures> {
     let contigs = (CONTIGS * bases / BASES) as usize;
     let mut runner = Runner::new(options, scratch)?;
     runner.cache = Some(scratch.join("cache"));
-    let mut figures = Figures::default();
-    for (number, Reads(assay, platform, kinds)) in READS.into_iter().enumerate() {
+    let (mut figures, has_mosdepth) = (Figures::default(), has_mosdepth());
+    for &reads in if options.reads.is_empty() { Reads::value_variants() } else { &options.reads } {
+        let ((assay, platform), kinds) = (reads.shape(), reads.kinds());
         // The files replace the last ones, to spare the disk.
         eprintln!("generating the reference and the reads of {}", kinds[0].0);
         let samples = if assay == Assay::QuarterGenome { 1 } else { people };
@@ -65,20 +85,30 @@ pub(super) fn run(options: &Options, scratch: &Path) -> Result<Figures> {
             let folder = tempfile::tempdir_in(scratch)?;
             let files = convert(&cohort, format, folder.path(), runner.cores)?;
             let turns = if options.untimed || assay == Assay::QuarterGenome { 1 } else { TURNS };
-            let own = time_kind(&mut runner, &cohort, &files, turns)?;
+            let own = time_kind(&mut runner, &cohort, &files, turns, has_mosdepth)?;
+            eprintln!("{name}: {}", json!(own.0));
             figures.0.extend(
                 own.0.into_iter().map(|(figure, value)| (format!("{name}_{figure}"), value)),
             );
-            if (number, index) == (0, 0) {
+            if (reads, index) == (Reads::FourLevels, 0) {
                 figures.0.extend(night(options, scratch, &cohort, &files)?.0);
             }
         }
     }
-    let correct = runner.correct && figures.0["correct"] == true;
+    let correct = runner.correct && figures.0.get("correct").is_none_or(|night| *night == true);
     Ok(figures.with(json!({
         "correct": correct, "genome_bases": bases, "samples": people, "cores": runner.cores,
         "samtools": format!("{DECODE} REFERENCE FILE"),
     })))
+}
+
+/// Whether mosdepth is installed, and starts. Debian's does not without a package that it does not depend on.
+fn has_mosdepth() -> bool {
+    let Ok(output) = Command::new("mosdepth").arg("--version").output() else { return false };
+    if !output.status.success() {
+        eprintln!("mosdepth does not start, and is left out; on Debian, install libhts-dev");
+    }
+    output.status.success()
 }
 
 /// Has samtools write the cohort's files again, with the indexes that mosdepth needs.
@@ -101,6 +131,7 @@ fn time_kind(
     cohort: &Cohort,
     files: &[PathBuf],
     turns: usize,
+    has_mosdepth: bool,
 ) -> Result<Figures> {
     // The first job packs the reference.
     runner.count(cohort, files, runner.cores)?;
@@ -109,7 +140,6 @@ fn time_kind(
     let decode = Vec::from_iter(DECODE.split(' ').chain([reference]));
     let prefix = files[0].with_extension("depth");
     let mosdepth = ["mosdepth", "--no-per-base", "--fasta", reference, &prefix.to_string_lossy()];
-    let has_mosdepth = Command::new("mosdepth").arg("--version").output().is_ok();
     let (mut ours, mut samtools, mut depths) = (Vec::new(), Vec::new(), Vec::new());
     for _ in 0..turns {
         ours.push(runner.count(cohort, files, 1)?);

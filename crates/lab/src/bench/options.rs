@@ -346,6 +346,9 @@ pub struct Options {
     /// Which pairs of jobs `forecast` runs [default: all].
     #[arg(long = "pair", help_heading = "Shape", value_name = "NAME,...", value_delimiter = ',')]
     pub(super) pairs: Vec<Pair>,
+    /// Which reads `genomes` counts [default: all].
+    #[arg(long, help_heading = "Shape", value_name = "NAME,...", value_delimiter = ',')]
+    pub(super) reads: Vec<super::genomes::Reads>,
     /// Which scenes `failures` plays, besides the calm one [default: all].
     #[arg(long = "scene", help_heading = "Shape", value_name = "NAME,...", value_delimiter = ',')]
     pub(super) scenes: Vec<super::failures::Scene>,
