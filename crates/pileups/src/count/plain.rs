@@ -229,11 +229,13 @@ impl Counter<'_> {
             ..Read::bare(plain.flags, plain.length as usize)
         };
         // A reader that knows the substitutions has no `=`.
-        let copied = run.copied.filter(|copied| {
-            run.substitutions.is_some()
-                && !AnchorSampler::may_have_rare(copied.packed, copied.bases)
-        });
-        for (index, plain) in run.numbered(reads & !copied.map_or(0, |copied| copied.reads)) {
+        let mut searched = reads;
+        if let Some((copied, _)) = run.copied.zip(run.substitutions)
+            && !AnchorSampler::may_have_rare(copied.packed, copied.bases)
+        {
+            searched &= !copied.reads;
+        }
+        for (index, plain) in run.numbered(searched) {
             let read = read_of(plain);
             let is_remarkable = plain.length > SHORT_BASES
                 || AnchorSampler::may_have_rare(read.packed, read.length)

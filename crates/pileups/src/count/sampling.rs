@@ -225,7 +225,8 @@ pub fn has_equals_sign(read: &Read<'_>) -> bool {
     #[inline(always)]
     fn has_zero<const N: usize>(pairs: &[u8]) -> Option<bool> {
         let lesser = |pair: u8| (pair & 0xf0).min(pair & 0x0f);
-        let mut least = pairs.last_chunk::<N>()?.map(lesser);
+        let mut least = *pairs.last_chunk::<N>()?;
+        least.iter_mut().for_each(|pair| *pair = lesser(*pair));
         for chunk in pairs.as_chunks::<N>().0 {
             least
                 .iter_mut()
