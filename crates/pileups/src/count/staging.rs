@@ -135,7 +135,7 @@ impl Staging {
         usual_length: u16,
     ) {
         self.holes[staged.holes % MAX_RUN] = holes;
-        staged.holes += usize::from({ holes.masks } != [0; _]);
+        staged.holes += usize::from({ holes.masks }.iter().fold(0, |any, mask| any | mask) != 0);
         let offsets = read.offset..read.offset + read.length();
         let (cells, count) = PileupBuilder::cells_of(offsets, read.plain.strand(), usual_length);
         self.cells[staged.cells % (2 * MAX_RUN)..][..2].copy_from_slice(&cells);
