@@ -9,6 +9,17 @@ venv/bin/pip install --quiet "$root"/dist/*-"$version"-*.whl
 as_a_user venv/bin/python count.py venv/bin/sluice
 echo "ok: the wheel counts the demo's cohort on a cluster"
 
+printf 'chr1\t0\t1000000\n' >genes.bed
+as_a_user HOME="$PWD" bash -euo pipefail <<'END'
+PATH=$PWD/venv/bin:$PATH
+sluice cohort init study --reference cohort/reference.fa --genotypes
+sluice cohort add study cohort/*.bam
+sluice cohort update study -o tonight
+sluice fetch study --carriers --regions genes.bed --max-af 0.2 >carriers
+[[ -s tonight/new-samples.vcf.gz && $(wc -l <carriers) -gt 1 ]]
+END
+echo "ok: the wheel keeps a cohort in a folder"
+
 if ((EUID != 0)); then
     echo "SKIPPED: only root can install the .deb" >&2
     [[ ${CI:-} != true ]]

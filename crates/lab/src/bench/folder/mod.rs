@@ -130,6 +130,44 @@ impl Machine<'_> {
         Ok((Figures::default().with(figures), answer))
     }
 
+    /// Runs a job on a cluster of this machine, from its disk and from S3. Each counts on its second run.
+    fn mapping_on_a_cluster(
+        &self,
+        reference: &str,
+        files: &[PathBuf],
+        input_bytes: u64,
+    ) -> Result<Figures> {
+        let cluster = &self.path("cluster");
+        let sizes = ["--schedulers", "1", "--workers", "2", "--threads", "1"];
+        self.sluice(&[&["cluster", "up", "--dir", cluster], &sizes[..]].concat(), &[])?;
+        let run = |output: &str, files: &[PathBuf]| {
+            let job = [
+                "run",
+                "variants",
+                "--cluster",
+                cluster,
+                "--reuse",
+                "none",
+                "--reference",
+                reference,
+            ];
+            let output = ["--overwrite", "-o", &self.path(output)];
+            self.sluice(&[&job[..], &output].concat(), files)?;
+            self.s3.take_traffic();
+            self.sluice(&[&job[..], &output].concat(), files)
+        };
+        let both = run("cluster-from-disk", files).and_then(|from_disk| {
+            Ok((from_disk, run("cluster-from-s3", &["s3://lab/reads/".into()])?))
+        });
+        let (requests, fetched_bytes) = self.s3.take_traffic();
+        self.sluice(&["cluster", "down", "--dir", cluster], &[])?;
+        let (from_disk, from_s3) = both?;
+        Ok(Figures::default().with(json!({
+            "cluster_run_s": from_disk.wall_s, "cluster_s3_run_over_disk": from_s3.wall_s / from_disk.wall_s,
+            "cluster_s3_requests": requests, "cluster_s3_fetched_over_input": fetched_bytes as f64 / input_bytes as f64,
+        })))
+    }
+
     /// Counts the same files by a plain run, into a cohort, and from S3.
     fn mapping(&self, options: &Options) -> Result<(Figures, bool)> {
         let cohort = options.cohort(
@@ -169,7 +207,8 @@ impl Machine<'_> {
         let plain_from_s3 = run("plain-from-s3", &objects)?;
         self.sluice(&["cohort", "update", &self.path("from-s3")], &[])?;
         self.sluice(&["fetch", &self.path("from-s3"), "-o", &self.path("whole")], &[])?;
-        let checks = ["plain", "plain-from-s3", "whole"]
+        let on_a_cluster = self.mapping_on_a_cluster(&reference, &files, input_bytes)?;
+        let checks = ["plain", "plain-from-s3", "whole", "cluster-from-disk", "cluster-from-s3"]
             .map(|output| check(&cohort.truth, self.path(output).as_ref()));
         let of_changes = cohort.truth.check(&self.scratch.join("changes/new-samples.vcf.gz"));
         let figures = json!({
@@ -179,7 +218,7 @@ impl Machine<'_> {
             "s3_run_over_disk": plain_from_s3.wall_s / plain.wall_s,
             "s3_map_requests": requests, "s3_fetched_over_input": fetched_bytes as f64 / input_bytes as f64,
         });
-        Ok((Figures::default().with(figures), checks.into_iter().chain([of_changes]).all(is_right)))
+        Ok((on_a_cluster.with(figures), checks.into_iter().chain([of_changes]).all(is_right)))
     }
 }
 
