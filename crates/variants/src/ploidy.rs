@@ -87,7 +87,7 @@ pub struct Ploidy {
     rules: BTreeMap<String, Vec<Rule>>,
     /// Each listed sample's sex, or its ploidy as a digit.
     sexes: BTreeMap<String, String>,
-    /// Those that a summary has in place of these.
+    /// Those that a summary has in place of these. To be written anywhere else, they must [get their names](Ploidy::of_samples).
     #[serde(skip)]
     pub unnamed_sexes: UnnamedSexes,
 }

@@ -21,8 +21,9 @@ const MAX_HEADS_BYTES: usize = 64 << 10;
 pub fn write_table(table: &dyn Table, out: &mut dyn Write) -> io::Result<()> {
     let text_bytes = io::copy(&mut table.text().reader(0), out)?;
     let Some((samples, style)) = table.columns()? else { return Ok(()) };
+    let style = style.of_samples(&samples);
     let samples = samples.into_iter().map(String::from).collect();
-    let mut part = Writer::new(out, text_bytes, samples, style.clone());
+    let mut part = Writer::new(out, text_bytes, samples, style);
     part.manifest.contigs = table.contig_numbers();
     table.for_each_row(&Places::ALL, &mut |row| part.write_whole_row(&row))?;
     part.finish()
