@@ -106,7 +106,7 @@ model took to be full.
   too much of a miss of 16 s, and was predicted at 18 s for 11. Now only the first half second is scaled so, and the rest in proportion.
 - **A like job was given the earlier one's plan.** After a job on fast ports, that predicted one stage and 41 s for a job on slow ones, which took 17 s in two. The earlier choice now
   stands only while it leaves no more to do after the maps.
-- **Remote reads were taken to even out a bad placement as far as the ports allow,** which gave 14.1 s for 18.6. A worker reads others' input only once it is idle. The model now
-  takes two thirds of that gain, a figure that rests on this one case.
+- **Remote reads were taken to even out a bad placement as far as the ports allow,** which gave 14.1 s for 18.6. A worker read others' input only once it was idle, so the model
+  took two thirds of that gain. Since [busy workers read too](shares.md), that case takes 14.0 s, and the model takes all of it again.
 - **A hot key was predicted at 138 s for 40,** and the forecast was right about the earlier job: that had taken 138 s, because reduces that were queued behind the hot key were taken for slow ones.
   One bad run spoils the next prediction unless the account knows its cause. That case is not in the test.

@@ -30,6 +30,10 @@ remaining arrivals, and as fast as its holdings suggest.
 **Remote reads,** in which a worker maps a block that it does not hold, use only slots that would be idle. They are taken only from a holder
 that is limited by its processor and not by its disk, which workers report with each split. When the disk is the limit, as in the lab, a remote read takes from the holder exactly what it gives the reader.
 
+At first only idle workers read remotely. [On separate machines](where-the-time-goes.md) five holders of only copies then sent nothing for 60 s, although the plan had said after five that they would need 117.
+Their ports could not make up for that afterwards. Now the busy workers that will end first also read from any holder that is to end a tenth later than the median. In `machines-64` with one copy and ports of 1 Gbit/s, two seeds were
+delivered in 20.3 and 20.6 s, against 21.6 and 21.7. With two copies, and in `lab-congested`, `lab-one-copy` and a small `customer-fast`, nothing changed.
+
 **Speculation.** A split that is running late is also given to an idle holder, if that would need under half of the time that the first still needs.
 
 **What failed.**

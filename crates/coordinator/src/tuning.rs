@@ -365,6 +365,10 @@ pub const FLUSH_INTERVAL_PART: f64 = 0.25;
 pub const CLEAR_GAIN: f64 = 0.5;
 /// Nor is it sent to save fewer seconds than this.
 pub const MIN_GAIN_S: f64 = 0.25;
+/// Even busy workers help a holder that needs so many times as long as the median worker...
+pub const LAGGING_FACTOR: f64 = 1.1;
+/// ...and so many seconds more.
+pub const MIN_LAG_S: f64 = 2.0;
 /// An attempt is overdue when it has run so many times as long as expected, which is more than
 /// unsorted input explains...
 pub const OVERDUE_FACTOR: f64 = 4.0;

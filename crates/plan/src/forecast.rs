@@ -23,8 +23,6 @@ const OTHER_OPTIONS: f64 = 30.0;
 const LITTLE_READ: f64 = 0.05;
 /// A plan suits two jobs alike if their times, each over that of its maps, are within this factor.
 const SAME_TAIL: f64 = 1.25;
-/// Workers read others' input only once they are idle, and so gain about this part of what they could.
-const STEALING_GAIN: f64 = 2.0 / 3.0;
 /// What the models leave out beyond this is taken to grow with the job.
 const MAX_DELAY_S: f64 = 0.5;
 /// The pools of all sweeps of [`balance()`] together, and the most sweeps.
@@ -212,7 +210,7 @@ impl Outset {
             let helped = |it: &Mapper| Mapper { speed: it.speed + remote_rate, ..*it };
             let helped_s = self.balanced(&Vec::from_iter(self.mappers.iter().map(helped)))?.0;
             let best_s = helped_s.max(map_time(&self.mappers, self.read_bytes()));
-            end_s -= STEALING_GAIN * (end_s - best_s).max(0.0);
+            end_s = end_s.min(best_s);
         }
         if profile.is_unsplittable {
             let speed: f64 = self.working(f64::MAX).map(|mapper| mapper.speed).sum();
@@ -433,7 +431,7 @@ mod tests {
         let reads = |has_spare_reads| Profile { has_spare_reads, ..Profile::default() };
         assert_eq!(
             [false, true].map(|it| job.mapping(&reads(it)).unwrap().0.round()),
-            [100.0, 67.0]
+            [100.0, 50.0]
         );
         job.mappers[0].start_s = f64::INFINITY;
         assert!(job.predict(&[], HALF).is_none());

@@ -78,3 +78,15 @@ fn a_second_night_reads_little_sends_little_and_takes_under_a_quarter_of_the_fir
     assert!(report.bytes[&Purpose::Shuffle] < report.output_bytes / 2, "{night:?}");
     assert!(night.bound_s < night.delivered_s && night.delivered_s < first_s / 4.0, "{night:?}");
 }
+
+#[test]
+fn busy_workers_relieve_slow_holders_of_only_copies_and_no_others() {
+    let full = NightlyJob::named("machines-64").unwrap();
+    let night = NightlyJob { switch: Switch { port_rate: 120e6, ..full.switch }, ..full };
+    for seed in 1..=2 {
+        let alone = NightlyJob { copies: 1, ..night.clone() }.run(seed);
+        assert!(alone.report.mapped_s.unwrap() < 0.95 * alone.map_bound_s, "{alone:?}");
+        let even = night.run(seed);
+        assert!(!even.report.bytes.contains_key(&Purpose::RemoteRead), "{even:?}");
+    }
+}

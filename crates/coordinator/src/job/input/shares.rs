@@ -59,6 +59,8 @@ pub(in crate::job) struct Schedule {
     pub ends_s: Vec<f64>,
     /// When the last mapper that has any work ends.
     pub end_s: f64,
+    /// When half of those that have any work have ended.
+    pub median_end_s: f64,
 }
 
 impl Schedule {
@@ -70,6 +72,14 @@ impl Schedule {
     /// Seconds until the maps end.
     pub fn left_s(&self, now: Time) -> f64 {
         self.until(now, self.end_s)
+    }
+
+    /// The mappers that will end long after most others, although the shares are as even as the
+    /// copies allow.
+    pub fn laggards(&self) -> impl Iterator<Item = NodeId> {
+        let late_s = self.median_end_s * LAGGING_FACTOR + MIN_LAG_S;
+        let ends_s = if self.end_s > late_s { &self.ends_s[..] } else { &[] };
+        (0..).zip(ends_s).filter(move |it| *it.1 > late_s).map(|it| NodeId(it.0))
     }
 }
 
@@ -243,8 +253,11 @@ impl Shares {
         let has_work =
             |at: &usize| is_busy(NodeId(*at as u32)) || ends_s[*at] > mappers[*at].start_s;
         let working = (0..mappers.len()).filter(has_work).map(|at| ends_s[at]);
-        let end_s = working.filter(|end_s| end_s.is_finite()).fold(0.0, f64::max);
-        self.schedule = Schedule { made: now, mappers, ends_s, end_s };
+        let mut working = Vec::from_iter(working.filter(|end_s| end_s.is_finite()));
+        working.sort_unstable_by(f64::total_cmp);
+        let end_s = working.last().copied().unwrap_or(0.0);
+        let median_end_s = working.get(working.len() / 2).copied().unwrap_or(0.0);
+        self.schedule = Schedule { made: now, mappers, ends_s, end_s, median_end_s };
         // Plan more often as the end nears, when there is less time left to make up for a mistake.
         let interval_s = end_s.min(elapsed.as_secs_f64()) / PLANS_PER_SPAN;
         self.replan_at =
