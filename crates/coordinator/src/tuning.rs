@@ -654,11 +654,13 @@ pub use sluice_plan::merging::MAX_BATCH_MEMBERS;
 /// A round of files ends with the one that takes it past this size, so that its plan stays small.
 pub const MAX_ROUND_BYTES: u64 = 64 << 40;
 /// A night has so many rounds under way at most. Each shuffles, writes and copies in turn, and is held up by its
-/// fullest range, so fewer would leave the switch idle. See `journal/first-count.md`.
-pub const MAX_ROUNDS_AT_ONCE: usize = 4;
+/// slowest holder and its fullest range, so fewer would leave machines and slots idle. See `journal/first-count.md`.
+pub const MAX_ROUNDS_AT_ONCE: usize = 8;
 /// A further round begins only while the workers have so many times the records of the others free. Those lie at their
 /// mappers, at their reducers and in two copies.
 pub const ROOM_FOR_ROUNDS: u64 = 8;
+/// An adoption's segments are passed on to their second homes this often. Each time costs a transfer for each range.
+pub const FORWARD_SEGMENTS_EVERY: Duration = Duration::from_secs(3);
 /// While a night goes on appending, the third copies of its batches wait for so long at most.
 pub const MAX_WAIT_FOR_ROUNDS: Duration = Duration::from_secs(120);
 /// A store that has more small batches than this has them merged even while jobs run.

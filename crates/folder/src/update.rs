@@ -221,8 +221,9 @@ impl<'a> Night<'a> {
         };
         let ledger =
             reader.join(LEDGER, manifest.layers_of(&order.members.union(&order.earlier)))?;
-        let reviewed =
-            self.in_range(LEDGER, |range| review(&*self.job, range, ledger.part(), &order, out));
+        let reviewed = self.in_range(LEDGER, |range| {
+            review(&*self.job, range, ledger.part(), &order, rayon::current_num_threads(), out)
+        });
         reviewed.map_err(|failure| match failure {
             Failure::Fatal(why) if why.contains("--allow-duplicates") => Failure::Input(format!(
                 "{why} (to `sluice cohort init`); `sluice cohort drop {} FILE` takes a file out",

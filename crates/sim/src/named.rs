@@ -202,6 +202,7 @@ impl NightlyJob {
             replaced_share: 0.0,
             biobank: None,
             stored_samples: 0,
+            round_files: sluice_plan::merging::MAX_BATCH_MEMBERS,
             forced_plan: (None, None),
         }
     }

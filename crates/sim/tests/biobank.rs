@@ -1,5 +1,6 @@
 //! A biobank's night on a sixteenth of its machines. Times are simulated, and so the same on every host.
 
+use sluice_protocol::{Cause, Purpose};
 use sluice_sim::{NightlyJob, NightlyResult};
 
 fn night(name: &str, stored_samples: usize) -> (NightlyResult, f64) {
@@ -32,4 +33,27 @@ fn workers_that_keep_no_runs_do_not_map_the_files_twice() {
     let (result, new_bytes) = night("biobank-night-uncached", 600);
     let reads = result.storage_read_bytes as f64 / new_bytes;
     assert!((2.0..2.1).contains(&reads), "the new files were read {reads} times");
+}
+
+#[test]
+fn a_night_after_its_adoption_sends_nothing_twice_and_waits_for_no_crossing() {
+    let (result, new_bytes) = night("biobank-night", 600);
+    let report = &result.report;
+    let [shuffled, copied] = [Purpose::Shuffle, Purpose::OutputCopy].map(|why| report.bytes[&why]);
+    assert!(shuffled <= report.shuffle_bytes, "{shuffled} of {} bytes", report.shuffle_bytes);
+    assert!(copied <= report.shuffle_bytes + report.output_bytes, "{copied} bytes of copies");
+    assert!(report.reused_bytes as f64 > new_bytes && report.sick_workers.is_empty());
+    // The pileups need 6.7 s to cross the switch once.
+    let for_switch = report.account.iter().flat_map(|account| &account.parts);
+    let for_switch = for_switch.filter(|part| part.cause == Cause::Switch);
+    let waited_s = for_switch.map(|part| part.seconds).sum::<f64>();
+    assert!(waited_s < 2.0, "it has waited {waited_s} s for the switch");
+}
+
+#[test]
+fn the_rounds_of_a_first_count_overlap() {
+    let count = NightlyJob::named("biobank-three-rounds").unwrap();
+    let result = NightlyJob { round_files: 8, ..count.scaled_to(4) }.run(1);
+    let appended_s = result.report.waves[0].mapped_s.unwrap();
+    assert!(appended_s < 1.1 * result.map_bound_s, "the batches have taken {appended_s} s");
 }

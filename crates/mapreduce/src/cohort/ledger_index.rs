@@ -22,11 +22,16 @@ use std::collections::BTreeMap;
 use std::fs::File;
 use std::io::Seek;
 use std::os::unix::fs::FileExt;
+use std::panic::resume_unwind;
+use std::sync::atomic::{AtomicUsize, Ordering};
 
 const TOTALS: &str = "totals";
 const FACTS: &str = "facts";
 /// The records of an old blob are read in steps of this size.
 const READ_BYTES: u64 = 512 << 10;
+/// The keys of so many members take about a millisecond. Each thread holds one batch's, which are up to a megabyte.
+const MIN_MEMBERS_OF_THREAD: usize = if cfg!(test) { 4 } else { 2000 };
+const MAX_THREADS: usize = 16;
 
 fn section_of(kind: KeyKind) -> &'static str {
     match kind {
@@ -176,10 +181,17 @@ struct BatchIndex<'a> {
 }
 
 /// The index of all batches of a ledger.
-pub struct LedgerIndex<'a>(Vec<BatchIndex<'a>>);
+pub struct LedgerIndex<'a> {
+    batches: Vec<BatchIndex<'a>>,
+    threads: usize,
+}
 
 impl<'a> LedgerIndex<'a> {
-    pub fn open(batches: &'a Batches<'a>, missing: &'a MissingIndexes) -> Result<Self> {
+    pub fn open(
+        batches: &'a Batches<'a>,
+        missing: &'a MissingIndexes,
+        threads: usize,
+    ) -> Result<Self> {
         let made = Section::from(PartBytes { file: missing, bytes: missing.bytes }).layers()?;
         let mut made = made.into_iter();
         let mut all = Vec::new();
@@ -193,12 +205,12 @@ impl<'a> LedgerIndex<'a> {
             all.push(BatchIndex { ids: &batch.ids, totals, layer });
         }
         all.sort_by_key(|batch| batch.ids.iter().next());
-        Ok(LedgerIndex(all))
+        Ok(LedgerIndex { batches: all, threads })
     }
 
     /// Each batch that has some of these members, with those.
     fn batches_of(&self, members: &Members) -> impl Iterator<Item = (&BatchIndex<'a>, Members)> {
-        let all = self.0.iter().map(|batch| (batch, batch.ids.intersection(members)));
+        let all = self.batches.iter().map(|batch| (batch, batch.ids.intersection(members)));
         all.filter(|(_, own)| !own.is_empty())
     }
 
@@ -247,20 +259,41 @@ impl<'a> LedgerIndex<'a> {
         members: &Members,
         mut visit: impl FnMut(MemberId, Keys<'_>) -> Result<()>,
     ) -> Result<()> {
-        let key_bytes = bytes_of_key(kind);
-        for (batch, own) in self.batches_of(members) {
-            let section = batch.layer.required(section_of(kind))?.read_all()?;
-            let mut rest = &section[..];
-            while let Some(([member, count], tail)) = take_head(rest) {
-                let bytes;
-                (bytes, rest) =
-                    tail.split_at_checked(count as usize * key_bytes).ok_or_else(malformed)?;
-                if own.contains(member) {
-                    visit(member, Keys { bytes, key_bytes })?;
-                }
+        let mut buffer = Vec::new();
+        self.batches_of(members)
+            .try_for_each(|(batch, own)| batch.keys(kind, &own, &mut buffer, &mut visit))
+    }
+
+    /// The same on several threads and in no order. Returns what each thread has gathered.
+    pub fn gather_keys<T: Default + Send>(
+        &self,
+        kind: KeyKind,
+        members: &Members,
+        visit: impl Fn(&mut T, MemberId, Keys<'_>) + Sync,
+    ) -> Result<Vec<T>> {
+        let batches = Vec::from_iter(self.batches_of(members));
+        let next = AtomicUsize::new(0);
+        let gather = || {
+            let mut gathered = T::default();
+            let mut buffer = Vec::new();
+            while let Some((batch, own)) = batches.get(next.fetch_add(1, Ordering::Relaxed)) {
+                batch.keys(kind, own, &mut buffer, |member, keys| {
+                    visit(&mut gathered, member, keys);
+                    Ok(())
+                })?;
             }
-        }
-        Ok(())
+            Ok(gathered)
+        };
+        let threads = self.threads.min(members.len() / MIN_MEMBERS_OF_THREAD).min(MAX_THREADS);
+        std::thread::scope(|scope| {
+            let others = Vec::from_iter((1..threads).map(|_| scope.spawn(gather)));
+            let own = gather();
+            let others = others.into_iter().map(|thread| thread.join());
+            others
+                .map(|ended| ended.unwrap_or_else(|panic| resume_unwind(panic)))
+                .chain([own])
+                .collect()
+        })
     }
 }
 
@@ -271,6 +304,26 @@ fn take_head(bytes: &[u8]) -> Option<([u32; 2], &[u8])> {
 }
 
 impl BatchIndex<'_> {
+    fn keys(
+        &self,
+        kind: KeyKind,
+        members: &Members,
+        buffer: &mut Vec<u8>,
+        mut visit: impl FnMut(MemberId, Keys<'_>) -> Result<()>,
+    ) -> Result<()> {
+        let key_bytes = bytes_of_key(kind);
+        let mut rest = self.layer.required(section_of(kind))?.read_into(buffer)?;
+        while let Some(([member, count], tail)) = take_head(rest) {
+            let bytes;
+            (bytes, rest) =
+                tail.split_at_checked(count as usize * key_bytes).ok_or_else(malformed)?;
+            if members.contains(member) {
+                visit(member, Keys { bytes, key_bytes })?;
+            }
+        }
+        Ok(())
+    }
+
     fn facts(
         &self,
         members: &Members,

@@ -171,7 +171,8 @@ impl LocalStore {
             judged: earlier.map(|earlier| earlier.findings.judged.clone()).unwrap_or_default(),
         };
         let (ledger, others) = summaries.split_first_mut().ok_or_else(malformed)?;
-        let findings = match review(job, &about(LEDGER), whole(&self.ranges[0]), &order, ledger)? {
+        let findings = match review(job, &about(LEDGER), whole(&self.ranges[0]), &order, 1, ledger)?
+        {
             misfits @ (Review::Relabelled { .. } | Review::Doubtful(_)) => return Ok(Err(misfits)),
             Review::Sound(findings) => *findings,
             Review::Carved(_) | Review::Indexed(_) => return Err(malformed()),

@@ -1,7 +1,8 @@
 //! Judges a version as a whole, as the leader judges any other job before its commit, and finds out
 //! which labels a night has to count again.
 //!
-//! This is the only task of a night that lists every member. Of the old ones it needs only the labels and [the index](super::ledger_index).
+//! This is the only task of a night that lists every member. Of the old ones it needs only the labels and [the index](super::ledger_index),
+//! and it keeps only those whose labels may have changed.
 
 use super::batch::{Batches, StoredMember, subset_of};
 use super::changes::{Digests, ReaderChanges, add_file};
@@ -9,22 +10,23 @@ use super::judgement::{judge_cautions, judge_members};
 use super::ledger_index::{LedgerIndex, MissingIndexes};
 use super::trailer::Section;
 use super::version::write_summary;
-use super::{Changes, Members, Subset, Update, Version, malformed, summarizer};
+use super::{Changes, Members, Subset, Summarizes, Update, Version, malformed, summarizer};
 use crate::tasks::catching_panics;
 use crate::{Job, PartBytes, PartitionContext, Result};
 use rustc_hash::{FxBuildHasher, FxHashMap, FxHashSet};
-use sluice_protocol::{Baseline, Findings, FormerMember, Review, ReviewOrder};
+use sluice_protocol::{Baseline, Findings, FormerMember, Review, ReviewOrder, name_hash};
 use std::collections::BTreeSet;
 use std::io::Write;
 use std::ops::ControlFlow;
 
 /// Reviews a version by the ledger's blobs of its batches, and writes the ledger's summary. The
-/// [`ReviewOrder::baseline_blobs`] come before those.
+/// [`ReviewOrder::baseline_blobs`] come before those. Up to so many `threads` seek the keys of new members.
 pub fn review(
     job: &dyn Job,
     partition: &PartitionContext<'_>,
     ledger: PartBytes<'_>,
     order: &ReviewOrder,
+    threads: usize,
     out: &mut dyn Write,
 ) -> Result<Review> {
     catching_panics(|| {
@@ -32,21 +34,23 @@ pub fn review(
         let batches = Batches::pop(before_batches)?;
         let missing =
             MissingIndexes::make(summarizer(job)?.schema(), &batches, partition.workspace)?;
-        let index = LedgerIndex::open(&batches, &missing)?;
+        let index = LedgerIndex::open(&batches, &missing, threads)?;
         let judged = match judge_members(job, &batches, &index, order)? {
             ControlFlow::Continue(judged) => judged,
             ControlFlow::Break(misfits) => return Ok(misfits),
         };
 
-        let census = Census::take(&batches, order)?;
-        let changes = census.changes(job, before_batches)?;
         let (cautions, chosen) = (job.cautions(), summarizer(job)?.chosen());
+        let baselines = OpenBaseline::all(summarizer(job)?, order, before_batches)?;
+        let needs_all = !cautions.rosters.is_empty() || chosen.is_some();
+        let census = Census::take(&batches, order, &baselines, needs_all)?;
+        let changes = census.changes(&baselines, summarizer(job)?.pools())?;
         let mut listed = BTreeSet::new();
         if !cautions.rosters.is_empty() {
             listed = census.present_labels().map(|(name, _)| name.into()).collect();
             listed.retain(|label| chosen.is_none_or(|chosen| chosen.contains(label)));
         }
-        let is_settled = |(_, label): &(&str, &Label)| !label.is_touched;
+        let touched_labels = census.present_labels().filter(|(_, label)| label.is_touched).count();
         let mut findings = Findings {
             chosen: None,
             touched: census.touched(),
@@ -55,8 +59,8 @@ pub fn review(
                 let fresh = FxHashSet::from_iter(fresh);
                 subset_of(census.present(), |name| fresh.contains(name))
             }),
-            labels: census.present_labels().count() as u64,
-            settled_labels: census.present_labels().filter(is_settled).count() as u64,
+            labels: census.label_count as u64,
+            settled_labels: census.label_count.saturating_sub(touched_labels) as u64,
             counters: index.counters(&order.members)?.0,
             warnings: judge_cautions(job, &cautions, &index, order, &listed)?,
             judged,
@@ -105,18 +109,103 @@ struct Label {
     is_touched: bool,
 }
 
-/// All members of those two and of the baselines, and their labels.
+/// A baseline, with what its blobs say.
+struct OpenBaseline<'a> {
+    baseline: &'a Baseline,
+    blobs: Section<'a>,
+    /// Whether it had another remark on a label.
+    has_other_remark: Box<dyn Fn(&str) -> bool>,
+    /// Whether any label may differ, whatever its digest.
+    is_vague: bool,
+}
+
+impl<'a> OpenBaseline<'a> {
+    /// Takes their blobs off the end of a file, and so returns the last first.
+    fn all(
+        job: &dyn Summarizes,
+        order: &'a ReviewOrder,
+        file: &mut Section<'a>,
+    ) -> Result<Vec<OpenBaseline<'a>>> {
+        let open = |baseline: &'a Baseline| {
+            let blobs = file.pop_bytes(baseline.blobs().iter().map(|blob| blob.bytes).sum())?;
+            let remarks = match (baseline, Version::open(blobs.as_part())?) {
+                (Baseline::Output(.., remarks), _) => Some(remarks.clone()),
+                (Baseline::Remembered { remarks, .. }, _) => remarks.clone(),
+                (_, Some(stored)) => Some(job.remarks_in(stored.summary())?.into()),
+                (_, None) if baseline.blobs().is_empty() => None,
+                (_, None) => return Err(malformed()),
+            };
+            let differs = remarks.map(|remarks| remarks.differences(&job.remarks()));
+            // The catalog remembers the names of persons, and not that of their pool.
+            let is_vague = matches!(baseline, Baseline::Remembered { is_vague, former, .. }
+                if *is_vague || job.pools() && !former.is_empty());
+            let has_other_remark =
+                Box::new(move |label: &str| differs.as_ref().is_some_and(|differs| differs(label)));
+            Ok(OpenBaseline { baseline, blobs, has_other_remark, is_vague })
+        };
+        order.baselines.iter().rev().map(open).collect()
+    }
+}
+
+/// The hashes of the labels that may have other members in some version, unless any may. These are all the members that are read.
+fn labels_in_question(
+    members: &[StoredMember<'_>],
+    order: &ReviewOrder,
+    baselines: &[OpenBaseline<'_>],
+) -> Option<FxHashSet<u64>> {
+    let mut labels = FxHashSet::default();
+    let mut steady = order.members.intersection(&order.earlier);
+    for OpenBaseline { baseline, is_vague, .. } in baselines {
+        steady = steady.intersection(baseline.members().filter(|_| !is_vague)?);
+        if let Baseline::Remembered { former, .. } = baseline {
+            let names = former.iter().flat_map(|gone| gone.labels.iter().chain(&gone.presumed));
+            labels.extend(names.map(|name| name_hash(name)));
+            steady = steady.difference(&former.iter().filter_map(|gone| gone.again).collect());
+        }
+    }
+    let others = members.iter().filter(|member| !steady.contains(member.id));
+    labels.extend(others.flat_map(|member| &member.labels).map(|name| name_hash(name)));
+    Some(labels)
+}
+
+/// The members of those two and of the baselines that have a label [in question](labels_in_question) or with another
+/// remark, and their labels.
+///
+/// Such a member may have other labels too, whose further members are left out. Those are the same in every version, so
+/// that label still comes out as untouched and unchanged.
 struct Census<'a> {
     order: &'a ReviewOrder,
     members: Vec<StoredMember<'a>>,
     labels: FxHashMap<&'a str, Label>,
+    /// How many the new version has in all.
+    label_count: usize,
 }
 
 impl<'a> Census<'a> {
-    fn take(batches: &'a Batches<'_>, order: &'a ReviewOrder) -> Result<Census<'a>> {
+    fn take(
+        batches: &'a Batches<'_>,
+        order: &'a ReviewOrder,
+        baselines: &[OpenBaseline<'_>],
+        needs_all: bool,
+    ) -> Result<Census<'a>> {
+        let mut members = batches.members(&order.members_read())?;
+        let wanted = labels_in_question(&members, order, baselines).filter(|_| !needs_all);
+        let mut present = Vec::with_capacity(order.members.len());
+        members.retain(|member| {
+            let is_present = order.members.contains(member.id);
+            let mut is_kept = member.labels.is_empty();
+            for name in &member.labels {
+                let hash = name_hash(name);
+                present.extend(is_present.then_some(hash));
+                is_kept |= wanted.as_ref().is_none_or(|wanted| wanted.contains(&hash))
+                    || baselines.iter().any(|baseline| (baseline.has_other_remark)(name));
+            }
+            is_kept
+        });
+        present.sort_unstable();
+        present.dedup();
         let mut labels =
-            FxHashMap::<_, Label>::with_capacity_and_hasher(order.members.len(), FxBuildHasher);
-        let members = batches.members(&order.members_read())?;
+            FxHashMap::<_, Label>::with_capacity_and_hasher(members.len(), FxBuildHasher);
         for StoredMember { id, labels: names, .. } in &members {
             let is_present = order.members.contains(*id);
             for name in names {
@@ -125,7 +214,7 @@ impl<'a> Census<'a> {
                 label.files += u32::from(is_present);
             }
         }
-        Ok(Census { order, members, labels })
+        Ok(Census { order, members, labels, label_count: present.len() })
     }
 
     /// The members of the new version.
@@ -156,30 +245,14 @@ impl<'a> Census<'a> {
         }
     }
 
-    /// The changes for a reader who may have any of the baselines, whose `blobs` these are.
-    fn changes(&self, job: &dyn Job, blobs: &mut Section<'_>) -> Result<Option<Changes>> {
+    /// The changes for a reader who may have any of the baselines.
+    fn changes(&self, baselines: &[OpenBaseline<'_>], is_pool: bool) -> Result<Option<Changes>> {
         let Some(first) = self.order.baselines.first() else { return Ok(None) };
-        let job = summarizer(job)?;
         let mut changes = ReaderChanges::new(digests_of(self.present()));
-        for baseline in self.order.baselines.iter().rev() {
-            let own_blobs =
-                blobs.pop_bytes(baseline.blobs().iter().map(|blob| blob.bytes).sum())?;
-            let stored = Version::open(own_blobs.as_part())?;
-            let remarks = match (baseline, &stored) {
-                (Baseline::Output(.., remarks), _) => Some(remarks.clone()),
-                (Baseline::Remembered { remarks, .. }, _) => remarks.clone(),
-                (_, Some(stored)) => Some(job.remarks_in(stored.summary())?.into()),
-                (_, None) if baseline.blobs().is_empty() => None,
-                (_, None) => return Err(malformed()),
-            };
-            let differs = remarks.map(|remarks| remarks.differences(&job.remarks()));
-            // The catalog remembers the names of persons, and not that of their pool.
-            let is_vague = matches!(baseline, Baseline::Remembered { is_vague, former, .. }
-                if *is_vague || job.pools() && !former.is_empty());
-            let is_otherwise =
-                |label: &str| is_vague || differs.as_ref().is_some_and(|differs| differs(label));
-            let had = self.digests_in(baseline, stored.as_ref(), job.pools())?;
-            changes.allow_for(&had, is_otherwise);
+        for OpenBaseline { baseline, blobs, has_other_remark, is_vague } in baselines {
+            let stored = Version::open(blobs.as_part())?;
+            let had = self.digests_in(baseline, stored.as_ref(), is_pool)?;
+            changes.allow_for(&had, |label| *is_vague || has_other_remark(label));
         }
         Ok(Some(changes.since(first.job())))
     }

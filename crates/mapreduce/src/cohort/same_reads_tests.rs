@@ -133,7 +133,7 @@ impl Ledger {
         let batches = &Batches::pop(&mut whole.into()).unwrap();
         let workspace = Workspace::new(folder.path().into(), 1 << 20);
         let missing = MissingIndexes::make(&OnlyLedger, batches, &workspace).unwrap();
-        let index = &LedgerIndex::open(batches, &missing).unwrap();
+        let index = &LedgerIndex::open(batches, &missing, 3).unwrap();
         let sum = members.iter().map(u64::from).sum::<u64>();
         assert_eq!(index.counters(members).unwrap().0["reads"], sum);
         let comparison = Comparison { schema: &OnlyLedger, batches, index, members };

@@ -4,9 +4,9 @@
 //! pairs each file only with the last one before it that has the same, so a key that many have costs no more than another.
 
 use super::Members;
-use super::ledger_index::LedgerIndex;
+use super::ledger_index::{Keys, LedgerIndex};
 use crate::Result;
-use rustc_hash::FxHashMap;
+use rustc_hash::{FxHashMap, FxHashSet};
 use sluice_protocol::{KeyKind, MemberId};
 use std::collections::BTreeMap;
 
@@ -16,27 +16,39 @@ const KEYS_IN_A_PASS: usize = if cfg!(test) { 2000 } else { 1 << 20 };
 /// Sets of members that are compared together. Each has the keys of the samples that all of its members have, if any.
 pub type Groups = BTreeMap<Vec<MemberId>, Vec<u64>>;
 
-/// Some keys, each with a value. Nearly all others are told from them by one bit.
-struct Sought<T> {
+/// Some keys. All but about one in 500 of the others are told from them by two bits of one word, so that a scan seldom
+/// mispredicts a branch.
+struct Sought {
     bits: Vec<u64>,
-    values: FxHashMap<u64, T>,
+    keys: FxHashSet<u64>,
 }
 
-impl<T: Default> Sought<T> {
-    fn new(keys: impl ExactSizeIterator<Item = u64>) -> Sought<T> {
+impl Sought {
+    fn new(keys: impl Iterator<Item = u64>) -> Sought {
+        let keys = FxHashSet::from_iter(keys);
         let mut bits = vec![0; keys.len().next_power_of_two()];
-        let values = FxHashMap::from_iter(keys.map(|key| (key, T::default())));
-        for key in values.keys() {
-            let word = (key / 64) as usize & (bits.len() - 1);
-            bits[word] |= 1 << (key % 64);
+        for key in &keys {
+            let (word, mask) = Sought::place(*key, bits.len());
+            bits[word] |= mask;
         }
-        Sought { bits, values }
+        Sought { bits, keys }
     }
 
     #[inline(always)]
-    fn get_mut(&mut self, key: u64) -> Option<&mut T> {
-        let word = self.bits[(key / 64) as usize & (self.bits.len() - 1)];
-        if word >> (key % 64) & 1 == 1 { self.values.get_mut(&key) } else { None }
+    fn place(key: u64, words: usize) -> (usize, u64) {
+        ((key >> 12) as usize & (words - 1), 1 << (key % 64) | 1 << (key / 64 % 64))
+    }
+
+    #[inline(always)]
+    fn contains(&self, key: u64) -> bool {
+        let (word, mask) = Sought::place(key, self.bits.len());
+        self.bits[word] & mask == mask && self.has_exactly(key)
+    }
+
+    #[cold]
+    #[inline(never)]
+    fn has_exactly(&self, key: u64) -> bool {
+        self.keys.contains(&key)
     }
 }
 
@@ -51,12 +63,12 @@ pub fn by_samples(index: &LedgerIndex<'_>, members: &Members, new: &Members) -> 
     if samples.is_empty() {
         return Ok(groups);
     }
-    let mut sought = Sought::<()>::new(samples.into_iter());
-    let mut files = Vec::new();
-    index.keys(KeyKind::Sample, members, |member, keys| {
-        keys.for_each(|key| files.extend(sought.get_mut(key).map(|_| (key, member))));
-        Ok(())
-    })?;
+    let sought = Sought::new(samples.into_iter());
+    let files =
+        index.gather_keys(KeyKind::Sample, members, |files: &mut Vec<_>, member, keys| {
+            keys.for_each(|key| files.extend(sought.contains(key).then_some((key, member))));
+        })?;
+    let mut files = files.concat();
     files.sort_unstable();
     files.dedup();
     for all in files.chunk_by(|one, next| one.0 == next.0).filter(|all| all.len() > 1) {
@@ -104,21 +116,25 @@ impl Pass<'_> {
         }
         let mut own = Vec::from_iter(keys.iter().map(|(_, member)| *member));
         own.dedup();
-        let mut latest = Sought::<Option<MemberId>>::new(keys.iter().map(|(key, _)| *key));
-        self.index.keys(self.kind, &self.earlier, |member, keys| {
+        let sought = Sought::new(keys.iter().map(|(key, _)| *key));
+        let note_holder = |latest: &mut FxHashMap<u64, MemberId>, member, keys: Keys<'_>| {
             keys.for_each(|key| {
-                if let Some(holder) = latest.get_mut(key) {
-                    *holder = Some(member).max(*holder);
+                if sought.contains(key) {
+                    let holder = latest.entry(key).or_insert(member);
+                    *holder = member.max(*holder);
                 }
-            });
-            Ok(())
-        })?;
+            })
+        };
+        let latest = self.index.gather_keys(self.kind, &self.earlier, note_holder)?;
         keys.sort_unstable();
         let mut pairs = Vec::new();
-        for (key, member) in keys {
-            let before = latest.get_mut(key).and_then(|holder| holder.replace(member));
-            let before = before.filter(|other| *other != member);
-            pairs.extend(before.map(|other| [other.min(member), other.max(member)]));
+        for holders in keys.chunk_by(|one, next| one.0 == next.0) {
+            let mut before =
+                latest.iter().filter_map(|of_thread| of_thread.get(&holders[0].0)).max().copied();
+            for &(_, member) in holders {
+                let other = before.replace(member).filter(|other| *other != member);
+                pairs.extend(other.map(|other| [other.min(member), other.max(member)]));
+            }
         }
         pairs.sort_unstable();
         let shared = pairs.chunk_by(PartialEq::eq).filter(|all| all.len() >= self.kind.enough());

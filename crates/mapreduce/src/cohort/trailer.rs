@@ -172,6 +172,20 @@ impl<'a> Section<'a> {
         self.as_part().read(range).map_err(failure)
     }
 
+    /// Reads all of it into a buffer that is used again, and so need be neither mapped nor zeroed each time.
+    pub fn read_into<'b>(&self, buffer: &'b mut Vec<u8>) -> Result<&'b [u8]> {
+        let bytes = self.bytes as usize;
+        buffer.resize(buffer.len().max(bytes), 0);
+        let mut filled = 0;
+        while filled < bytes {
+            match self.read_at(filled as u64, &mut buffer[filled..bytes])? {
+                0 => return Err(malformed()),
+                more => filled += more,
+            }
+        }
+        Ok(&buffer[..bytes])
+    }
+
     pub fn read_all(&self) -> Result<Vec<u8>> {
         self.read(0..self.bytes)
     }

@@ -5,6 +5,7 @@ mod bad_input;
 mod base;
 mod bench;
 mod call_index;
+mod costs;
 mod counting;
 mod dividing;
 mod doubtful_indexes;

@@ -256,42 +256,51 @@ impl OpenJob {
                     join_strips(code, &strips, out).map(|()| RecordTotals::default())
                 })
             }),
-            Call::ReduceRange { step, ref input, blobs, part } => self.answer(worker, || {
-                let (file, mut review) = (SplitFile::new(blobs, worker), None);
-                let blobs = PartBytes { file: &file, bytes: file.bytes };
-                let about = &about(input.partition, &input.keys, &no_labels);
-                let part = PartFile::make(part, input.partition, worker, |out| {
-                    match &step {
-                        CohortStep::Append(members) => {
-                            return cohort::append(code, members, &input.segments, workspace, out);
+            Call::ReduceRange { step, ref input, blobs, part, threads } => {
+                self.answer(worker, || {
+                    let (file, mut review) = (SplitFile::new(blobs, worker), None);
+                    let blobs = PartBytes { file: &file, bytes: file.bytes };
+                    let about = &about(input.partition, &input.keys, &no_labels);
+                    let part = PartFile::make(part, input.partition, worker, |out| {
+                        match &step {
+                            CohortStep::Append(members) => {
+                                return cohort::append(
+                                    code,
+                                    members,
+                                    &input.segments,
+                                    workspace,
+                                    out,
+                                );
+                            }
+                            CohortStep::Merge(members, label) => cohort::merge_batches(
+                                code,
+                                blobs,
+                                members,
+                                (input.partition, label),
+                                out,
+                            )?,
+                            CohortStep::Carve(order) => {
+                                review = cohort::carve(code, blobs, input.partition, order, out)?
+                            }
+                            CohortStep::Review(order) => {
+                                review =
+                                    Some(cohort::review(code, about, blobs, order, threads, out)?)
+                            }
+                            CohortStep::Index(order) => {
+                                review = cohort::index(code, blobs, order, workspace, out)?
+                            }
+                            CohortStep::Recall(order) => {
+                                review = Some(cohort::recall(blobs, &order.earlier, out)?)
+                            }
+                            CohortStep::Summarize(order) => {
+                                cohort::summarize(code, about, blobs, order, out)?
+                            }
                         }
-                        CohortStep::Merge(members, label) => cohort::merge_batches(
-                            code,
-                            blobs,
-                            members,
-                            (input.partition, label),
-                            out,
-                        )?,
-                        CohortStep::Carve(order) => {
-                            review = cohort::carve(code, blobs, input.partition, order, out)?
-                        }
-                        CohortStep::Review(order) => {
-                            review = Some(cohort::review(code, about, blobs, order, out)?)
-                        }
-                        CohortStep::Index(order) => {
-                            review = cohort::index(code, blobs, order, workspace, out)?
-                        }
-                        CohortStep::Recall(order) => {
-                            review = Some(cohort::recall(blobs, &order.earlier, out)?)
-                        }
-                        CohortStep::Summarize(order) => {
-                            cohort::summarize(code, about, blobs, order, out)?
-                        }
-                    }
-                    Ok(RecordTotals::default())
-                })?;
-                Ok((part, review))
-            }),
+                        Ok(RecordTotals::default())
+                    })?;
+                    Ok((part, review))
+                })
+            }
         }
     }
 

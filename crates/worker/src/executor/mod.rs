@@ -144,8 +144,14 @@ pub enum Call {
     ReduceStrip { is_staged: bool, input: StageInput, labels: Arc<BTreeSet<String>> },
     /// `Part`, without its partition, totals and digest. Each strip's file comes with its checksum.
     JoinStrips { strips: Vec<(PathBuf, u64)>, part: PartPaths },
-    /// `(Part, Option<Review>)`
-    ReduceRange { step: CohortStep, input: StageInput, blobs: InputFile, part: PartPaths },
+    /// `(Part, Option<Review>)`. A review, for which all else waits, may use so many threads.
+    ReduceRange {
+        step: CohortStep,
+        input: StageInput,
+        blobs: InputFile,
+        part: PartPaths,
+        threads: usize,
+    },
 }
 
 /// Where a reduce writes.

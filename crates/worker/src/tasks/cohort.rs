@@ -78,7 +78,8 @@ impl Runner<'_> {
             | CohortStep::Index(_) => &[],
         };
         let (blob, blobs) = (part.blob, [earlier, &batches].concat());
-        let call = |blobs: InputFile| Call::ReduceRange { step, input, blobs, part };
+        let threads = self.worker.budget.threads;
+        let call = |blobs: InputFile| Call::ReduceRange { step, input, blobs, part, threads };
         let (part, review): (Part, Option<Review>) =
             self.call_with_blobs(&blobs, Some(&self.worker.store), call)?;
         if let Some(review) = review {

@@ -418,16 +418,21 @@ impl Night {
         self.order(store).take_over(cluster, step, files);
     }
 
-    /// A further round of files, once those of its running ones are mapped. It takes only files that can be had in
+    /// A further round of files, once those of its running ones are mostly mapped. It takes only files that can be had in
     /// no other way. All else, and any obstacle, is left to [`Night::advance`].
     pub fn next_round(&mut self, cluster: &mut Cluster, running: &Running) -> Option<RunningJob> {
         let rounds = steps_of(running, self.job);
         let records = rounds.clone().map(|round| round.stages.shuffle_bytes());
         let free =
             || cluster.workers().schedulable(cluster.now()).map(|(_, worker)| worker.free_bytes);
+        // The last of a round's maps are those of a few holders, beside which the others would be idle.
+        let is_mostly_mapped = |round: &RunningJob| {
+            let input = round.view(cluster).input;
+            input.mapped_bytes() >= input.bytes() / 4 * 3
+        };
         let is_due = self.has_more_rounds
             && rounds.clone().count() < MAX_ROUNDS_AT_ONCE
-            && rounds.clone().all(|round| round.stages.map.is_complete())
+            && rounds.clone().all(is_mostly_mapped)
             && records.fold(0, u64::saturating_add)
                 <= free().fold(0, u64::saturating_add) / ROOM_FOR_ROUNDS
             && self.must_wait(cluster, running).is_ok_and(|waits| !waits);

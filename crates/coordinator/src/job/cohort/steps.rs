@@ -7,6 +7,7 @@ use crate::job::RunningJob;
 use crate::job::goal::{Append, Goal, NewIndex, NewSummaries, Sponsor, Step, Work};
 use crate::job::policy::sites;
 use crate::tuning::MAX_ROUND_BYTES;
+use rustc_hash::FxHashMap;
 use sluice_catalog::cohort::{
     Batch, BatchId, Layer, MemberKey, Source, Store, StoreId, Units, Version,
 };
@@ -33,7 +34,7 @@ pub(super) struct Order<'a> {
     pub sponsor: Sponsor,
 }
 
-/// The first of these files, as many as make one batch.
+/// As many of these files as make one batch.
 pub(super) fn round(cluster: &Cluster, lacking: &[&DataFile]) -> Vec<DataFile> {
     // Rounds of one size leave no small last batch to be merged.
     let rounds = lacking.len().div_ceil(cluster.settings().round_files);
@@ -44,7 +45,26 @@ pub(super) fn round(cluster: &Cluster, lacking: &[&DataFile]) -> Vec<DataFile> {
         bytes = bytes.saturating_add(file.bytes);
         before < MAX_ROUND_BYTES
     };
-    lacking.iter().take(most).take_while(fits).copied().map(proved).collect()
+    spread_over_holders(lacking, most).iter().take_while(fits).copied().map(proved).collect()
+}
+
+/// So many of these files, in their order. Neighbours are often one sample's, and are best in one batch. But they often lie
+/// on one machine too, so files whose holder has its share are passed over, as long as there are others.
+fn spread_over_holders<'a>(files: &[&'a DataFile], count: usize) -> Vec<&'a DataFile> {
+    let holder = |file: &'a DataFile| file.adopted_copies().next().map(|(worker, _)| worker);
+    let mut loads = FxHashMap::from_iter(files.iter().map(|file| (holder(file), 0)));
+    let share = count.div_ceil(loads.len().max(1));
+    let mut ranked = Vec::from_iter(files.iter().enumerate().map(|(place, file)| {
+        let load = loads.entry(holder(file)).or_default();
+        *load += 1;
+        ((*load - 1) / share.max(1), place)
+    }));
+    if count < ranked.len() {
+        ranked.select_nth_unstable(count);
+        ranked.truncate(count);
+    }
+    ranked.sort_unstable_by_key(|(_, place)| *place);
+    ranked.into_iter().map(|(_, place)| files[place]).collect()
 }
 
 /// A member stands for the file's hash, so only copies that are proved to have it are read.
@@ -442,4 +462,18 @@ pub(super) fn is_outdated(cluster: &Cluster, step: &Step, job: &RunningJob) -> b
                 })
         }
     }
+}
+
+#[cfg(test)]
+#[test]
+fn a_round_has_some_neighbouring_files_of_every_holder() {
+    use sluice_protocol::{Location, PlainFile};
+    let file = |number: u32| {
+        let copies = vec![(format!("w{}", number / 10), PlainFile::default())];
+        DataFile::new(number.to_string(), 1, None, Location::Adopted(copies))
+    };
+    let files = Vec::from_iter((0..21).map(file));
+    let round = spread_over_holders(&Vec::from_iter(&files), 7);
+    let names = Vec::from_iter(round.iter().map(|file| file.name.as_str()));
+    assert_eq!(names, ["0", "1", "2", "10", "11", "12", "20"]);
 }

@@ -3,7 +3,8 @@
 //! Most of such a part comes from what is stored. So the reducer sends another holder of that only the
 //! partition's segments, and has it repeat the reduce. That worker keeps the result only if it has
 //! the hash of the first, as it would a copy that it was sent. Each worker gets one try. If that
-//! fails or is late, the part is copied as usual.
+//! fails or is late, the part is copied as usual. A home to which most of an append's segments have been
+//! [forwarded](super::forwarding) does the same.
 
 use super::Stage;
 use crate::job::context::Context;
@@ -53,7 +54,8 @@ impl Stage {
         let (partition, entry) = (part.partition, &self.partitions[part.partition]);
         let (cluster, broadcast) = (&*cx.cluster, self.wave(partition).broadcast.as_ref());
         let stored = self.stored_input(cx, partition);
-        if stored.is_empty()
+        let forwarded = self.forwarding.of(partition);
+        if stored.is_empty() && forwarded.is_none()
             || !sites::should_compute_copy(cx.job, cluster, part, entry.attempts.took)
         {
             return None;
@@ -73,19 +75,24 @@ impl Stage {
                 && spread.would_gain_from(workers[*id].port)
                 && earlier.iter().all(|copy| (copy.worker, copy.blob) != (*id, part.blob))
         };
-        let to = sites::readers(cluster, &cx.job.program, &stored).find(is_suited)?;
+        let second_home = forwarded.map(|forwarded| forwarded.to);
+        let second_home = second_home.filter(|home| cluster.can_work_on(*home, &cx.job.program));
+        let to =
+            sites::readers(cluster, &cx.job.program, &stored).chain(second_home).find(is_suited)?;
+        let has_arrived = |id| forwarded.and_then(|forwarded| forwarded.segments.get(&id).copied());
 
         let segments = entry.segments.iter().map(|it| (it.map_output, it.bytes));
         let mut lacking =
             Vec::from_iter(segments.filter(|it| self.outputs.holder(it.0) != Some(to)));
         let missed = broadcast.filter(|broadcast| !broadcast.spread.has_all(to));
         lacking.extend(missed.and_then(|broadcast| broadcast.segment_of(partition)));
+        lacking.retain(|(id, _)| has_arrived(*id) != Some(true));
         let bytes = lacking.iter().map(|(_, bytes)| *bytes).fold(0, u64::saturating_add);
         if bytes > part.bytes / 2 || cluster.replicas().is_copying(part.blob) {
             return None;
         }
         cx.enlist(to);
-        for &(map_output, bytes) in &lacking {
+        for &(map_output, bytes) in lacking.iter().filter(|(id, _)| has_arrived(*id).is_none()) {
             let item = Item::Segment { job: cx.job.id, map_output, partition, bytes };
             cx.transfer(Purpose::OutputCopy, from, to, item);
         }
@@ -122,6 +129,7 @@ impl Stage {
         partition: Partition,
         outcome: &Outcome,
     ) {
+        self.forwarding.moved(route, id, partition, outcome);
         if *outcome != Outcome::Stored {
             return self.end_copies(cx, |of, copy| (of, copy.worker) == (partition, route.to.node));
         }
