@@ -39,8 +39,8 @@ const BAM_BYTES: f64 = 48e9;
 const PILEUP_BYTES: f64 = 2e9;
 /// The cohort's sums, and a member's entry in the ledger.
 const SUMMARY_BYTES: f64 = 76e9;
-const LEDGER_BYTES: f64 = 12_000.0;
-/// What a review reads of that entry. It is taken to be as fast as an append, which was not measured.
+const LEDGER_BYTES: f64 = 19_000.0;
+/// What a review reads of that entry. It is charged as one thread's merging.
 const KEY_BYTES: f64 = 1500.0;
 /// What it writes for each member.
 pub(crate) const LABEL_BYTES: f64 = 30.0;
@@ -54,8 +54,10 @@ const DISK_SPEED: f64 = 2e9;
 
 // The bytes that one core of a real worker gets through in a second.
 const HASH_SPEED: f64 = 1.7e9;
-/// Pileups that are written into a batch, added to the sums, or rendered as new samples' columns.
-const APPEND_SPEED: f64 = 170e6;
+/// Pileups that are written into a batch, as the example `time_append` measures it.
+const APPEND_SPEED: f64 = 340e6;
+/// Pileups that are merged or indexed, added to the sums, or rendered as new samples' columns.
+const MERGE_SPEED: f64 = 170e6;
 const SUM_SPEED: f64 = 54e6;
 const COLUMNS_SPEED: f64 = 85e6;
 /// Sums that are brought up to date, or rendered as sites.
@@ -229,8 +231,9 @@ impl World {
     pub(crate) fn store_task_s(task: &CohortTask, bytes: u64) -> f64 {
         let order = match &task.step {
             CohortStep::Summarize(order) => order,
-            CohortStep::Review(_) => return bytes as f64 * KEY_BYTES / LEDGER_BYTES / APPEND_SPEED,
-            _ => return bytes as f64 / APPEND_SPEED,
+            CohortStep::Review(_) => return bytes as f64 * KEY_BYTES / LEDGER_BYTES / MERGE_SPEED,
+            CohortStep::Append(_) => return bytes as f64 / APPEND_SPEED,
+            _ => return bytes as f64 / MERGE_SPEED,
         };
         let sums = order.earlier.iter().map(|earlier| earlier.bytes).sum::<u64>();
         (bytes - sums) as f64 / SUM_SPEED + sums as f64 / UPDATE_SPEED
