@@ -214,7 +214,7 @@ async fn next_term_with_cluster_id(
 /// If no thread can be had, the work is dropped, and the leader then does it itself.
 fn run_aside(work: Computation) {
     let cores = std::thread::available_parallelism().map_or(1, usize::from);
-    let threads = (cores / 2).clamp(1, MAX_THREADS_ASIDE);
+    let threads = (cores - 1).clamp(1, MAX_THREADS_ASIDE);
     _ = std::thread::Builder::new().name("aside".into()).spawn(move || work(threads));
 }
 

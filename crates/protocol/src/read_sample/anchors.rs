@@ -60,9 +60,16 @@ pub struct Anchors {
 impl Anchors {
     /// Adds those of other splits of the file.
     pub fn absorb(&mut self, other: &Anchors) {
-        self.bare.absorb(&other.bare, BARE_TOKENS);
-        self.by_qualities.absorb(&other.by_qualities, QUALITY_TOKENS);
-        self.by_names.absorb(&other.by_names, NAME_TOKENS);
+        *self = Anchors::sum([&*self, other].into_iter());
+    }
+
+    /// Those of all these splits of one file.
+    pub(crate) fn sum<'a>(parts: impl Iterator<Item = &'a Anchors> + Clone) -> Anchors {
+        Anchors {
+            bare: Tally::sum(parts.clone().map(|part| &part.bare), BARE_TOKENS),
+            by_qualities: Tally::sum(parts.clone().map(|part| &part.by_qualities), QUALITY_TOKENS),
+            by_names: Tally::sum(parts.map(|part| &part.by_names), NAME_TOKENS),
+        }
     }
 
     /// Drops what is beyond the anchors of `more` splits, which include its own.

@@ -9,6 +9,7 @@
 use super::sketch::MarkedRead;
 use super::{ABSENT, ReadSample, SampledRead, name_key};
 use crate::FileReads;
+use crate::fingerprint::share_out;
 use std::collections::HashMap;
 use xxhash_rust::xxh3::xxh3_64;
 
@@ -137,7 +138,7 @@ fn keys_of_read(
 }
 
 /// The numbers of the files to compare, in ascending order.
-pub fn pairs_to_compare(files: &[&FileReads]) -> Vec<[usize; 2]> {
+pub fn pairs_to_compare(files: &[&FileReads], threads: usize) -> Vec<[usize; 2]> {
     let mut by_owner = HashMap::<u64, Vec<usize>>::new();
     for (number, file) in files.iter().enumerate() {
         file.sample.owners().for_each(|owner| by_owner.entry(owner).or_default().push(number));
@@ -145,19 +146,25 @@ pub fn pairs_to_compare(files: &[&FileReads]) -> Vec<[usize; 2]> {
     by_owner.retain(|_, files| files.len() > 1);
     let suspect = |owner| by_owner.contains_key(&owner).then_some(owner);
     let has_unnamed = files.iter().any(|file| file.named_after_file.is_some());
-    let mut pairs = Vec::new();
-    for kind in KeyKind::ALL.into_iter().filter(|kind| kind.pairs_files(has_unnamed)) {
+    let by_kind = |kind: &KeyKind| {
         let mut index = Index::for_files(files.len());
         for (number, file) in files.iter().enumerate() {
-            file.give_keys(kind, suspect, |key| index.add(key, number));
+            file.give_keys(*kind, suspect, |key| index.add(key, number));
         }
-        pairs.extend(index.neighbours(|_| kind.enough()));
-    }
+        index.neighbours(|_| kind.enough())
+    };
+    let kinds =
+        Vec::from_iter(KeyKind::ALL.into_iter().filter(|kind| kind.pairs_files(has_unnamed)));
+    let by_kinds = |kinds: &[KeyKind]| Vec::from_iter(kinds.iter().flat_map(by_kind));
+    let mut pairs = share_out(&kinds, threads, by_kinds).concat();
     // The marks of a sketch are too many to be keys in the whole job's index, so each sample has an index of its own.
     let mut groups = Vec::from_iter(by_owner.into_values());
     groups.sort_unstable();
     groups.dedup();
-    pairs.extend(groups.iter().flat_map(|group| pairs_by_sketches(files, group)));
+    let by_groups = |some: &[Vec<usize>]| {
+        Vec::from_iter(some.iter().flat_map(|group| pairs_by_sketches(files, group)))
+    };
+    pairs.extend(share_out(&groups, threads, by_groups).concat());
     pairs.sort_unstable();
     pairs.dedup();
     pairs

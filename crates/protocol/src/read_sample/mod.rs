@@ -173,15 +173,23 @@ impl ReadSample {
 
     /// Adds the sample of other splits of the file.
     pub fn absorb(&mut self, other: &ReadSample) {
-        if self.is_empty() {
-            self.clone_from(other);
-        } else if !other.is_empty() {
-            let mut both = ReadSampler::under(self.ceiling.min(other.ceiling));
-            both.totals = [self.totals, other.totals].into_iter().sum();
-            both.reads.extend(self.reads().chain(other.reads()));
-            self.by_name.iter().chain(&other.by_name).for_each(|read| both.add_by_name(*read));
-            *self = both.finish();
+        *self = ReadSample::sum([&*self, other]);
+    }
+
+    /// The sample of all these splits of one file.
+    pub(crate) fn sum<'a>(parts: impl IntoIterator<Item = &'a ReadSample>) -> ReadSample {
+        let parts = Vec::from_iter(parts.into_iter().filter(|part| !part.is_empty()));
+        if let [only] = parts[..] {
+            return only.clone();
         }
+        let mut all = ReadSampler::under(u64::MAX);
+        for part in parts {
+            all.ceiling = all.ceiling.min(part.ceiling);
+            all.totals += part.totals;
+            all.reads.extend(part.reads());
+            part.by_name.iter().for_each(|read| all.add_by_name(*read));
+        }
+        all.finish()
     }
 
     /// Drops what is not in the sample of `more` splits, which include its own. The file's sample stays the same.

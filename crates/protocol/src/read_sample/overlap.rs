@@ -40,7 +40,7 @@ pub fn find_overlap(files: &[&FileReads], threads: usize) -> Option<[usize; 2]> 
     let first_of = |pairs: &[[usize; 2]]| {
         pairs.iter().copied().find(|pair| overlap(pair.map(|file| files[file])))
     };
-    share_out(&pairs_to_compare(files), threads, first_of).into_iter().flatten().next()
+    share_out(&pairs_to_compare(files, threads), threads, first_of).into_iter().flatten().next()
 }
 
 /// The verdict on two files, which depends on nothing else.

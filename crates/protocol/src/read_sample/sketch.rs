@@ -183,10 +183,6 @@ impl Draft {
         Draft { limit: UNLIMITED, reads: Vec::new() }
     }
 
-    fn of_both(one: &Marks, other: &Marks) -> Draft {
-        Draft { limit: one.limit.min(other.limit), reads: [one.unpack(), other.unpack()].concat() }
-    }
-
     fn add(&mut self, read: MarkedRead) {
         if read.priority() < self.limit {
             self.reads.push(read);
@@ -233,19 +229,28 @@ impl ReadSketch {
 
     /// Adds the sketch of other splits of the file.
     pub fn absorb(&mut self, other: &ReadSketch) {
-        if self.is_absent() {
-            self.clone_from(other);
-        } else if !other.is_absent() {
-            let levels = self.reads_by_level.iter().zip(&other.reads_by_level).take(LEVELS);
-            let sums = Vec::from_iter(levels.map(|(ours, theirs)| ours.saturating_add(*theirs)));
-            let both = ReadSketcher {
-                floor: self.floor,
-                lowest_level: (LEVELS - sums.len()) as u32,
-                reads_by_level: sums,
-                marks: Draft::of_both(&self.marks, &other.marks),
-            };
-            *self = both.finish();
+        *self = ReadSketch::sum([&*self, other]);
+    }
+
+    /// The sketch of all these splits of one file.
+    pub(crate) fn sum<'a>(parts: impl IntoIterator<Item = &'a ReadSketch>) -> ReadSketch {
+        let parts = Vec::from_iter(parts.into_iter().filter(|part| !part.is_absent()));
+        let floor = match parts[..] {
+            [] => return ReadSketch::default(),
+            [only] => return only.clone(),
+            [first, ..] => first.floor,
+        };
+        let (mut reads_by_level, mut marks) = (vec![0u64; LEVELS], Draft::new());
+        for part in parts {
+            reads_by_level.truncate(part.reads_by_level.len());
+            for (sum, reads) in reads_by_level.iter_mut().zip(&part.reads_by_level) {
+                *sum = sum.saturating_add(*reads);
+            }
+            marks.limit = marks.limit.min(part.marks.limit);
+            marks.reads.extend(part.marks.unpack());
         }
+        let lowest_level = (LEVELS - reads_by_level.len()) as u32;
+        ReadSketcher { floor, lowest_level, reads_by_level, marks }.finish()
     }
 
     /// Drops what is not in the sketch of `more` splits, which include its own.

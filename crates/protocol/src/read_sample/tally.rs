@@ -97,17 +97,25 @@ impl Tally {
         })
     }
 
-    /// Adds the tally of other splits of the file.
-    pub fn absorb(&mut self, other: &Tally, most: usize) {
-        if self.limit == Token::default() {
-            self.clone_from(other);
-        } else if other.limit != Token::default() {
-            let mut both = TallyDraft::new(self.limit.min(other.limit), most);
-            for (token, count) in self.unpack().chain(other.unpack()) {
-                both.add_count(token, count);
+    /// The tally of all these splits of one file.
+    pub fn sum<'a>(parts: impl IntoIterator<Item = &'a Tally>, most: usize) -> Tally {
+        let parts = Vec::from_iter(parts.into_iter().filter(|part| part.limit != Token::default()));
+        let limit = match parts[..] {
+            [only] => return only.clone(),
+            _ => parts.iter().map(|part| part.limit).min().unwrap_or_default(),
+        };
+        let under_limit = |part: &&'a Tally| part.unpack().take_while(|(token, _)| *token < limit);
+        let mut all = Vec::from_iter(parts.iter().flat_map(under_limit));
+        // This sort merges runs that are in order already.
+        all.sort_by_key(|(token, _)| *token);
+        all.dedup_by(|(token, more), (kept, count)| {
+            if token == kept {
+                count.times = OFTEN.min(count.times + more.times);
             }
-            *self = both.finish();
-        }
+            token == kept
+        });
+        let (tokens, beyond) = lowest(&all, most);
+        Tally::pack(beyond.unwrap_or(limit), &tokens)
     }
 
     /// Drops what is beyond the tally of `more` splits, which include its own.
@@ -173,6 +181,13 @@ impl Tally {
     pub fn is_marked(&self) -> bool {
         self.is_marked
     }
+}
+
+/// So many of these distinct, ascending tokens, and the first for which there is no room.
+fn lowest(all: &[(Token, Count)], most: usize) -> (Vec<(Token, Count)>, Option<Token>) {
+    let stacks = all.chunk_by(|one, next| one.0.rank() == next.0.rank());
+    let mut kept = stacks.flat_map(|stack| stack.iter().take(MARKS_OF_ANCHOR).copied());
+    (Vec::from_iter(kept.by_ref().take(most)), kept.next().map(|(beyond, _)| beyond))
 }
 
 /// What one file has of another's tokens.
@@ -245,11 +260,9 @@ impl TallyDraft {
     fn take_lowest(&mut self) -> Vec<(Token, Count)> {
         let mut all = Vec::from_iter(self.counts.drain());
         all.sort_unstable_by_key(|(token, _)| *token);
-        let stacks = all.chunk_by(|one, next| one.0.rank() == next.0.rank());
-        let mut kept = stacks.flat_map(|stack| stack.iter().take(MARKS_OF_ANCHOR).copied());
-        let lowest = Vec::from_iter(kept.by_ref().take(self.most));
-        self.limit = kept.next().map_or(self.limit, |(beyond, _)| beyond);
-        lowest
+        let (kept, beyond) = lowest(&all, self.most);
+        self.limit = beyond.unwrap_or(self.limit);
+        kept
     }
 
     pub fn finish(mut self) -> Tally {

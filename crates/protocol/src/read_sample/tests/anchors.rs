@@ -202,6 +202,15 @@ fn splits_that_are_narrowed_by_earlier_ones_add_up_to_the_same_in_a_third_of_the
         assert_eq!(joined, sketched(&reads, drawn(&reads, 0, 0)), "{qualities:?}");
         let [before, after] = [&splits, &forward].map(|all| all.iter().map(bytes).sum::<usize>());
         assert!(starts < 1 << 24 || 3 * after < before, "{after} of {before} bytes");
+
+        // Those that are narrowed only when all are mapped have each read once, and are added in one pass.
+        let mut late = forward;
+        late.iter_mut().for_each(|split| split.narrow_to(&joined));
+        let mut at_once = FileReads::default();
+        at_once.absorb_all(&late);
+        assert_eq!(at_once, joined, "{qualities:?}");
+        let told: usize = late.iter().map(bytes).sum();
+        assert!(starts < 1 << 24 || told < 2 * bytes(&joined), "{told} bytes");
     }
 }
 
