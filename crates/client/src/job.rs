@@ -98,13 +98,16 @@ impl Client {
             reports += 1;
             let status = self.ask_of_job(Request::Status { job, timeout }, Deadline::Never).await?;
             if status.state.is_final() {
+                if let Some(ahead) = ahead.filter(|_| status.output.is_none()) {
+                    ahead.discard().await;
+                }
                 return Ok(status);
             }
             progress(&status);
             if let Some(ahead) = &mut ahead {
-                // More parts have been made during a round.
-                let has_written = ahead.advance(self, &status).await;
-                timeout = if has_written { Duration::ZERO } else { REPORT_EVERY };
+                // More parts have been made while those of a round were rendered.
+                let has_begun = ahead.advance(self, &status).await;
+                timeout = if has_begun { Duration::ZERO } else { REPORT_EVERY };
             }
             // The job may be able to end without the file, so a failure does not end the wait.
             if let Some(file) = status.wanted.first().filter(|_| Instant::now() >= upload_at)

@@ -52,6 +52,9 @@ impl Export {
     /// A client stops writing ahead once so many rounds have failed.
     pub const MAX_FAILED_ROUNDS: u32 = 4;
 
+    /// So many rounds of writing ahead may be under way at once. One waits for its slowest holder, and the next has others.
+    pub const MAX_ROUNDS_AT_ONCE: usize = 6;
+
     /// How many new parts of a running job are worth a round of writing ahead. Each round makes entries in the audit log.
     pub fn parts_of_a_round(partitions: u32) -> u32 {
         partitions.div_ceil(32).max(1)

@@ -113,6 +113,9 @@ impl World {
     }
 
     pub fn ask(&mut self, node: usize) {
+        if self.nodes[node].client.is_some() && self.awaits_rounds_beside(node) {
+            return;
+        }
         let Some(client) = &mut self.nodes[node].client else { return };
         let Some(mut request) = client.script.front().cloned() else { return };
         if let Request::Fetch(blobs) = &mut request {

@@ -1,7 +1,7 @@
 //! Exports: a client that has its output written by the holders, or selects from it, and the workers that do so.
 //!
 //! As the real one does, the client has the finished parts rendered and written in rounds while its job runs, the rest
-//! after the commit, and at last all read once more. Storage is modelled as the part that lies at each place.
+//! after the commit, and at last all read once more. Where those steps are timed, the rounds overlap. Storage is modelled as the part that lies at each place.
 
 use crate::shared_storage::RENDERED_PER_PART_BYTE;
 use crate::worker::Lanes;
@@ -27,6 +27,9 @@ const READ_BACK_THREADS: f64 = 8.0;
 /// How often a client that writes ahead asks how its job stands, and after how many answers it repeats its hint.
 const REPORT_EVERY: Duration = Duration::from_millis(400);
 const REPORTS_PER_HINT: u32 = 8;
+
+/// The numbers of the requests, and the ids of the tasks, of rounds that go on beside the client's script.
+const BESIDE: u32 = 1 << 30;
 
 /// How a client gets its output.
 #[derive(Clone, Default)]
@@ -74,6 +77,9 @@ struct Staging {
     /// How many places the rounds before the commit have filled, and how many of those rounds have failed.
     written_ahead: u32,
     failed_rounds: u32,
+    /// The first place of each round that goes on beside the script, and the first that one of those has failed to fill.
+    rounds_beside: BTreeSet<u32>,
+    unfilled: Option<u32>,
     /// What lies at each place.
     on_storage: BTreeMap<u32, ContentHash>,
     /// The places at which the storage has lost a write.
@@ -83,6 +89,16 @@ struct Staging {
 impl Staging {
     fn has(&self, place: u32) -> bool {
         self.on_storage.get(&place) == Some(&self.places[place as usize].hash)
+    }
+
+    fn note_unfilled(&mut self, place: u32) {
+        self.unfilled = Some(self.unfilled.map_or(place, |earlier| earlier.min(place)));
+    }
+
+    /// The places that the next round is to fill.
+    fn due(&mut self) -> Range<u32> {
+        self.written_ahead = self.written_ahead.min(self.unfilled.take().unwrap_or(u32::MAX));
+        self.written_ahead..self.places.len() as u32
     }
 
     /// Takes another folder.
@@ -113,6 +129,7 @@ impl Delivery {
         }
         let from = self.staging.places.len() as u32;
         let has_enough = self.staging.failed_rounds < Export::MAX_FAILED_ROUNDS
+            && self.staging.rounds_beside.len() < Export::MAX_ROUNDS_AT_ONCE
             && report.reduced >= from + Export::parts_of_a_round(report.partitions);
         let finished = has_enough.then_some(Request::FinishedParts { job, from });
         let hint = self.reports.is_multiple_of(REPORTS_PER_HINT);
@@ -122,6 +139,22 @@ impl Delivery {
             .into_iter()
             .flatten()
             .collect()
+    }
+
+    /// Takes a reply, and returns whether it ends a round that went on beside the script.
+    pub fn ends_round_beside(&mut self, number: u64, has_failed: bool) -> bool {
+        let Some(first) = (number as u32).checked_sub(BESIDE) else { return false };
+        if self.staging.rounds_beside.remove(&first) && has_failed {
+            self.staging.note_unfilled(first);
+        }
+        true
+    }
+
+    /// Those rounds end with the session.
+    pub fn begin_session(&mut self) {
+        if let Some(first) = std::mem::take(&mut self.staging.rounds_beside).first() {
+            self.staging.note_unfilled(*first);
+        }
     }
 
     /// Takes the refusal of a request. Returns whether it has only failed a round before the commit.
@@ -144,7 +177,7 @@ impl World {
         }
         let staging = &mut client.delivery.staging;
         staging.places.extend(blocks_of(finished));
-        let round = staging.written_ahead..staging.places.len() as u32;
+        let round = staging.due();
         client.delivery.left_over.clear();
         Some(self.begin_phase(node, Phase::Render, round))
     }
@@ -161,7 +194,7 @@ impl World {
             staging.begin_afresh(&dataset.name, &program.kind);
         }
         (staging.places, staging.is_committed) = (places, true);
-        let round = staging.written_ahead..staging.places.len() as u32;
+        let round = staging.due();
         delivery.left_over.clear();
         let phase = match (selects, delivery.renders) {
             (true, _) => Phase::Select,
@@ -222,6 +255,45 @@ impl World {
         Request::Export(Export { dataset: dataset.clone(), destination, setup, tasks })
     }
 
+    /// Has these places filled while the client goes on.
+    fn write_beside(&mut self, node: usize, round: Range<u32>) {
+        let Request::Export(mut export) = self.begin_phase(node, Phase::Write, round.clone())
+        else {
+            unreachable!("each phase is an export")
+        };
+        export.tasks.iter_mut().for_each(|task| task.id = BESIDE + task.part);
+        let delivery = &mut self.client_mut(node).delivery;
+        delivery.parts.clear();
+        delivery.staging.written_ahead = round.end;
+        delivery.staging.rounds_beside.insert(round.start);
+        self.report(
+            node,
+            ToLeader::Request((BESIDE + round.start).into(), Request::Export(export)),
+        );
+    }
+
+    /// Whether the last check must wait for rounds beside the script. It gives way to one that repeats what they have left.
+    pub fn awaits_rounds_beside(&mut self, node: usize) -> bool {
+        let session = self.nodes[node].session;
+        let Delivery { staging, phase, .. } = &mut self.client_mut(node).delivery;
+        if *phase != Phase::LastCheck {
+            return false;
+        }
+        if !staging.rounds_beside.is_empty() {
+            self.on(node, Duration::from_millis(10), move |world| {
+                if world.nodes[node].session == session {
+                    world.ask(node);
+                }
+            });
+            return true;
+        }
+        if staging.unfilled.is_some() {
+            let round = staging.due();
+            self.client_mut(node).script[0] = self.begin_phase(node, Phase::Write, round);
+        }
+        false
+    }
+
     /// Leaves out of a repeated request the tasks that have ended.
     pub fn trim_export(&mut self, node: usize, export: &mut Export) {
         self.note_selections(node);
@@ -242,6 +314,12 @@ impl World {
 
     pub fn hear_of_task(&mut self, node: usize, task: u32, result: Result<Exported, Failure>) {
         let client = self.client_mut(node);
+        if let Some(place) = task.checked_sub(BESIDE) {
+            if result.is_err() {
+                client.delivery.staging.note_unfilled(place);
+            }
+            return;
+        }
         if let Ok(Exported::Selected(Some((blob, ..)))) = result {
             let is_again = client.delivery.selections.values().any(|other| *other == task);
             client.wanted.insert(blob);
@@ -295,7 +373,8 @@ impl World {
     /// The leader says that the export is done. Returns the request that follows it, unless that was a round's last.
     pub fn end_export(&mut self, node: usize, export: Export) -> Option<Request> {
         self.note_selections(node);
-        let is_damaged = self.workload.rendering_work.is_none() && self.rng.random_bool(0.3);
+        let is_timed = self.workload.rendering_work.is_some();
+        let is_damaged = !is_timed && self.rng.random_bool(0.3);
         let client = self.client_mut(node);
         let Delivery { staging, phase, round, parts, later, left_over, .. } = &mut client.delivery;
         assert_eq!(parts.len(), later.len(), "an export was called done and is not");
@@ -306,6 +385,14 @@ impl World {
         let (round, all) = (round.clone(), 0..staging.places.len() as u32);
         match *phase {
             _ if !staging.is_committed && !left_over.is_empty() => staging.failed_rounds += 1,
+            Phase::Render
+                if is_timed
+                    && !staging.is_committed
+                    && round.len() <= Export::MAX_TASKS
+                    && !staging.rounds_beside.contains(&round.start) =>
+            {
+                self.write_beside(node, round)
+            }
             Phase::Render => return Some(self.begin_phase(node, Phase::Write, round)),
             Phase::Write if !staging.is_committed => {
                 staging.written_ahead = round.end;

@@ -66,6 +66,7 @@ pub enum Opening {
 }
 
 /// Opens sessions with whichever scheduler leads, and never with an earlier leader than the last.
+#[derive(Clone)]
 pub struct Dialer {
     schedulers: Vec<String>,
     security: Security,

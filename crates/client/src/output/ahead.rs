@@ -17,6 +17,7 @@ pub struct EarlyDelivery<'a> {
     registry: &'a Registry,
     delivery: Option<Delivery>,
     failed_rounds: u32,
+    written_parts: usize,
 }
 
 impl<'a> EarlyDelivery<'a> {
@@ -27,23 +28,45 @@ impl<'a> EarlyDelivery<'a> {
             !place.through_client && place.deliver == Deliver::All && place.shard_bytes().is_none()
         });
         let destination = destination.cloned();
-        EarlyDelivery { destination, registry, delivery: None, failed_rounds: 0 }
+        EarlyDelivery { destination, registry, delivery: None, failed_rounds: 0, written_parts: 0 }
     }
 
-    /// Writes the parts that have been finished since the last round, if they are enough. Returns whether it has.
+    /// Begins to write the parts that have been finished since the last round, if they are enough. Returns whether it has.
     pub(crate) async fn advance(&mut self, client: &mut Client, status: &JobStatus) -> bool {
         if self.failed_rounds >= Export::MAX_FAILED_ROUNDS {
             return false;
         }
-        let has_written = match (self.try_a_round(client, status).await, &mut self.delivery) {
-            (Ok(false), Some(delivery)) => delivery.catch_up(client).await.map(|()| false),
-            (has_written, _) => has_written,
-        };
-        has_written.unwrap_or_else(|error| {
+        let has_begun = self.try_to_advance(client, status).await;
+        let written = self.delivery.as_ref().map_or(0, Delivery::written_parts);
+        if std::mem::replace(&mut self.written_parts, written) < written {
+            tracing::info!("{written} parts are written ahead");
+        }
+        has_begun.unwrap_or_else(|error| {
             tracing::info!("some parts will be written later: {error}");
             self.failed_rounds += 1;
             false
         })
+    }
+
+    async fn try_to_advance(&mut self, client: &mut Client, status: &JobStatus) -> Result<bool> {
+        if let Some(delivery) = &mut self.delivery {
+            delivery.collect()?;
+            if !delivery.has_room() {
+                return Ok(false);
+            }
+        }
+        let has_begun = self.try_a_round(client, status).await?;
+        if let Some(delivery) = &mut self.delivery {
+            delivery.catch_up(client);
+        }
+        Ok(has_begun)
+    }
+
+    /// Discards what has been written, once nothing more is.
+    pub(crate) async fn discard(&mut self) {
+        if let Some(mut delivery) = self.delivery.take() {
+            delivery.settle().await;
+        }
     }
 
     async fn try_a_round(&mut self, client: &mut Client, status: &JobStatus) -> Result<bool> {
@@ -71,14 +94,19 @@ impl<'a> EarlyDelivery<'a> {
             (None, None) => return Ok(false),
         };
         delivery.write(client, report.partitions.saturating_sub(known + new).max(1)).await?;
-        tracing::info!("{} parts are written ahead", known + new);
         Ok(true)
     }
 
     /// Writes the rest of the committed output that has this name, and publishes it. Returns whether
     /// that was done. If not, the output is yet to be [fetched](Client::fetch).
-    pub async fn finish(self, client: &mut Client, name: &str) -> bool {
-        let Some(mut delivery) = self.delivery else { return false };
+    pub async fn finish(mut self, client: &mut Client, name: &str) -> bool {
+        let is_published = self.try_to_finish(client, name).await;
+        self.discard().await;
+        is_published
+    }
+
+    async fn try_to_finish(&mut self, client: &mut Client, name: &str) -> bool {
+        let Some(delivery) = &self.delivery else { return false };
         let Ok((committed, _)) = client.dataset(name).await else { return false };
         let Ok(status) = client.status_of_output(name).await else { return false };
         let hashes = |files: &[DataFile]| Vec::from_iter(files.iter().map(|file| file.hash));
@@ -87,6 +115,9 @@ impl<'a> EarlyDelivery<'a> {
             tracing::info!("the output will be written afresh, since some parts were made again");
             return false;
         }
+        let Some(mut delivery) = self.delivery.take() else { return false };
+        // The last round repeats whatever has failed.
+        _ = delivery.collect();
         let early = delivery.written_parts();
         (delivery.output.dataset, delivery.output.is_committed) = (committed, true);
         let finished = delivery.finish(client, &status.report.bad_files).await;

@@ -11,6 +11,7 @@ use crate::{Client, Deliver, Destination, StagingFolder};
 use sluice_mapreduce::{BadFiles, Registry, write_indexes, write_set_aside};
 use sluice_protocol::{ContentHash, Dataset, Program, Resource};
 use std::path::Path;
+use std::sync::Arc;
 
 /// Its parts are written in order, in one round or several.
 pub(crate) struct Delivery {
@@ -20,7 +21,7 @@ pub(crate) struct Delivery {
     formats: Vec<Files>,
     settings: ContentHash,
     /// It is closed first, since NFS removes no folder that has an open file.
-    log: DeliveryLog,
+    log: Arc<DeliveryLog>,
     staging: StagingFolder,
 }
 
@@ -53,7 +54,7 @@ impl Delivery {
         let shard_bytes = destination.shard_bytes();
         let settings =
             hash_of(&(&output.destination, &output.kind, output.revision, names, shard_bytes));
-        let log = staging.open_log(&intent_of(&output, settings))?;
+        let log = Arc::new(staging.open_log(&intent_of(&output, settings))?);
         let formats = formats.into_iter().map(|format| Files::new(format, shard_bytes)).collect();
         Ok(Delivery { output, formats, settings, log, staging })
     }
@@ -78,12 +79,28 @@ impl Delivery {
         Ok(())
     }
 
-    /// Does what the last round has left for the next, since that is not due yet.
-    pub async fn catch_up(&mut self, client: &mut Client) -> Result<()> {
+    /// Takes in what the rounds have written since, and fails if one of them has.
+    pub fn collect(&mut self) -> Result<()> {
+        self.formats.iter_mut().try_for_each(|files| files.collect(&mut self.staging))
+    }
+
+    /// Whether a further round may begin.
+    pub fn has_room(&self) -> bool {
+        self.formats.iter().all(|files| files.writes.has_room())
+    }
+
+    /// Begins what the last rounds have left for the next, since that is not due yet.
+    pub fn catch_up(&mut self, client: &mut Client) {
         for files in &mut self.formats {
-            files.gather(client, &self.output, (&mut self.staging, &self.log)).await?;
+            files.gather(client, &self.output, (&mut self.staging, &self.log));
         }
-        Ok(())
+    }
+
+    /// Waits until no round is under way, so that none writes to what is then discarded.
+    pub async fn settle(&mut self) {
+        for files in &mut self.formats {
+            files.writes.settle().await;
+        }
     }
 
     /// Writes the parts that are left, adds the indexes and publishes.
@@ -95,7 +112,9 @@ impl Delivery {
         };
         self.staging.identify(&(client.cluster, name, intent_of(&self.output, self.settings)));
         loop {
-            self.write(client, 0).await?;
+            let written = self.write(client, 0).await;
+            self.settle().await;
+            written?;
             let formats = Vec::from_iter(self.formats.iter_mut().map(Files::take));
             let set_aside = set_aside.clone();
             let add_indexes = move |folder: &Path| {

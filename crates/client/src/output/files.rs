@@ -8,6 +8,7 @@
 
 use crate::error::{Error, Result};
 use crate::output::export::{Output, Watcher};
+use crate::output::overlapping::{Steps, Writes, as_written};
 use crate::output::read_back::{LastCheck, Piece, Vouched};
 use crate::output::s3::object_size::{self, SizeForecast};
 use crate::output::takeover::{DeliveryLog, Entry, key_of};
@@ -18,11 +19,8 @@ use sluice_protocol::{
     DataFile, ExportStep, ExportTask, Exported, ReadBack, Rendering, Target, Written,
 };
 use sluice_storage::UploadPlan;
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
-
-/// Some steps, each with its part.
-type Steps = Vec<(u32, ExportStep)>;
 
 /// The files of one format.
 pub(crate) struct Files {
@@ -39,11 +37,12 @@ pub(crate) struct Files {
     /// What the first part says to all others.
     header: Option<Vec<u8>>,
     /// The places that follow the written ones, with the steps that fill them.
-    planned: Vec<(Placement, ExportStep)>,
+    planned: VecDeque<(Placement, ExportStep)>,
     /// On S3, the steps that make the chunks which lie across written parts, each with its file's name.
     gatherings: Vec<(String, (u32, ExportStep))>,
     /// The written parts that the workers are to read once more.
     vouched: Vec<Vouched>,
+    pub writes: Writes,
 }
 
 /// What the steps of one round have in common.
@@ -52,13 +51,14 @@ struct Round<'a> {
     output: Output,
     header: Vec<u8>,
     staging: &'a mut StagingFolder,
-    log: &'a DeliveryLog,
+    log: &'a Arc<DeliveryLog>,
 }
 
 impl Files {
     pub fn new(format: Arc<dyn OutputFormat>, shard_bytes: Option<u64>) -> Files {
         let shard_bytes = shard_bytes.filter(|_| format.can_be_sharded());
         Files {
+            writes: Writes::new(format.name()),
             format,
             written: Vec::new(),
             shard_bytes,
@@ -66,7 +66,7 @@ impl Files {
             targets: BTreeMap::new(),
             plans: BTreeMap::new(),
             header: None,
-            planned: Vec::new(),
+            planned: VecDeque::new(),
             gatherings: Vec::new(),
             vouched: Vec::new(),
         }
@@ -77,12 +77,12 @@ impl Files {
         std::mem::replace(self, Files::new(self.format.clone(), self.shard_bytes))
     }
 
-    /// Writes the parts that have not been written. About `more_parts` will follow them.
+    /// Writes the parts that have not been written. If about `more_parts` will follow them, it may only begin to.
     pub async fn write(
         &mut self,
         client: &mut Client,
         output: &Output,
-        (staging, log): (&mut StagingFolder, &DeliveryLog),
+        (staging, log): (&mut StagingFolder, &Arc<DeliveryLog>),
         more_parts: u32,
     ) -> Result<()> {
         let output = output.in_format(self.format.clone());
@@ -101,68 +101,103 @@ impl Files {
         let steps = self.begin_files(round, &places)?;
         self.planned.extend(places.into_iter().zip(steps));
 
-        let (mut of_parts, mut of_prologues) = (Vec::new(), Vec::new());
-        for (place, step) in self.planned.iter().cloned() {
-            match (place.part, step) {
-                (Some(part), step) => of_parts.push((part as u32, step)),
-                (None, ExportStep::Write { target, .. }) => of_prologues.push(target),
-                (None, _) => {}
-            }
+        // What an earlier client has logged must be checked first.
+        if more_parts > 0 && log.results.is_empty() {
+            self.begin(round, self.due());
+            return Ok(());
         }
-        let mut of_parts = self.write_and_gather(round, of_parts).await?.into_iter();
+
+        self.run_due(round).await?;
+        self.writes.settle().await;
+        self.run_due(round).await?;
+        let targets = self.planned.iter().filter_map(|(place, step)| match (place.part, step) {
+            (None, ExportStep::Write { target, .. }) => Some(target.clone()),
+            _ => None,
+        });
         let shards = shards.unwrap_or_default();
         let prologue = Rendering::of(&shards.prologue);
-        let mut of_prologues = write_prologues(shards, of_prologues).await?.into_iter();
-        let mut results = Vec::new();
-        for (place, _) in &self.planned {
-            let written = if place.part.is_some() { of_parts.next() } else { of_prologues.next() };
-            let changed =
-                || Error::InvalidReply(format!("a part of {} changed its length", place.name));
-            results
-                .push(written.filter(|written| written.bytes == place.bytes).ok_or_else(changed)?);
-        }
-        for ((place, _), written) in std::mem::take(&mut self.planned).into_iter().zip(results) {
-            let expected = place.part.map_or(prologue, |part| self.renderings[part]);
-            self.note_written(round.staging, place, expected, written);
+        let prologues = write_prologues(shards, targets.collect()).await?;
+        self.take_results(round.staging, prologues.into_iter().map(|written| (prologue, written)))?;
+        if !self.planned.is_empty() {
+            return Err(Error::InvalidReply("a part was not written".into()));
         }
 
         if more_parts == 0 {
-            self.gather(round.client, &round.output, (round.staging, log)).await?;
+            self.run_due(round).await?;
+            self.take_results(round.staging, std::iter::empty())?;
             let pieces = std::mem::take(&mut self.vouched);
             round.staging.check_at_last(LastCheck { output: round.output.clone(), pieces });
         }
         Ok(())
     }
 
-    /// Makes the chunks that would otherwise wait for the next round.
-    pub async fn gather(
+    /// Takes in what the rounds have written since, and fails if one of them has.
+    pub fn collect(&mut self, staging: &mut StagingFolder) -> Result<()> {
+        let outcome = self.writes.collect();
+        self.take_results(staging, std::iter::empty()).and(outcome)
+    }
+
+    /// Begins to make the chunks that would otherwise wait for the next round.
+    pub fn gather(
         &mut self,
         client: &mut Client,
         output: &Output,
-        (staging, log): (&mut StagingFolder, &DeliveryLog),
-    ) -> Result<()> {
-        if self.gatherings.is_empty() {
-            return Ok(());
+        (staging, log): (&mut StagingFolder, &Arc<DeliveryLog>),
+    ) {
+        let steps = self.writes.due(self.gatherings.iter().map(|(_, step)| step.clone()).collect());
+        if !steps.is_empty() && self.writes.has_room() && log.results.is_empty() {
+            let output = output.in_format(self.format.clone());
+            self.begin(&Round { client, output, header: Vec::new(), staging, log }, steps);
         }
-        let output = output.in_format(self.format.clone());
-        let round = &mut Round { client, output, header: Vec::new(), staging, log };
-        self.write_and_gather(round, Vec::new()).await.map(drop)
     }
 
-    /// Runs these steps, and beside them the gatherings that are due.
-    async fn write_and_gather(
+    /// The steps for parts, and the gatherings, that are neither done nor under way.
+    fn due(&self) -> Steps {
+        let of_part =
+            |(place, step): &(Placement, ExportStep)| Some((place.part? as u32, step.clone()));
+        let gatherings = self.gatherings.iter().map(|(_, step)| step.clone());
+        self.writes.due(self.planned.iter().filter_map(of_part).chain(gatherings).collect())
+    }
+
+    fn begin(&mut self, round: &Round<'_>, steps: Steps) {
+        let setup = (round.output.clone(), round.header.clone());
+        self.writes.begin(round.client.another(), setup, steps, round.log);
+    }
+
+    async fn run_due(&mut self, round: &mut Round<'_>) -> Result<()> {
+        let steps = self.due();
+        let results = round.write(steps.clone()).await?;
+        self.writes.add_results(&steps, results);
+        Ok(())
+    }
+
+    /// Takes the results of the gatherings, and those of the places up to the first that has none.
+    fn take_results(
         &mut self,
-        round: &mut Round<'_>,
-        mut steps: Steps,
-    ) -> Result<Vec<Written>> {
-        let count = steps.len();
-        steps.extend(self.gatherings.iter().map(|(_, step)| step.clone()));
-        let mut results = round.write(steps).await?;
-        let gathered = results.split_off(count.min(results.len()));
-        for ((name, _), gathered) in self.gatherings.drain(..).zip(gathered) {
-            round.staging.record(&name, &[], gathered.chunks);
+        staging: &mut StagingFolder,
+        mut prologues: impl Iterator<Item = (Rendering, Written)>,
+    ) -> Result<()> {
+        self.gatherings.retain(|(name, (part, step))| {
+            let gathered = self.writes.take_result(*part, step);
+            gathered.map(|gathered| staging.record(name, &[], gathered.chunks)).is_none()
+        });
+        while let Some((place, step)) = self.planned.front() {
+            let result = match place.part {
+                Some(part) => {
+                    let written = self.writes.take_result(part as u32, step);
+                    written.map(|written| (self.renderings[part], written))
+                }
+                None => prologues.next(),
+            };
+            let Some((expected, written)) = result else { break };
+            if written.bytes != place.bytes {
+                let changed = format!("a part of {} changed its length", place.name);
+                return Err(Error::InvalidReply(changed));
+            }
+            let (place, _) = self.planned.pop_front().expect("it was at the front");
+            self.note_written(staging, place, expected, written);
         }
-        Ok(results)
+        Ok(())
     }
 
     /// Takes the result of the next place, and notes the steps that must follow it.
@@ -329,11 +364,7 @@ impl Round<'_> {
                 format!("{kept} of {all} parts are taken over from an interrupted delivery");
             (self.client.observer)(Notice::Detour(notice));
         }
-        let written = |result| match result {
-            Exported::Written(written) => Ok(written),
-            _ => Err(Error::InvalidReply("expected a part to have been written".into())),
-        };
-        self.run(results, steps, &|_, _| Ok(())).await?.into_iter().map(written).collect()
+        self.run(results, steps, &|_, _| Ok(())).await?.into_iter().map(as_written).collect()
     }
 
     /// What an earlier try has logged for each step.

@@ -9,6 +9,7 @@ pub(crate) mod files;
 pub(crate) mod folder;
 mod labels;
 pub(crate) mod look_up;
+mod overlapping;
 pub(crate) mod read_back;
 pub(crate) mod s3;
 mod stand_ins;

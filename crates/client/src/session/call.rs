@@ -131,6 +131,22 @@ impl Client {
         })
     }
 
+    /// A client of the same user and cluster, which has a session of its own and gives no notices.
+    pub(crate) fn another(&self) -> Client {
+        Client {
+            user: self.user.clone(),
+            machine: self.machine.clone(),
+            timeout: self.timeout,
+            observer: Arc::new(drop),
+            dialer: self.dialer.clone(),
+            security: self.security.clone(),
+            cluster: self.cluster,
+            session: None,
+            requests: 0,
+            held: Vec::new(),
+        }
+    }
+
     /// Sends all further notices to `observer`, which is called from any thread and must not block.
     pub fn observe(&mut self, observer: impl Fn(Notice) + Send + Sync + 'static) {
         self.observer = Arc::new(observer);
