@@ -22,6 +22,8 @@ pub(super) struct OutputQueues {
     local_senders: PortSet,
     /// The receivers whose segments gather for a larger sweep.
     pub gathering: PortSet,
+    /// The pairs that may have a broadcast waiting, the earliest first.
+    broadcasts: Vec<(Port, Port)>,
     /// The ports at which each node has had a batch. A worker has one, but a borrower may have many.
     ports_of: FxHashMap<NodeId, BTreeSet<Port>>,
 }
@@ -60,6 +62,11 @@ impl OutputQueues {
     pub fn push(&mut self, route: Route, item: Item, max_bytes: u64) {
         if route.purpose != Purpose::Shuffle {
             self.gathering.set(route.to.port, false);
+        }
+        if route.purpose == Purpose::Broadcast
+            && self.broadcasts.last() != Some(&(route.from.port, route.to.port))
+        {
+            self.broadcasts.push((route.from.port, route.to.port));
         }
         let bytes = item.bytes();
         let is_blob = item.blob().is_some();
@@ -107,6 +114,9 @@ impl OutputQueues {
         if self.batches.is_empty() {
             return None;
         }
+        if let Some(batch) = self.take_broadcast(room, full_out, full_in) {
+            return Some(batch);
+        }
         let closed_in = (!self.gathering.is_empty()).then(|| self.gathering.clone().union(full_in));
         let full_in = closed_in.as_ref().unwrap_or(full_in);
         let anywhere = match room.trunks {
@@ -120,6 +130,29 @@ impl OutputQueues {
         let ports = anywhere
             .or_else(|| room.trunks.and_then(|_| self.local_pair(room, full_out, full_in)))?;
         self.pop(ports)
+    }
+
+    /// A broadcast takes a dozen rounds, one after another, and each would otherwise wait for its sender's turn.
+    fn take_broadcast(
+        &mut self,
+        room: &Room,
+        full_out: &PortSet,
+        full_in: &PortSet,
+    ) -> Option<Batch> {
+        let is_free = |&(from, to): &(Port, Port)| {
+            !full_out.contains(from) && !full_in.contains(to) && room.admits((from, to))
+        };
+        while let Some(at) = self.broadcasts.iter().position(is_free) {
+            let ports = self.broadcasts.remove(at);
+            let Some(queue) = self.batches.get_mut(&ports) else { continue };
+            if let Some(at) =
+                queue.iter().position(|batch| batch.route.purpose == Purpose::Broadcast)
+            {
+                queue.make_contiguous()[..=at].rotate_right(1);
+                return self.pop(ports);
+            }
+        }
+        None
     }
 
     /// The ports of a batch that stays within a rack.
@@ -360,5 +393,8 @@ impl OutputQueues {
         self.batches.remove(&(from, to));
         self.senders.set(from, to, false);
         self.receivers.set(to, from, false);
+        if self.batches.is_empty() {
+            self.broadcasts.clear();
+        }
     }
 }

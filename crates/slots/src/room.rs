@@ -75,6 +75,14 @@ impl<'t> Room<'t> {
         sender.or_else(|| lacks(self.into, to, into).then_some(End::Receiver))
     }
 
+    /// Whether both ports and all trunks have room for a transfer between these two.
+    pub fn admits(&self, (from, to): (Port, Port)) -> bool {
+        let is_booked_up = |trunks: &BookedUp| {
+            trunks.core || trunks.out_of.contains(from) || trunks.into.contains(to)
+        };
+        !self.trunks.is_some_and(is_booked_up) && self.obstacle((from, to)).is_none()
+    }
+
     /// Whether a transfer with `partner` can join a chain that has this claim, and shares the end `at`.
     pub fn can_follow(&self, chain: Claim, at: End, partner: Port) -> bool {
         self.topology.claim(pair(at, chain.port(at), partner).into()).is_like(chain)

@@ -1027,3 +1027,12 @@ fn a_jobs_last_transfer_keeps_its_slot_from_the_jobs_copies_if_it_must_be_tried_
     let purposes: Vec<_> = scenario.granted[2..].iter().map(|(_, route)| route.purpose).collect();
     assert_eq!(purposes, [Purpose::Shuffle, Purpose::OutputCopy]);
 }
+
+#[test]
+fn a_broadcast_goes_ahead_of_its_jobs_shuffle() {
+    let mut scenario = Scenario::with_slots(1);
+    (0..20).for_each(|sender| scenario.want(1, sender, 100 + sender));
+    scenario.want_for(Purpose::Broadcast, 1, 50, 200);
+    let earlier = scenario.drain_until(0, 200);
+    assert!(earlier <= 3, "it came after {earlier} transfers");
+}
