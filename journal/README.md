@@ -134,6 +134,7 @@ These ten, in this order, explain most of the design. They use today's names and
 - [Private by default](private-by-default.md)
 - [The workers deliver the output](delivery.md)
 - [A delivery with no single port in it](delivery-without-one-port.md)
+- [Two costs that only real processes showed](hashed-reads-and-samples.md): whole chunks, and samples of reads on the leader
 - [Writing parts while the job runs](writing-ahead.md)
 - [BCF, Parquet and a second index](bcf-and-parquet.md)
 - [Thirty million known sites](thirty-million-sites.md)

@@ -19,5 +19,5 @@ The third run of 9f91f8c7's `growing-cohort` failed its calibration, since the h
 
 The large night is three times as fast. **The first count takes two thirds longer, and `congested-400` a quarter longer.** Neither has been traced.
 
-Each file's record in the ledger has grown by its sketch and its anchors, and all records pass through one port, which fits the first count. The simulator showed no change for `congested-400`, so it lacks some real cost.
+Each file's record in the ledger has grown by its sketch and its anchors, and all records pass through one port, which fits the first count. The simulator showed no change for `congested-400`, so it lacks some real cost, which [was found later](hashed-reads-and-samples.md).
 A whole run of that benchmark, with its preparation, now takes about 170 s where it took 87 s.

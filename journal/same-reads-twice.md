@@ -229,7 +229,7 @@ A test of 320 random nights, with copies in several disguises, old batches and u
 | change | what it does |
 |---|---|
 | A night's maps send the leader none. | They were in the ledger anyway, and the review compares them. |
-| A worker drops from a map output what its earlier ones of that file have ruled out (`worker/src/state/reported_reads.rs`). | The file's sample is the same to the byte, even if those outputs are given up. Twenty splits report under a third of the bytes, which a test asserts. |
+| A worker drops from a map output what its earlier ones of that file have ruled out (`worker/src/state/sampled_reads.rs`). | The file's sample is the same to the byte, even if those outputs are given up. Twenty splits report under a third of the bytes, which a test asserts. |
 | A checkpoint has only the sums, unless the map output's worker is already lost. | If a worker is lost together with the leader, its map outputs are recomputed even for finished waves. The simulator's variation `equal-reads` plants a copy under those faults. |
 | A sampled read's core is found only if the read is kept. | The hashes are the same. |
 
@@ -240,7 +240,7 @@ That is one run each on a busy machine, and with the halved sizes below, so toda
 and so were two copies that only their few errors show. One sound pair was refused. The sizes were put back. Shorter marks would save a quarter of the sketch, but a deep amplicon needs all of their bits.
 
 **Not built.** An ordinary job's leader still gets the samples, and compares them. To shuffle them to one worker would move the same bytes through the switch, and give every map output a segment in the last wave, so that a lost worker's share would always be mapped again.
-To ask for them only when the mapping ends would send each file's once, but has the same price after a loss.
+To ask for them only when the mapping ends would send each file's once, but has the same price after a loss. They are now [asked for just before that price would be due](hashed-reads-and-samples.md#samples-of-reads).
 
 ## What no program can tell
 
