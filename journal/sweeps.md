@@ -69,4 +69,13 @@ The randomized variation `sweeps` pauses, cuts off or kills a sender, a receiver
 The meter knows the sweep's signals by their sizes and places, and counts each turn as a transfer.
 With the mutation `two-senders-in-a-sweep`, in which a sender does not wait to be cleared, it saw 11 transfers in 2 slots.
 
-**Not built.** The leader still keeps a list of each partition's segments and a queue for each pair of ports. `wide-failover` has not been run at its full size.
+On real processes, `a_mapper_that_dies_when_sweeps_have_taken_half_of_its_partitions_is_counted_once` kills a mapper whose output differs from try to try.
+
+## Not built: a leader that knows no segments
+
+It still keeps a list of each partition's segments and a queue for each pair of ports. Totals for each map output and wave would replace them only if every transfer were a sweep whose receiver names what it lacks.
+But the leader signs each ask with its segments, a batch that fails in a sweep needs a transfer of its own to be diagnosed, and jobs that are bound by the switch are faster without sweeps. So the lists would have stayed beside the new design, and nothing could have been deleted.
+They are not what the measured nights wait for: `thousand-16` commits 5.7 s after its maps, and is [delivered 8.4 s after that](writing-ahead.md#the-last-check).
+
+`wide-failover` has run once at its full size, on 32 cores. The job survived the leader's death and had reduced all 4,000 partitions after 116 s. But the meter missed 618,685 packets, so the run gave no figures.
+The meter's thread now has the highest priority, and a large lab gets a ring eight times as long. The benchmark has not been run since.

@@ -35,7 +35,7 @@ These are single simulations, without `--charged`, of the time until delivery ÷
 | **Writing ahead, by itself** | 1.28 | 1.20 | 1.48 |
 | With the shared check, and the wider waves of sweeps | 1.17 | 1.14 | 1.29 |
 
-The shared check was not measured by itself. In the last row the delivery still ends 3.0, 3.0 and 9.1 s after the commit. That was not traced, and the likeliest cause is the last paragraph's.
+The shared check was not measured by itself. In the last row the delivery still ends 3.0, 3.0 and 9.1 s after the commit. Most of that is [the last check](#the-last-check).
 
 ## What went wrong
 
@@ -43,4 +43,15 @@ The shared check was not measured by itself. In the last row the delivery still 
 - **Chunks across parts were first left to the next round.** While a job waited for its commit there was none, and small parts had no chunk at all. The client now makes them when it has no round to run.
 - **The simulated commit seemed to come later,** by up to 85 s for a sort. The figure was the moment at which the client heard of it, which is after its round.
 
-Rounds do not overlap. A round takes as long as its largest part on one thread, and the commit is noticed only after it. A second session could begin the last round at once. That was not built.
+## Rounds that overlap
+
+At first each round waited for the one before. A wave of `customer-16-gigabit` has about 20 reducers, so a round used 20 of the 400 links to storage, and the delivery ended 47 s after a commit at 127 s.
+Now the client learns a round's lengths and places as before, and leaves the writing to a session of its own (`client/src/output/overlapping.rs`). Up to six are under way, and their results are taken in order.
+A round that fails leaves its steps to the next. Nothing is discarded or published until all have ended.
+
+The simulator overlaps rounds only where it times them. Its randomized runs still take one round after another.
+
+## The last check
+
+`thousand-16` renders 625 GB, and its storage reads 100 GB/s. So the last check alone takes 6.3 s, or 0.08 Tm, of the 8.4 s that follow the commit at 1.18 Tm. That night cannot be delivered within 1.20 Tm while every byte is read once more.
+To begin the check before the last part is written would leave a longer time in which damage goes unnoticed, so it was not done.
