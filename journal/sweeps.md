@@ -51,6 +51,11 @@ That is also why chains and the queues for pairs of ports remain: they serve tho
 **The planner counts delivery,** as three times a wave's parts through its reducers' ports. With the lab's ports of 0.6 Mbit/s that gave `congested-400` half as many transfers again for no gain, so a
 link to storage is taken to have at least 1 Gbit/s. It takes the waves of `customer-16-gigabit` to 20 reducers. Before parts were delivered during the job, that gained nothing: 2.195 against 2.203.
 
+## Broadcasts go first
+
+A broadcast takes a dozen rounds, and each waited for its sender's turn among the shuffle's. It now gets the next slot for which its ports are free. With seeds 1 to 3, `lab-congested-400` was delivered after
+63.9, 64.6 and 64.3 s, against 63.0, 67.5 and 65.4 s, and `lab-congested` gained 0.04 to 0.24 s. Other changes lay between those builds, and the gain is within the spread of the seeds.
+
 ## A new leader
 
 The leader still knows every segment. After a failover it queued all that had yet to cross in one tick, which took 10 s with four million. And it kept each partition's segments sorted, so that each joining worker

@@ -49,6 +49,9 @@ At first each round waited for the one before. A wave of `customer-16-gigabit` h
 Now the client learns a round's lengths and places as before, and leaves the writing to a session of its own (`client/src/output/overlapping.rs`). Up to six are under way, and their results are taken in order.
 A round that fails leaves its steps to the next. Nothing is discarded or published until all have ended.
 
+On 64 workers that night's delivery now ends 21 s after the commit, where it took 28 s. **On 400 it gained nothing,** at 49 s, and that was not traced. There all waves are reduced within 25 s of each other, so few rounds precede the commit.
+These are single simulations, and the later ones also had [broadcasts go first](sweeps.md#broadcasts-go-first). It has not been timed on real machines.
+
 The simulator overlaps rounds only where it times them. Its randomized runs still take one round after another.
 
 ## The last check

@@ -10,6 +10,8 @@ pub(crate) struct SampledReads {
     pub are_drawn: bool,
     /// Whether the first two files of each job begin with the same reads.
     pub has_copy: bool,
+    /// How many samples have been drawn.
+    pub draws: usize,
     /// The jobs and the files whose maps have reported those.
     copies: BTreeSet<(JobId, u32)>,
 }
@@ -20,6 +22,7 @@ impl SampledReads {
         if !self.are_drawn || split.range.start > 0 {
             return FileReads::default();
         }
+        self.draws += 1;
         let is_copy = self.has_copy && split.file < 2;
         self.copies.extend(is_copy.then_some((job, split.file)));
         let run = if is_copy { "the copy" } else { name };

@@ -45,9 +45,10 @@ fn finished_waves_outlive_a_worker_that_is_lost_with_the_leader() {
 #[test]
 fn nothing_is_mapped_again_for_the_sake_of_a_lost_workers_sampled_reads() {
     let night = NightlyJob::named("customer").unwrap().scaled_to(11);
-    let [plain, comparing] = [false, true].map(|compares_reads| {
-        let disturbance = Some(Disturbance::WorkerLost(0.98));
-        NightlyJob { disturbance, compares_reads, ..night.clone() }.run(1).report.remapped_bytes
+    // The two runs are the same until the loss.
+    let [calm, disturbed] = [None, Some(Disturbance::WorkerLost(0.98))].map(|disturbance| {
+        NightlyJob { disturbance, compares_reads: true, unsorted_every: 0, ..night.clone() }.run(1)
     });
-    assert!(plain > 0 && comparing <= plain, "{comparing} bytes against {plain}");
+    assert!(calm.samples_of_reads > 0 && disturbed.report.remapped_bytes > 0);
+    assert_eq!(disturbed.samples_of_reads, calm.samples_of_reads);
 }
