@@ -7,8 +7,7 @@
 use super::compression_header::CompressionHeader;
 use super::container::Cursor;
 use super::encoding::{Encoding, Streams};
-use crate::count::lanes::{Lanes, Portable};
-use crate::count::{LANES, MAX_RUN, first_lanes};
+use crate::count::MAX_RUN;
 
 /// The series that are decoded ahead. The last ones have bytes, and the others integers.
 const NAMES: [[u8; 2]; 20] = [
@@ -155,42 +154,21 @@ fn integers(stream: &mut Cursor<'_>, values: &mut [i32]) -> usize {
         return bytes(stream, values);
     }
     let (mut rest, mut count) = (*stream, 0);
-    while count < values.len() {
-        if let Some((block, room)) = rest.0.first_chunk().zip(values[count..].first_chunk_mut())
-            && let (found @ 1.., bytes) = short_integers(block, room)
-        {
-            (rest.0, count) = (&rest.0[bytes..], count + found);
-            continue;
+    for value in values {
+        // Whether an integer has one byte or two is hard to predict.
+        if let [first @ ..0xc0, second, ..] = *rest.0 {
+            rest.0 = &rest.0[1 + usize::from(first >> 7)..];
+            let long = i32::from(u16::from_be_bytes([first, second]) & 0x3fff);
+            *value = std::hint::select_unpredictable(first < 0x80, first.into(), long);
+        } else {
+            let mut after = rest;
+            let Some(integer) = after.itf8() else { break };
+            (*value, rest) = (integer, after);
         }
-        let mut after = rest;
-        let Some(integer) = after.itf8() else { break };
-        (values[count], rest, count) = (integer, after, count + 1);
+        count += 1;
     }
     *stream = rest;
     count
-}
-
-/// Decodes the integers that a block begins with, as long as they have one byte or two. Returns their number and their bytes.
-///
-/// Masks show where each begins, so that none has to wait for the length of the one before.
-#[inline(always)]
-fn short_integers(block: &[u8; LANES], values: &mut [i32; LANES]) -> (usize, usize) {
-    const EVEN: u64 = u64::MAX / 3;
-    let (high, long) = (!Portable.below(block, 0x80), !Portable.below(block, 0xc0));
-    // In a row of high bytes, every other one begins an integer of two. The carry clears the rows that begin at an even place.
-    let in_odd_rows = high & high.wrapping_add(high & !(high << 1) & EVEN);
-    let mut starts = !((in_odd_rows & !EVEN | high & !in_odd_rows & EVEN) << 1);
-    let end = (starts & (long | 1 << (LANES - 1))).trailing_zeros() as usize;
-    starts &= first_lanes(end);
-    let mut found = 0;
-    while starts != 0 {
-        let at = starts.trailing_zeros() as usize;
-        let pair = u16::from_be_bytes([block[at], block[(at + 1) % LANES]]);
-        values[found % LANES] =
-            std::hint::select_unpredictable(pair < 0x8000, pair >> 8, pair & 0x3fff).into();
-        (starts, found) = (starts & (starts - 1), found + 1);
-    }
-    (found, end)
 }
 
 #[cfg(test)]
