@@ -224,16 +224,17 @@ pub fn has_equals_sign(read: &Read<'_>) -> bool {
     /// Searches `N` bytes at a time, if there are so many.
     #[inline(always)]
     fn has_zero<const N: usize>(pairs: &[u8]) -> Option<bool> {
-        let lesser = |pair: u8| (pair & 0xf0).min(pair & 0x0f);
-        let mut least = *pairs.last_chunk::<N>()?;
-        least.iter_mut().for_each(|pair| *pair = lesser(*pair));
-        for chunk in pairs.as_chunks::<N>().0 {
-            least
-                .iter_mut()
-                .zip(chunk)
-                .for_each(|(least, pair)| *least = lesser(*pair).min(*least));
+        let has_any = |chunk: &[u8; N]| {
+            chunk.iter().fold(false, |any, pair| any | ((pair & 0xf0).min(pair & 0x0f) == 0))
+        };
+        let mut found = has_any(pairs.last_chunk()?);
+        for chunk in pairs.as_chunks().0 {
+            if found {
+                break;
+            }
+            found = has_any(chunk);
         }
-        Some(least.iter().fold(false, |any, least| any | (*least == 0)))
+        Some(found)
     }
     let pairs = &read.packed[..read.length / 2];
     let among_pairs = match has_zero::<32>(pairs) {
