@@ -56,12 +56,19 @@ struct Constants {
     counting: Words,
     last_of_stream: Words,
     none_taken: Words,
+    /// With this added, a byte past the end of its window is over 127.
+    overrun: Words,
+    /// The windows are moved after so many steps, which is a power of two, or else when one is used up.
+    window_steps: usize,
     /// For each of two quartets, picks a byte of each of its streams as the number of that stream's quad.
     to_quads: [Words; 2],
 }
 
 impl Constants {
-    fn new<const SYMBOLS: usize>(cpu: Avx2, unit: Unit, bits: u32) -> Constants {
+    fn new<const SYMBOLS: usize>(cpu: Avx2, stream: &Stream<'_>) -> Constants {
+        let (unit, bits) = (stream.unit, stream.model.bits);
+        // A window of eight bytes seldom runs out before this stream has taken three on average.
+        let window_steps = 3 * stream.steps_left() / stream.input().len().max(1);
         let all = |word: u16| Words::splat(cpu, word);
         let to_quads = |quartet: usize| {
             let own = |byte: usize| (8 * quartet + byte % 16 / 2) as u8;
@@ -92,6 +99,8 @@ impl Constants {
             counting: Words::new(cpu, bytemuck::must_cast([counting; 8])),
             last_of_stream: Words::of_bytes(cpu, from_fn(|byte| (byte as u8 % 16) | 3)),
             none_taken: Words::of_bytes(cpu, from_fn(|byte| 15 + OWN_BYTES[byte % 8] as u8)),
+            overrun: Words::of_bytes(cpu, from_fn(|byte| 128 - 24 - OWN_BYTES[byte % 8] as u8)),
+            window_steps: 1 << window_steps.clamp(1, WORD_STEPS).ilog2(),
             to_quads: [to_quads(0), to_quads(1)],
         }
     }
@@ -151,7 +160,7 @@ fn advance_quartets<I: Instructions, const SYMBOLS: usize, const WORDS: bool, co
     let tables = places.map(|four| Tables::of::<SYMBOLS>(avx2, four.map(|place| &*streams[place])));
     let mut quartets =
         places.map(|four| Quartet::of::<SYMBOLS>(avx2, four.map(|place| &*streams[place])));
-    let constants = Constants::new::<SYMBOLS>(avx2, streams[0].unit, streams[0].model.bits);
+    let constants = Constants::new::<SYMBOLS>(avx2, streams[0]);
     let mut marks = [[Words::splat(avx2, 0); _]; N];
     for done in (0..steps).step_by(ROUND_STEPS) {
         let steps = ROUND_STEPS.min(steps - done);
@@ -345,7 +354,7 @@ impl States {
 struct Inputs {
     /// For each stream, the address of its window.
     addresses: [[u64; 4]; 2],
-    /// Eight bytes of each stream, which last for two usual steps or for one of any kind.
+    /// Eight bytes of each stream, which last for any one step and as a rule for several.
     windows: [Words; 2],
     /// The last byte of the stream's window that has been taken, plus 16.
     taken: Words,
@@ -432,7 +441,7 @@ fn round<const SYMBOLS: usize, const WORDS: bool, const N: usize>(
     });
     let move_windows = {
         #[inline(always)]
-        |inputs: &mut Inputs, constants: &Constants| {
+        |inputs: &mut Inputs| {
             // SAFETY: whatever a stream holds, a step takes at most eight of its bytes. So a round looks at no more
             // than `NARROW_INPUT`, and the addresses stay within those.
             unsafe { inputs.move_windows(cpu, constants) }
@@ -440,57 +449,50 @@ fn round<const SYMBOLS: usize, const WORDS: bool, const N: usize>(
     };
     for word in 0..steps.min(ROUND_STEPS) / WORD_STEPS {
         quartets.iter_mut().for_each(|quartet| quartet.marks = Words::splat(cpu, 0));
-        for _ in 0..WORD_STEPS / 2 {
+        for step in 0..WORD_STEPS {
+            // This keeps the compiler from copying all of these to the stack.
+            std::hint::black_box((constants, tables, &mut *quartets, &mut inputs));
+            if step & (constants.window_steps - 1) == 0 {
+                unrolled(
+                    pairs,
+                    #[inline(always)]
+                    |pair| move_windows(&mut inputs[pair]),
+                );
+            }
             unrolled(
-                2,
+                N,
                 #[inline(always)]
-                |step| {
-                    // This keeps the compiler from copying all of these to the stack.
-                    std::hint::black_box((constants, tables, &mut *quartets, &mut inputs));
-                    unrolled(
-                        if step == 0 { pairs } else { 0 },
-                        #[inline(always)]
-                        |pair| move_windows(&mut inputs[pair], constants),
-                    );
-                    unrolled(
-                        N,
-                        #[inline(always)]
-                        |index| {
-                            let given = (constants, &tables[index]);
-                            states[index]
-                                .take_symbol::<SYMBOLS, WORDS>(given, &mut quartets[index]);
-                        },
-                    );
-                    let mut least = states[0].high;
-                    for states in &states[1..] {
-                        least = least.min(states.high);
-                    }
-                    // Only after a rare symbol does a state need two bytes.
-                    let is_rare = !WORDS && least.has_zero();
-                    macro_rules! refill {
-                        ($refill:ident, $($more:expr),+) => {
-                            unrolled(
-                                pairs,
-                                #[inline(always)]
-                                |pair| {
-                                    let [first, second] = members::<N>(pair);
-                                    let both = [states[first], states[second]];
-                                    [states[first], states[second]] =
-                                        $refill(cpu, constants, both, &mut inputs[pair], $($more),+);
-                                },
-                            )
-                        };
-                    }
-                    if WORDS {
-                        refill!(refill_words, step > 0, move_windows);
-                    } else if is_rare {
-                        std::hint::cold_path();
-                        refill!(refill_bytes, true, move_windows);
-                    } else {
-                        refill!(refill_bytes, false, move_windows);
-                    }
+                |index| {
+                    let given = (constants, &tables[index]);
+                    states[index].take_symbol::<SYMBOLS, WORDS>(given, &mut quartets[index]);
                 },
             );
+            let mut least = states[0].high;
+            for states in &states[1..] {
+                least = least.min(states.high);
+            }
+            macro_rules! refill {
+                ($two:literal) => {
+                    unrolled(
+                        pairs,
+                        #[inline(always)]
+                        |pair| {
+                            let [first, second] = members::<N>(pair);
+                            let (both, inputs) =
+                                ([states[first], states[second]], &mut inputs[pair]);
+                            [states[first], states[second]] =
+                                refill::<WORDS, $two>(cpu, constants, both, inputs, move_windows);
+                        },
+                    )
+                };
+            }
+            if !WORDS && least.has_zero() {
+                // Only after a rare symbol does a state need two bytes.
+                std::hint::cold_path();
+                refill!(true);
+            } else {
+                refill!(false);
+            }
         }
         for (marks, quartet) in marks.iter_mut().zip(&*quartets) {
             marks[word] = quartet.marks;
@@ -506,62 +508,37 @@ fn round<const SYMBOLS: usize, const WORDS: bool, const N: usize>(
     used
 }
 
-/// Gives the states of two quartets the bytes that they need. Unless some `may_need_two`, the windows must have four left.
+/// Gives the states of two quartets the `WORDS` or the bytes that they need. Only with `TWO` may one need two bytes.
 #[inline(always)]
-fn refill_bytes(
+fn refill<const WORDS: bool, const TWO: bool>(
     cpu: Avx2,
     constants: &Constants,
     mut states: [States; 2],
     inputs: &mut Inputs,
-    may_need_two: bool,
-    move_windows: impl Fn(&mut Inputs, &Constants),
+    move_windows: impl Fn(&mut Inputs),
 ) -> [States; 2] {
-    let one = [
-        constants.least_high.exceeds(states[0].high),
-        constants.least_high.exceeds(states[1].high),
-    ];
+    let least_high = constants.least_high;
+    let one = [least_high.exceeds(states[0].high), least_high.exceeds(states[1].high)];
     let two = [states[0].need_two(cpu), states[1].need_two(cpu)];
-    let mut counts = Inputs::count(constants, one);
-    if may_need_two {
-        move_windows(inputs, constants);
+    let mut counts = Inputs::count(constants, if WORDS { two } else { one });
+    if TWO {
         counts = counts + Inputs::count(constants, two);
     }
-    let last = inputs.deal(constants, counts);
-    for own in 0..2 {
-        if may_need_two {
-            states[own].shift_in_byte(cpu, two[own], inputs.windows[own], last[own] + two[own]);
-        }
-        states[own].shift_in_byte(cpu, one[own], inputs.windows[own], last[own]);
-    }
-    if may_need_two {
-        move_windows(inputs, constants);
-    }
-    states
-}
-
-/// The same for streams of words. Windows that `are_used` may have too few left, but seldom do.
-#[inline(always)]
-fn refill_words(
-    cpu: Avx2,
-    constants: &Constants,
-    mut states: [States; 2],
-    inputs: &mut Inputs,
-    are_used: bool,
-    move_windows: impl Fn(&mut Inputs, &Constants),
-) -> [States; 2] {
-    let needs = [states[0].need_two(cpu), states[1].need_two(cpu)];
-    let counts = Inputs::count(constants, needs);
-    // A count of over eight then reaches 128.
-    if are_used
-        && (inputs.taken + counts - constants.none_taken + Words::splat(cpu, 0x7777))
-            .has_high_byte()
-    {
+    if (inputs.taken + counts + constants.overrun).has_high_byte() {
         std::hint::cold_path();
-        move_windows(inputs, constants);
+        move_windows(inputs);
     }
     let last = inputs.deal(constants, counts);
     for own in 0..2 {
-        states[own].shift_in_word(cpu, needs[own], inputs.windows[own], last[own]);
+        let (window, last) = (inputs.windows[own], last[own]);
+        if WORDS {
+            states[own].shift_in_word(cpu, two[own], window, last);
+            continue;
+        }
+        if TWO {
+            states[own].shift_in_byte(cpu, two[own], window, last + two[own]);
+        }
+        states[own].shift_in_byte(cpu, one[own], window, last);
     }
     states
 }
