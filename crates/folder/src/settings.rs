@@ -14,7 +14,7 @@ use sluice_mapreduce::{
     Cache, ContentHash, Description, Failure, Host, Job, LabelRules, OnDemand, PartitionBounds,
     Program, Result, disk, unwritable,
 };
-use sluice_protocol::Partition;
+use sluice_protocol::{Partition, StoreOutline};
 use std::collections::BTreeMap;
 use std::io::{self, Write};
 
@@ -25,6 +25,9 @@ pub struct Settings {
     pub options: String,
     /// See [`CohortSpec::key`].
     pub key: ContentHash,
+    /// The keys from before its reference gained contigs, the latest first. A cluster's store keeps its first.
+    #[serde(default)]
+    former_keys: Vec<ContentHash>,
     pub bounds: PartitionBounds,
     files: Vec<ContentHash>,
 }
@@ -41,6 +44,11 @@ pub enum Founding {
 }
 
 impl Settings {
+    /// The keys of the stores with which it can exchange records.
+    pub fn keys(&self) -> impl Iterator<Item = ContentHash> {
+        [self.key].into_iter().chain(self.former_keys.iter().copied())
+    }
+
     pub fn ranges(&self) -> Partition {
         self.bounds.partitions()
     }
@@ -81,6 +89,31 @@ impl Cohort {
     /// Makes a cohort for a job that is [prepared to grow](sluice_mapreduce::Registry::prepare_to_grow). One that has
     /// the same options is left as it is, but takes a reference that has only [gained contigs](sluice_protocol::Descent).
     pub fn init(&self, program: &Program, remarks: BTreeMap<String, String>) -> Result<Founding> {
+        let (settings, spec, host) = self.settings_for(program)?;
+        let founding = self.found(&settings, &spec, &host)?;
+        self.record_remarks(&remarks)?;
+        Ok(founding)
+    }
+
+    /// The same for a copy of a store, whose latest job had this program.
+    pub(crate) fn init_like(&self, store: &StoreOutline, program: &Program) -> Result<()> {
+        let (mut settings, spec, host) = self.settings_for(program)?;
+        settings.bounds = store.ranges.clone();
+        settings.former_keys.extend((store.key != settings.key).then_some(store.key));
+        self.found(&settings, &spec, &host).map(drop)
+    }
+
+    /// Takes the reference of a store's latest job, if that has gained contigs. Says whether it has.
+    pub(crate) fn follow_reference(&self, present: &Settings, program: &Program) -> Result<bool> {
+        if program.on_demand.iter().all(|file| present.files.contains(&file.hash)) {
+            return Ok(false);
+        }
+        let (settings, spec, host) = self.settings_for(program)?;
+        let is_known = present.keys().any(|key| key == settings.key);
+        Ok(!is_known && self.found(&settings, &spec, &host)? == Founding::Grown)
+    }
+
+    fn settings_for(&self, program: &Program) -> Result<(Settings, CohortSpec, Host)> {
         let mut host = self.host()?;
         for file in &program.on_demand {
             offer(&mut host, file.hash)?;
@@ -91,16 +124,18 @@ impl Cohort {
             kind: program.kind.clone(),
             options: program.options.clone(),
             key: spec.key,
+            former_keys: Vec::new(),
             bounds: spec.ranges(),
             files: [job.on_demand(), job.uploads()].concat(),
         };
-        let is_new = log::latest(&self.place)?.is_none() && self.create(&settings, &host)?;
-        let founding = match is_new {
-            true => Founding::New,
-            false => self.retrying(|snapshot| self.follow(snapshot, &settings, &spec, &host))?,
-        };
-        self.record_remarks(&remarks)?;
-        Ok(founding)
+        Ok((settings, spec, host))
+    }
+
+    fn found(&self, settings: &Settings, spec: &CohortSpec, host: &Host) -> Result<Founding> {
+        match log::latest(&self.place)?.is_none() && self.create(settings, host)? {
+            true => Ok(Founding::New),
+            false => self.retrying(|snapshot| self.follow(snapshot, settings, spec, host)),
+        }
     }
 
     /// Gives the cohort these settings, if they are its own or have grown from those. Returns nothing if it must try again.
@@ -130,11 +165,9 @@ impl Cohort {
             )));
         }
         let Some(ticket) = self.ticket(snapshot, |_| true)? else { return Ok(None) };
-        let layers = self.write_settings(
-            &ticket,
-            &Settings { bounds: present.bounds, ..wanted.clone() },
-            host,
-        )?;
+        let former_keys = present.keys().collect();
+        let grown = Settings { bounds: present.bounds, former_keys, ..wanted.clone() };
+        let layers = self.write_settings(&ticket, &grown, host)?;
         let edit = |register: &mut Register| {
             register.references += 1;
             // Whoever is at work has the old reference.

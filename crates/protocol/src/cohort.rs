@@ -97,6 +97,15 @@ impl Remarks {
     }
 }
 
+impl CohortUse {
+    /// Has a new store divided into these [ranges](CohortSpec::ranges), whatever the job would choose.
+    pub fn divide_like(&mut self, ranges: &PartitionBounds) {
+        if let CohortUse::Fit(cohort) = self {
+            Arc::make_mut(cohort).grid = ranges.0.iter().skip(1).cloned().collect();
+        }
+    }
+}
+
 impl CohortSpec {
     /// The ranges of a new store. Only the empty key lies in the [`LEDGER`].
     pub fn ranges(&self) -> PartitionBounds {

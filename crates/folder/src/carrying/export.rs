@@ -47,13 +47,13 @@ impl Cohort {
         };
         let exists = log::latest(&self.place)?.is_some();
         if exists && errand.store == WhichStore::Only {
-            errand.store =
-                WhichStore::Key(self.retrying(|snapshot| snapshot.settings().map(Some))?.key);
+            let settings = self.retrying(|snapshot| snapshot.settings().map(Some))?;
+            errand.store = super::store_like(data_set, &settings)?;
         } else if !exists {
             let outline = errand.transcript()?.store.ok_or_else(|| errand.no_store())?;
             let (program, _) =
                 self.registry.forget_files(&data_set.complete_program(&outline.program)?)?;
-            self.init(&program, BTreeMap::new())?;
+            self.init_like(&outline, &program)?;
         }
         errand.exchange_withdrawals()?;
         // An erasure does not wait for what cannot be carried.
@@ -144,7 +144,7 @@ impl Errand<'_> {
         let (settings, register) = cohort.retrying(|snapshot| {
             Ok(Some((snapshot.settings()?, snapshot.register(&Scope::whole())?)))
         })?;
-        if (outline.key, &outline.ranges) != (settings.key, &settings.bounds) {
+        if !settings.keys().any(|key| key == outline.key) || outline.ranges != settings.bounds {
             self.store = WhichStore::Key(settings.key);
             return Err(self.no_store());
         } else if !transcript.roll.withdrawn.is_subset(register.persons.withdrawn_names()) {
@@ -152,8 +152,11 @@ impl Errand<'_> {
         }
         let wanted = self.wanted_files(transcript, &register, had)?;
         drop(register);
-        let (_, description) =
+        let (program, description) =
             cohort.registry.forget_files(&self.data_set.complete_program(&outline.program)?)?;
+        if cohort.follow_reference(&settings, &program)? {
+            return Ok(None);
+        }
         cohort.record_remarks(&description.remarks)?;
         for (members, blobs) in &transcript.batches {
             let some = Wanted::from_iter(

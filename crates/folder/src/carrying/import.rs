@@ -13,7 +13,7 @@ use sluice_mapreduce::cohort::renumber;
 use sluice_mapreduce::{Description, Host, Job, LabelRules, Program, Result, Sheet, disk};
 use sluice_protocol::{
     CarriedFile, ContentHash, Grounds, ImportedBatch, LEDGER, MemberId, Members, Partition, Roll,
-    StoredFile, Transcript, WhichStore,
+    StoredFile, Transcript,
 };
 use sluice_storage::side_by_side;
 use std::collections::{BTreeMap, HashSet};
@@ -44,7 +44,7 @@ impl Cohort {
         link: &str,
     ) -> Result<(Carried, Option<Night>)> {
         let settings = self.retrying(|snapshot| snapshot.settings().map(Some))?;
-        let store = WhichStore::Key(settings.key);
+        let store = super::store_like(data_set, &settings)?;
         if data_set.transcript(&store)?.is_none() {
             if self.snapshot()?.manifest.current.is_empty() {
                 return Err(sluice_mapreduce::Failure::Input(format!("{} has no files", self.url)));
@@ -153,7 +153,7 @@ impl Errand<'_> {
         let Some(store) = &transcript.store else {
             let Night { program, host } =
                 cohort.night(snapshot, settings, &register, transcript)?;
-            return self.data_set.open_store(program, &host).map(|()| None);
+            return self.data_set.open_store(program, &host, &settings.bounds).map(|()| None);
         };
         if store.ranges != settings.bounds {
             return Err(sluice_mapreduce::Failure::Input(format!(

@@ -21,11 +21,13 @@ mod withdrawals;
 
 pub use import::Night;
 
+use crate::settings::Settings;
 use crate::{Cohort, MAX_TRIES};
 use serde::Serialize;
 use sluice_mapreduce::{Failure, Host, Result};
 use sluice_protocol::{
-    BasePart, ContentHash, ImportedBatch, LinkStep, Program, Roll, Transcript, WhichStore, Withdraw,
+    BasePart, ContentHash, ImportedBatch, LinkStep, PartitionBounds, Program, Roll, Transcript,
+    WhichStore, Withdraw,
 };
 use std::collections::BTreeSet;
 use std::path::PathBuf;
@@ -47,8 +49,8 @@ pub trait DataSet: Sync {
     fn take_roll(&self, state: ContentHash, roll: Roll) -> Result<()>;
     /// The program of one of its stores, with all options. Its files are then in this user's cache, if they can be had.
     fn complete_program(&self, program: &Program) -> Result<Program>;
-    /// Makes the store of this program, whose files this host has.
-    fn open_store(&self, program: Program, host: &Host) -> Result<()>;
+    /// Makes the store of this program, whose files this host has, with these ranges.
+    fn open_store(&self, program: Program, host: &Host, ranges: &PartitionBounds) -> Result<()>;
     /// Copies some blobs of one batch into new files.
     fn fetch(&self, store: u64, blobs: &[BasePart], paths: &[PathBuf]) -> Result<()>;
     /// Takes in a batch, whose blobs are these files.
@@ -89,6 +91,16 @@ struct Errand<'a> {
     store: WhichStore,
     is_export: bool,
     carried: Carried,
+}
+
+/// The store of a data set that has a cohort's options, or else the one that an import would make.
+fn store_like(data_set: &dyn DataSet, settings: &Settings) -> Result<WhichStore> {
+    for store in settings.keys().skip(1).map(WhichStore::Key) {
+        if data_set.transcript(&store)?.is_some_and(|transcript| transcript.store.is_some()) {
+            return Ok(store);
+        }
+    }
+    Ok(WhichStore::Key(settings.key))
 }
 
 impl Errand<'_> {

@@ -144,9 +144,15 @@ impl DataSet for Linked<'_> {
         Ok(program.clone())
     }
 
-    fn open_store(&self, program: Program, host: &Host) -> Result<()> {
+    fn open_store(
+        &self,
+        program: Program,
+        host: &Host,
+        ranges: &sluice_protocol::PartitionBounds,
+    ) -> Result<()> {
         let job = Registry::default().with::<sluice_variants::Variants>().open(&program, host)?;
-        let cohort = CohortUse::Fit(job.summarizes().unwrap().spec().unwrap().into());
+        let mut cohort = CohortUse::Fit(job.summarizes().unwrap().spec().unwrap().into());
+        cohort.divide_like(ranges);
         let spec =
             JobSpec { cohort, ..JobSpec::new("", program, vec![Input::Dataset(NAME.into())]) };
         self.0.call(|| self.0.apply(StoreChange::Open(spec.into()).of(StoreId(1))))

@@ -184,10 +184,16 @@ impl DataSet for Remote {
         Ok(program)
     }
 
-    fn open_store(&self, program: Program, host: &Host) -> sluice_mapreduce::Result<()> {
+    fn open_store(
+        &self,
+        program: Program,
+        host: &Host,
+        ranges: &sluice_mapreduce::PartitionBounds,
+    ) -> sluice_mapreduce::Result<()> {
         let user = self.client.blocking_lock().user.clone();
-        let spec =
+        let mut spec =
             self.spec(program, host, &user).map_err(|error| Failure::Input(error.to_string()))?;
+        spec.cohort.divide_like(ranges);
         self.call(async |client| client.open_store(&self.name, &spec).await)
     }
 

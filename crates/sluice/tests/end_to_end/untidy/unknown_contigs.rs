@@ -111,3 +111,24 @@ fn so_does_a_cohort_in_a_folder() {
     sandbox.ok("cohort sweep study");
     sandbox.ok("cohort verify study");
 }
+
+#[test]
+fn an_export_follows_a_reference_that_has_gained_a_contig() {
+    let sandbox = Sandbox::with_cluster("--threads 1 --schedulers 1");
+    write_files(&sandbox);
+    sandbox.shell("sluice data put cohort reads/*");
+    let night = |reference: &str, name: &str| {
+        let options = format!("--reference {reference} --skip-unknown --deliver changes");
+        carriers_of_job(&sandbox, &sandbox.ok(&format!("run variants {options} data:{name}")))
+    };
+    night("reference.fa", "cohort");
+    sandbox.ok("data export cohort old");
+    night("grown.fa", "cohort");
+    for (folder, new_files) in [("old", 1), ("new", 3)] {
+        assert_eq!(sandbox.ok(&format!("data export cohort {folder}"))["new_files"], new_files);
+        assert_eq!(carriers_in(&sandbox, &format!("sluice fetch {folder}")), WITH_VIRUS);
+        assert_eq!(sandbox.ok(&format!("data export cohort {folder}"))["new_files"], 0);
+        sandbox.ok(&format!("data import from-{folder} {folder}"));
+        assert_eq!(night("grown.fa", &format!("from-{folder}")), WITH_VIRUS);
+    }
+}
