@@ -39,7 +39,10 @@ pub fn reshape(name: Name, new: &mut Value) -> Result<()> {
         "Names" => new.put("options", Value::List(Vec::new())),
         "FoundFile" => new.set("local_disk", &None::<u64>),
         "AdoptOptions" => new.set("copies", &None::<DeclaredCopies>),
-        "History" => new.remove("depleted").map(drop),
+        "History" => {
+            new.remove("depleted")?;
+            new.put("replaced", Value::List(Vec::new()))
+        }
         _ => Ok(()),
     }
 }

@@ -229,6 +229,10 @@ impl Store {
     }
 
     /// How many of the data set's files have no member.
+    pub(crate) fn has_member_for(&self, key: &MemberKey) -> bool {
+        self.files.has_member_for(key)
+    }
+
     pub fn lacking_files(&self) -> usize {
         self.files.lacking()
     }

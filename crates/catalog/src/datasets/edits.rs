@@ -9,6 +9,7 @@
 //! and a backup may know where they are, so they are then only set aside.
 
 use crate::bounds::limits::{MAX_DATASET_ITEMS, MAX_REMEMBERED_DROPS, MAX_REMEMBERED_EDITS};
+use crate::cohort::MemberKey;
 use crate::datasets::consent::ConsentChange;
 use crate::files::file_index::take_out;
 use crate::files::toggle;
@@ -49,6 +50,8 @@ pub struct History {
     /// The [`name_hash`] of each [tail](tails) of the names of the files that were dropped. The names
     /// themselves are not kept, since a file may be dropped for privacy.
     pub(crate) dropped: VecDeque<u64>,
+    /// The [`name_hash`] of each file that other content has replaced, with its key in the stores.
+    pub(crate) replaced: VecDeque<(u64, Option<MemberKey>)>,
 }
 
 /// An edit takes some files out of the list, and appends the new ones.
@@ -165,6 +168,11 @@ impl Entry {
     /// The [`name_hash`] of each path that matches a file which its owner has dropped.
     pub fn dropped(&self) -> impl ExactSizeIterator<Item = u64> {
         self.history.dropped.iter().copied()
+    }
+
+    /// How many replaced files are remembered.
+    pub fn replacements(&self) -> usize {
+        self.history.replaced.len()
     }
 
     /// Its files as they were when this unfinished job was accepted, or else as they are.
@@ -395,7 +403,16 @@ impl MetaState {
         entry.absences.extend(edit.absences.clone());
         entry.absences.retain(|_, absent| !absent.is_empty());
 
-        let History { made, undo, dropped, .. } = &mut entry.history;
+        let History { made, undo, dropped, replaced } = &mut entry.history;
+        let successors = BTreeMap::from_iter(added.iter().map(|file| (&file.name, file)));
+        let is_replaced = |file: &&DataFile| {
+            successors
+                .get(&file.name)
+                .is_some_and(|new| new.hash.is_none() || new.hash != file.hash)
+        };
+        let former = removed.iter().map(|(_, file)| file).filter(is_replaced);
+        replaced.extend(former.map(|file| (name_hash(&file.name), MemberKey::of(file))));
+        replaced.drain(..replaced.len().saturating_sub(MAX_REMEMBERED_DROPS));
         let last_job = JobId(self.last_job);
         undo.push_back(Undo { last_job, removed, added: added.len(), absences });
         made.push_back((hash_of(&edit.token), edit.request));

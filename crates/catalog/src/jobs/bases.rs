@@ -177,10 +177,10 @@ impl MetaState {
         &'a self,
         spec: &'a JobSpec,
     ) -> impl Iterator<Item = &'a Provenance> {
-        let is_alike = |job: &JobId| {
-            let other = &self.jobs[job].spec;
-            other.program.kind == spec.program.kind
-                && crate::dataset_names(&other.inputs).eq(crate::dataset_names(&spec.inputs))
+        let sources = self.sources_of(&spec.inputs);
+        let is_alike = move |job: &JobId| {
+            self.jobs[job].spec.program.kind == spec.program.kind
+                && self.datasets.get(&output_name(*job)).is_some_and(|own| own.sources == sources)
         };
         let alike = self.bases_of(&spec.user).filter(move |(job, _)| is_alike(job));
         alike.map(|(_, provenance)| provenance).take(MAX_CANDIDATES)

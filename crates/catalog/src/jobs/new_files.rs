@@ -6,15 +6,13 @@ use crate::{MetaState, dataset_names};
 use sluice_protocol::{DataFile, JobSpec, name_hash};
 
 impl MetaState {
-    /// Whether a store of the job's data sets has counted this file, or may have counted one that it replaces.
+    /// Whether a store of the job's data sets has counted this file, or one that it replaces.
     pub fn is_in_a_store(&self, spec: &JobSpec, file: &DataFile) -> bool {
-        let has_lost_a_file = |store: &Store| {
-            store.head().is_some_and(|head| !head.members.difference(store.current()).is_empty())
-        };
+        let former = Vec::from_iter(self.replaced_by(spec, file).flatten());
         let has_it = |store: &Store| {
             store.member_of(file).is_some()
                 || MemberKey::of(file).is_some_and(|key| store.original_for(&key).is_some())
-                || has_lost_a_file(store) && self.is_a_replacement(spec, file)
+                || former.iter().any(|key| store.has_member_for(key))
         };
         dataset_names(&spec.inputs).flat_map(|name| self.stores_of(name)).any(has_it)
     }
@@ -28,15 +26,23 @@ impl MetaState {
     ) -> bool {
         let mut outputs = self.outputs_like(spec);
         let last = outputs.next();
-        let may_be_replaced = last
-            .is_some_and(|last| self.is_a_replacement(spec, file) && last.has_lost_a_file(files));
+        let mut entries = dataset_names(&spec.inputs).filter_map(|name| self.datasets.get(name));
+        let may_be_replaced = self.replaced_by(spec, file).next().is_some()
+            && entries.any(|entry| entry.has_been_counted)
+            && last.is_none_or(|last| last.has_lost_a_file(files));
         may_be_replaced
             || last.into_iter().chain(outputs).any(|output| output.has_counted(&files.0[place]))
     }
 
-    fn is_a_replacement(&self, spec: &JobSpec, file: &DataFile) -> bool {
+    /// The keys of the files that have had its name.
+    fn replaced_by(
+        &self,
+        spec: &JobSpec,
+        file: &DataFile,
+    ) -> impl Iterator<Item = Option<MemberKey>> {
         let name = name_hash(&file.name);
         let entries = dataset_names(&spec.inputs).filter_map(|name| self.datasets.get(name));
-        entries.flat_map(crate::Entry::dropped).any(|dropped| dropped == name)
+        let replaced = entries.flat_map(|entry| &entry.history.replaced);
+        replaced.filter(move |(former, _)| *former == name).map(|(_, key)| *key)
     }
 }

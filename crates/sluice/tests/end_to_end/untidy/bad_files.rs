@@ -122,7 +122,8 @@ fn a_night_names_them_until_they_are_mended() {
     names_both(&sandbox, &night);
 
     sandbox.write("ann-2.sam", long_sam("Ann", 150));
-    sandbox.ok("data add cohort --replace ann-2.sam");
+    sandbox.write("bea.sam", damaged(&long_sam("Bea", 250)));
+    sandbox.ok("data add cohort --replace ann-2.sam bea.sam");
     let job = sandbox.ok(&format!("{night} {OPTION}"));
     assert_eq!(carriers_of_job(&sandbox, &job), "Ann@c:100 Ann@c:150 Dora@c:400");
     assert_eq!(listed(&sandbox, "night"), "FILE bea.sam");
@@ -145,6 +146,13 @@ fn a_file_that_an_earlier_job_has_counted_is_not_set_aside() {
     let run = format!("run variants {REFERENCE} ann.sam edna.sam");
     sandbox.ok(&format!("{run} --skip-unknown"));
     sandbox.fails(&format!("{run} {OPTION}"), "has been counted before");
+
+    sandbox.ok("data put cohort ann.sam dora.sam");
+    let run = format!("run variants {REFERENCE} {OPTION} --regions c:1-500 data:cohort");
+    sandbox.ok(&run);
+    sandbox.write("dora.sam", damaged(&long_sam("Dora", 450)));
+    sandbox.ok("data add cohort --replace dora.sam");
+    sandbox.fails(&run, "has been counted before");
 }
 
 #[test]
