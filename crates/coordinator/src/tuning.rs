@@ -672,10 +672,8 @@ pub const IDLE_BEFORE_UPKEEP: Duration = Duration::from_secs(1);
 pub const MAX_ERASURE_DELAY: Duration = Duration::from_secs(10);
 /// A merge waits no longer than this for one, and neither waits longer after a failure.
 pub const MAX_UPKEEP_DELAY: Duration = Duration::from_secs(120);
-/// The sums of old versions are dropped only once they take this much together. Less is not worth a reader's wait.
-pub const MIN_DROPPED_SUMS_BYTES: u64 = 1 << 20;
 /// The reference is uploaded once a version's sums take this much, a night or two before any can be dropped.
-pub const MIN_SUMS_BYTES_TO_KEEP_FILES: u64 = MIN_DROPPED_SUMS_BYTES / 2;
+pub const MIN_SUMS_BYTES_TO_KEEP_FILES: u64 = sluice_plan::stacking::MIN_DROPPED_SUMS_BYTES / 2;
 /// Sums that were made again for a reader stay for so long after their last use, since she is likely to ask more.
 pub const KEEP_READ_SUMS: Duration = Duration::from_secs(3600);
 /// Any others stay for so long, which outlasts the pauses between the steps of a delivery.

@@ -30,6 +30,7 @@ mod input;
 mod listing;
 mod log;
 mod manifest;
+mod old_versions;
 mod pack;
 mod place;
 mod questions;

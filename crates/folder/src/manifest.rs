@@ -73,6 +73,8 @@ pub struct Version {
     /// Its own, and then those of earlier versions that lie under them. It has none if it is kept only so that changes
     /// can count from it.
     pub sums: Vec<Sums>,
+    /// Whether it has kept only its own summary of the ledger, so that a reader [makes the others](crate::old_versions).
+    pub is_thin: bool,
     /// What its review has settled.
     pub judged: sluice_protocol::Judged,
 }
@@ -101,7 +103,12 @@ impl Version {
 
     /// The summaries with which one of its parts begins. The ledger's are always whole.
     pub fn stack(&self, range: Partition) -> impl Iterator<Item = &Layers> {
-        self.sums.iter().take(if range == LEDGER { 1 } else { usize::MAX }).map(|sums| &sums.layers)
+        let depth = match range {
+            LEDGER => 1,
+            _ if self.is_thin => 0,
+            _ => usize::MAX,
+        };
+        self.sums.iter().take(depth).map(|sums| &sums.layers)
     }
 }
 
@@ -229,7 +236,10 @@ impl Manifest {
                 "an erasure leaves no index",
             ),
             (baselines.all(|id| self.versions.contains_key(id)), "delivered versions are known"),
-            (self.head().is_none_or(|(_, head)| head.has_sums()), "the head has its sums"),
+            (
+                self.head().is_none_or(|(_, head)| head.has_sums() && !head.is_thin),
+                "the head has its sums",
+            ),
         ];
         rules.into_iter().find(|(holds, _)| !holds).map_or(Ok(()), |(_, rule)| Err(rule))
     }
@@ -253,6 +263,7 @@ fn a_year_of_versions_makes_a_small_manifest_that_reads_back() {
             unix_s: 0,
             summary_key: 0,
             sums,
+            is_thin: false,
             judged: Default::default(),
         };
         manifest.versions.insert(night.into(), version);

@@ -3,6 +3,7 @@
 //! This process stands in for the holders of all parts, and calls just what a worker would. It writes nothing to the cohort.
 
 use crate::manifest::{Version, VersionId};
+use crate::old_versions::Remaker;
 use crate::pack::Layers;
 use crate::reader::Chained;
 use crate::settings::Settings;
@@ -18,6 +19,8 @@ use std::collections::BTreeSet;
 use std::fs::File;
 use std::io::{self, BufWriter, Write};
 use std::path::{Path, PathBuf};
+
+const MAX_REMADE_AT_ONCE: usize = 8;
 
 /// What has been read out of a version.
 pub struct Answered {
@@ -90,13 +93,35 @@ impl Shelf<'_> {
             .flat_map(|range| layers(*range).filter_map(|layers| layers.pack_of(*range)));
         reader.read_indexes(BTreeSet::from_iter(packs))?;
         let folder = self.new_folder()?;
+        let remaker_of = |version| Remaker::of(self.cohort, self.snapshot, self.settings, version);
+        let remakers = [remaker_of(self.version)?, earlier.map(remaker_of).transpose()?.flatten()];
         let answer = |range: Partition| {
-            let part = reader.join(range, layers(range))?;
-            self.write_answer(part.part(), plan, reach, folder.join(range.to_string()))
+            let stored = reader.join(range, layers(range))?;
+            let path = folder.join(range.to_string());
+            if remakers.iter().all(Option::is_none) {
+                return self.write_answer(stored.part(), plan, reach, path);
+            }
+            let remade = |remaker: &Option<Remaker<'_>>| {
+                remaker.as_ref().map_or(Ok(Vec::new()), |remaker| remaker.summary(range))
+            };
+            let [own, earlier] = [remade(&remakers[0])?, remade(&remakers[1])?];
+            let [own, earlier] =
+                [&own, &earlier].map(|file| PartBytes { file, bytes: file.len() as u64 });
+            let with_own = Chained([own, stored.part()]);
+            let with_own = PartBytes { file: &with_own, bytes: own.bytes + stored.part().bytes };
+            let whole = PartBytes {
+                file: &Chained([with_own, earlier]),
+                bytes: with_own.bytes + earlier.bytes,
+            };
+            self.write_answer(whole, plan, reach, path)
         };
         // Threads that read many layers each make their own requests side by side.
         let threads = self.cohort.work.threads;
-        let threads = threads.max(reader.threads_or(threads) / (1 + batches.len()));
+        let threads = match remakers.iter().all(Option::is_none) {
+            true => threads.max(reader.threads_or(threads) / (1 + batches.len())),
+            // Each holds a range's sums.
+            false => threads.min(MAX_REMADE_AT_ONCE),
+        };
         Ok(side_by_side(threads, ranges, answer)?.into_iter().flatten().collect())
     }
 
@@ -287,6 +312,11 @@ impl Cohort {
             .expect("it was to tell its changes");
         self.retrying(|snapshot| {
             let version = self.readable(snapshot, updated.version)?;
+            if version.is_thin {
+                return Err(Failure::Input(
+                    "later updates have overtaken this one; update again".into(),
+                ));
+            }
             let settings = &snapshot.settings()?;
             let mut answers = Vec::new();
             for format in self.registry.change_formats(&settings.kind)? {

@@ -111,6 +111,7 @@ impl Cohort {
         let chores = || {
             while self.retrying(|snapshot| self.tidy(snapshot, false))? {}
             while self.retrying(|snapshot| self.tend_index(snapshot))? {}
+            while self.retrying(|snapshot| self.thin_old_version(snapshot))? {}
             Result::Ok(())
         };
         let unfinished = chores()
@@ -300,6 +301,7 @@ impl<'a> Night<'a> {
             unix_s: unix_s(),
             summary_key,
             sums: [&[own], kept].concat(),
+            is_thin: false,
             judged: findings.judged.clone(),
         };
         let id = head.unwrap_or(0) + 1;

@@ -361,7 +361,7 @@ impl Ploidy {
         };
         let names = contigs.into_iter().flatten().map(|contig| contig.name.as_str());
         let sex_matters = names.chain([ANY]).any(goes_by_sex);
-        let mut hashes = BTreeMap::<String, Vec<u64>>::new();
+        let mut hashes = self.unnamed_sexes.0.clone();
         for (sample, sex) in &self.sexes {
             if contigs.is_none() || digit(sex).is_some() || sex_matters && sex != "F" {
                 hashes.entry(sex.clone()).or_default().push(name_hash(sample));

@@ -56,7 +56,7 @@ pub use recall::recall;
 pub use review::review;
 pub use scan::{labels_of, merge_batches, renumber};
 pub use sluice_protocol::{BatchesRead, Changes, CohortSpec, Labelling, Members, Remarks, Subset};
-pub use version::{Update, Version, summarize};
+pub use version::{Update, Version, summarize, summarize_again};
 
 use crate::{ContentHash, Failure, Job, PartBytes, PartitionContext, Records, Result, Workspace};
 use std::collections::{BTreeMap, BTreeSet};

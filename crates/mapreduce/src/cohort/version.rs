@@ -260,6 +260,8 @@ pub struct Update<'a> {
     fresh: Option<&'a Subset>,
     /// The [`SummaryOrder::threads`].
     pub threads: usize,
+    /// If an old version's summary is being made again, that of its first range. Its remarks replace the job's.
+    pub first_summary: Option<PartBytes<'a>>,
 }
 
 impl<'a> Update<'a> {
@@ -278,6 +280,7 @@ impl<'a> Update<'a> {
             touched,
             fresh,
             threads: 1,
+            first_summary: None,
         }
     }
 
@@ -326,15 +329,39 @@ pub fn summarize(
     job: &dyn Job,
     partition: &PartitionContext<'_>,
     blobs: PartBytes<'_>,
-    SummaryOrder { members, except, earlier, kept, threads, touched, fresh }: &SummaryOrder,
+    order: &SummaryOrder,
     out: &mut dyn Write,
 ) -> Result<()> {
+    summarize_like(job, partition, blobs, (order, None), out)
+}
+
+/// The same for an old version, whose summary of the `ledger` says which remarks it had.
+pub fn summarize_again(
+    job: &dyn Job,
+    partition: &PartitionContext<'_>,
+    blobs: PartBytes<'_>,
+    (order, ledger): (&SummaryOrder, PartBytes<'_>),
+    out: &mut dyn Write,
+) -> Result<()> {
+    let first = Version::open(ledger)?.ok_or_else(malformed)?;
+    summarize_like(job, partition, blobs, (order, Some(first.summary())), out)
+}
+
+fn summarize_like(
+    job: &dyn Job,
+    partition: &PartitionContext<'_>,
+    blobs: PartBytes<'_>,
+    (order, first_summary): (&SummaryOrder, Option<PartBytes<'_>>),
+    out: &mut dyn Write,
+) -> Result<()> {
+    let SummaryOrder { members, except, earlier, kept, threads, touched, fresh } = order;
     catching_panics(|| {
         let layers = Section::from(blobs).layers()?;
         let mut update =
             Update::without_records(summarizer(job)?.schema(), members, fresh.as_ref());
         (update.batches, update.touched) = (Batches::among(layers.iter().rev())?, touched.clone());
         update.threads = *threads as usize;
+        update.first_summary = first_summary;
         let mut were = Members::default();
         if !earlier.is_empty() {
             let stack = Stack::among(&layers)?.pop().ok_or_else(malformed)?;

@@ -21,8 +21,12 @@ struct Study {
 
 impl Study {
     fn new(schedulers: u32) -> Study {
-        let sandbox =
-            Sandbox::with_cluster(&format!("--workers 3 --threads 1 --schedulers {schedulers}"));
+        Study::of(Sandbox::with_cluster(&format!(
+            "--workers 3 --threads 1 --schedulers {schedulers}"
+        )))
+    }
+
+    fn of(sandbox: Sandbox) -> Study {
         let mut rng = StdRng::seed_from_u64(1);
         let genome = Vec::from_iter((0..LENGTH).map(|_| b"ACGT"[rng.random_range(0..4)]));
         fs::write(sandbox.path("wide.fa"), [b">wide\n", &genome[..], b"\n"].concat()).unwrap();
@@ -30,8 +34,8 @@ impl Study {
         Study { sandbox, genome, rng, samples: 0 }
     }
 
-    /// Adds a sample with reads up to a position. Each place has two reads, with one SNV.
-    fn add(&mut self, name: &str, end: usize) {
+    /// Writes a sample with reads up to a position. Each place has two reads, with one SNV.
+    fn write(&mut self, name: &str, end: usize) {
         let mut sam = format!("@SQ\tSN:wide\tLN:{LENGTH}\n@RG\tID:a\tSM:{name}\n");
         for place in (0..end - 300).step_by(200) {
             let start = place + self.rng.random_range(0..100);
@@ -46,6 +50,10 @@ impl Study {
             }
         }
         fs::write(self.sandbox.path(&format!("cohort/{name}.sam")), sam).unwrap();
+    }
+
+    fn add(&mut self, name: &str, end: usize) {
+        self.write(name, end);
         let verb = if self.samples == 0 { "put" } else { "add" };
         self.sandbox.ok(&format!("data {verb} cohort cohort/{name}.sam"));
         self.samples += 1;
@@ -240,6 +248,59 @@ fn the_sums_name_nobody_whom_the_sexes_list() {
         let text = String::from_utf8_lossy(&text);
         assert!(text.contains("genotypes") && !text.contains("Zebedee"), "{path}: {text}");
     }
+}
+
+#[test]
+fn old_versions_in_a_folder_are_read_without_their_sums_and_with_the_sexes_that_they_had() {
+    let mut study = Study::of(Sandbox::new());
+    let options =
+        "--reference wide.fa --genotypes --min-alt-reads 2 --ploidy X --allow-unknown-sexes";
+    study.sandbox.ok(&format!("cohort init study {options}"));
+    let new_since = |version: usize| {
+        format!(
+            "sluice fetch study --version {version} --new-since {} --regions wide:1-90000 --carriers",
+            version - 1
+        )
+    };
+    let mut nights = Vec::new();
+    for number in 1..=9 {
+        study.write(&format!("s{number}"), LENGTH);
+        let sandbox = &study.sandbox;
+        sandbox.write("sexes", if number < 5 { "s1 M\n" } else { "s1 F\ns2 M\n" });
+        sandbox.ok(&format!("cohort add study cohort/s{number}.sam --sexes sexes"));
+        sandbox.ok("cohort update study");
+        sandbox.ok(&format!("run variants {options} --sexes sexes --overwrite -o here cohort"));
+        nights.push((sandbox.vcf("here"), (number > 1).then(|| sandbox.shell(&new_since(number)))));
+    }
+    let sandbox = &study.sandbox;
+    sandbox.shell("rm -r wide.fa* cohort");
+    let bytes_of_sums = |sweep: &str| -> u64 {
+        sandbox.ok(&format!("cohort sweep {sweep}"));
+        let folder = sweep.split(' ').next().unwrap();
+        sandbox
+            .shell(&format!("grep -rlZ VarSums1 {folder} | xargs -0 cat | wc -c"))
+            .trim()
+            .parse()
+            .unwrap()
+    };
+    sandbox.shell("cp -r study copy");
+    let (all, latest) = (bytes_of_sums("study"), bytes_of_sums("copy --keep 1"));
+    assert!(all <= 2 * latest, "{all} bytes for {latest}");
+    for (version, (vcf, news)) in (1..).zip(nights) {
+        sandbox.shell(&format!(
+            "SLUICE_CACHE=$PWD/empty sluice fetch study --version {version} -o fetched --overwrite"
+        ));
+        assert!(sandbox.vcf("fetched") == vcf, "version {version} differs");
+        assert!(
+            news.is_none_or(|news| news == sandbox.shell(&new_since(version))),
+            "version {version}"
+        );
+    }
+
+    sandbox.ok("cohort withdraw study s4");
+    sandbox.ok("cohort update study");
+    assert_eq!(sandbox.ok("cohort sweep study")["versions"], serde_json::json!([1, 2, 3, 10]));
+    sandbox.ok("fetch study --version 3 -o fetched --overwrite");
 }
 
 #[test]

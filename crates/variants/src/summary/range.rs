@@ -70,10 +70,12 @@ pub fn summarize(
     let (rows, fresh_rows) = (join(rows)?, join(fresh_rows)?);
 
     let named = |contig: u32| (contig, reference.contigs()[contig as usize].name.clone());
-    let ploidy = options.style.0.genotypes.as_ref();
+    let first = update.first_summary.map(Summary::open).transpose()?;
+    let style = first.as_ref().map_or(&options.style.0, |first| &first.manifest.style);
+    let ploidy = style.genotypes.as_ref();
     let manifest = Manifest {
         preamble: partition.keys.start.is_none().then(|| text_of_preamble(options, reference)),
-        style: options.style.0.of_samples(&[]),
+        style: style.of_samples(&[]),
         sexes: ploidy
             .map(|ploidy| ploidy.unnamed_sexes_for(contigs_in(reference, partition.keys)))
             .unwrap_or_default(),

@@ -1,9 +1,8 @@
 //! Which old versions do without their sums, and making those again for an export that waits.
 //!
 //! A version keeps its members, its options and its ledger's summary, from which a later night tells its changes. Its
-//! other summaries follow from the batches. Among the owner's versions with the same options, the newest keep theirs for
-//! as long as all of those take at most [`KEPT_RATIO`] times what the newest does alone. With the next night's, a year's
-//! sums thus take three times the latest.
+//! other summaries follow from the batches. Among the owner's versions with the same options, the newest
+//! [keep theirs](KeptSums).
 //!
 //! The sums need the reference too. So the cluster [has that uploaded](files_to_keep) once it is worth keeping, and a
 //! version from before that keeps its sums.
@@ -12,19 +11,15 @@ use super::steps::{self, Order};
 use super::{Running, upkeep};
 use crate::cluster::Cluster;
 use crate::job::goal::{Sponsor, Step};
-use crate::tuning::{
-    KEEP_DELIVERED_SUMS, KEEP_READ_SUMS, MAX_TRIES, MIN_DROPPED_SUMS_BYTES,
-    MIN_SUMS_BYTES_TO_KEEP_FILES,
-};
-use rustc_hash::{FxHashMap, FxHashSet};
+use crate::tuning::{KEEP_DELIVERED_SUMS, KEEP_READ_SUMS, MAX_TRIES, MIN_SUMS_BYTES_TO_KEEP_FILES};
+use rustc_hash::FxHashMap;
 use sluice_catalog::cohort::{Layer, Store, StoreChange, Version};
 use sluice_catalog::{Origin, output_name};
+use sluice_plan::stacking::KeptSums;
 use sluice_protocol::{
     BlobId, ContentHash, Copies, JobId, JobSpec, LEDGER, OnDemand, Program, Reuse,
 };
 use std::collections::{BTreeMap, BTreeSet};
-
-const KEPT_RATIO: u64 = 2;
 
 #[derive(Default)]
 pub(super) struct OldVersions {
@@ -34,40 +29,8 @@ pub(super) struct OldVersions {
     remade: BTreeSet<JobId>,
 }
 
-/// The versions that have one summary key, as far as they keep their sums.
-struct Series {
-    layers: FxHashSet<BlobId>,
-    bytes: u64,
-    most_bytes: u64,
-}
-
-impl Series {
-    fn of(newest: &[Layer]) -> Series {
-        let bytes = newest.iter().map(Layer::bytes).fold(0, u64::saturating_add);
-        let most_bytes =
-            bytes.saturating_mul(KEPT_RATIO).max(bytes.saturating_add(MIN_DROPPED_SUMS_BYTES));
-        Series { layers: newest.iter().map(Layer::id).collect(), bytes, most_bytes }
-    }
-
-    fn bytes_with(&self, stack: &[Layer]) -> u64 {
-        let own = stack.iter().filter(|layer| !self.layers.contains(&layer.id()));
-        own.map(Layer::bytes).fold(self.bytes, u64::saturating_add)
-    }
-
-    fn add(&mut self, stack: &[Layer]) {
-        self.bytes = self.bytes_with(stack);
-        self.layers.extend(stack.iter().map(Layer::id));
-    }
-
-    /// Takes an older version in, if there is room for what it does not share. After one that has none, there is no more.
-    fn admit(&mut self, stack: &[Layer]) -> bool {
-        let has_room = self.bytes_with(stack) <= self.most_bytes.max(self.bytes);
-        match has_room {
-            true => self.add(stack),
-            false => self.most_bytes = 0,
-        }
-        has_room
-    }
+fn sizes(stack: &[Layer]) -> Vec<(BlobId, u64)> {
+    stack.iter().map(|layer| (layer.id(), layer.bytes())).collect()
 }
 
 /// The program with which an output's sums can be made again. Another revision may not read its options.
@@ -82,7 +45,7 @@ impl OldVersions {
     /// The change by which the next version of a store does without its sums, if any is to.
     pub fn next_drop(&mut self, cluster: &Cluster, store: &Store) -> Option<StoreChange> {
         self.remade.retain(|job| cluster.last_read(*job).is_some());
-        let mut all = FxHashMap::<ContentHash, Series>::default();
+        let mut all = FxHashMap::<ContentHash, KeptSums<BlobId>>::default();
         let is_current = |program: &Program| program.revision == store.spec.program.revision;
         let may_drop = |job: JobId, version: &Version| {
             program_of(cluster, store, job).is_some_and(is_current)
@@ -91,16 +54,20 @@ impl OldVersions {
         let with_sums = store.versions().iter().rev().filter(|(_, version)| version.has_sums());
         let owners = with_sums.clone().filter(|(job, _)| store.is_owners(**job));
         for version in store.head().into_iter().chain(owners.clone().map(|(_, version)| version)) {
-            all.entry(version.summary_key).or_insert_with(|| Series::of(&store.stack(version)));
+            all.entry(version.summary_key)
+                .or_insert_with(|| KeptSums::of(&sizes(&store.stack(version))));
         }
         for (_, version) in owners.filter(|(job, version)| !may_drop(**job, version)) {
-            all.entry(version.summary_key).and_modify(|series| series.add(&store.stack(version)));
+            all.entry(version.summary_key)
+                .and_modify(|series| series.add(&sizes(&store.stack(version))));
         }
         let may_have_lost = !cluster.has_every_range(store) && !cluster.lacks_disks();
         for (&job, version) in with_sums {
             let stack = store.stack(version);
             let has_room = !may_drop(job, version)
-                || all.get_mut(&version.summary_key).is_none_or(|series| series.admit(&stack));
+                || all
+                    .get_mut(&version.summary_key)
+                    .is_none_or(|series| series.admit(&sizes(&stack)));
             let patience =
                 if self.remade.contains(&job) { KEEP_READ_SUMS } else { KEEP_DELIVERED_SUMS };
             let is_read = cluster.last_read(job).is_some_and(|at| cluster.now() - at < patience);
@@ -189,7 +156,7 @@ pub fn files_to_keep(cluster: &Cluster, spec: &JobSpec) -> Vec<OnDemand> {
     let store = cluster.meta().store_for(spec).filter(|store| store.is_written_by(spec));
     let is_growing = store.zip(store.and_then(Store::head)).is_some_and(|(store, head)| {
         (store.lacking_files() > 0 || head.members != *store.current())
-            && Series::of(&store.stack(head)).bytes >= MIN_SUMS_BYTES_TO_KEEP_FILES
+            && KeptSums::of(&sizes(&store.stack(head))).bytes() >= MIN_SUMS_BYTES_TO_KEEP_FILES
     });
     // The client must not wait for workers.
     let staying = cluster.workers().iter().filter(|(_, worker)| worker.up && worker.is_staying());
