@@ -6,6 +6,7 @@ use crate::pileup::{Allele, Pileup, Strands, encode_strands};
 use crate::window::{Key, Window, undecodable};
 use serde::{Deserialize, Serialize};
 use sluice_mapreduce::Result;
+use sluice_mapreduce::cohort::EmitRecord;
 use std::ops::Range;
 
 /// What a read says of one window. A record's value is any number of these in a row.
@@ -107,11 +108,7 @@ pub fn share(value: &[u8], offsets: &Range<u16>) -> Result<Vec<u8>> {
 
 /// Takes all claims that a sample's reads of one name have on a window. Emits what they offer and no mate keeps, as
 /// pileups and long indels of that sample.
-pub fn settle(
-    key: &[u8],
-    value: &[u8],
-    emit: &mut dyn FnMut(&[u8], &[u8]) -> Result<()>,
-) -> Result<()> {
+pub fn settle(key: &[u8], value: &[u8], emit: &mut EmitRecord<'_>) -> Result<()> {
     let window = Window::parse(key)?;
     let sample = Key::unit_of_claims(key)?;
     let claims = couple(parse(value)?);
@@ -153,7 +150,7 @@ impl Offer<'_> {
         &self,
         offsets: Range<u16>,
         (window, sample): (Window, &[u8]),
-        emit: &mut dyn FnMut(&[u8], &[u8]) -> Result<()>,
+        emit: &mut EmitRecord<'_>,
     ) -> Result<()> {
         let mut key = Vec::new();
         let mut value = Vec::new();

@@ -362,7 +362,8 @@ impl Study<'_> {
         let Options { pooled, exclude_flags, min_mapq, min_baseq, exclude_spliced, .. } = options;
         let repeats = options.repeats(&self.genome.contigs);
         let places = (&options.regions, options.only_sites.then_some(&options.sites), repeats);
-        let reads = (pooled, exclude_flags, min_mapq, min_baseq, exclude_spliced);
+        let reads =
+            (pooled, exclude_flags, min_mapq, min_baseq, exclude_spliced, options.count_mates_once);
         format!("{} {places:?} {reads:?}", self.genome.fasta())
     }
 
