@@ -47,7 +47,7 @@ I expected the 1,025 tasks and their blobs to be the cost, and meant to share un
 | About 13% | Each report had the leader go over all of that worker's tasks. | It stops once the worker's threads are taken. |
 
 A kept executor also keeps its tables of likelihoods, which each part of `new-samples.vcf.gz` had computed anew.
-A part that is rendered as nothing is no longer written, and a window without an `N` stores its letters in two bits each.
+A window without an `N` now stores its letters in two bits each.
 
 These are CPU seconds of all processes, for one exome of 420 MB on a reference of 3.2 Gb, with two workers and `--genotypes --deliver changes`. Each is one run on a machine with two to four times more work than cores.
 **The builds differ:** the later one is a development build, in which the job without a cluster takes 2.4 times as long. No release build of it was measured.
@@ -60,11 +60,11 @@ These are CPU seconds of all processes, for one exome of 420 MB on a reference o
 | Its sums | 977 MB | 771 MB |
 | A night without new files, whose target is 3 | 28 | 7.5 to 8.5; 19 under the heaviest load |
 
-Skipping the empty parts gained nothing that these runs can show.
+The later runs also skipped the writing of empty parts. That gained nothing that they could show, and was left out.
 
 ## What stands in the way
 
-The profile of a night without new files is now flat. It still renders every row of `sites.vcf.gz`, and takes four steps for each of 1,025 parts of that file and one for each of `new-samples.vcf.gz`. Each step is a round trip through the leader,
+The profile of a night without new files is now flat. It still renders every row of `sites.vcf.gz`, and takes four steps for each of 1,025 parts of that file and two for each of `new-samples.vcf.gz`. Each step is a round trip through the leader,
 and a writing or checking one opens its file by a checked path. One of two workers made 19,000 calls of `openat` and 36,000 of `readlink`. Steps that cover many small parts would be the next change.
 The job itself takes 0.24 s of the night's 2.6 on the clock, so sharing untouched ranges without a task was not built.
 
