@@ -64,7 +64,7 @@ We did not run the append itself during the adoption. That would hide the shuffl
 | the same with `--charged`, lightly optimized, on a busy machine | 110 | 118 |
 | the same with `--samples 500000`, not charged | 113 | 121 |
 
-So one pass gains 84 s by itself, and **the target of 95 s is missed.** The adoption takes 78 s, the job 31 and the delivery 8. To reach it, the shuffle and the append have to run behind the adoption's maps.
+So one pass gains 84 s by itself, and **the target of 95 s is missed.** The adoption takes 78 s, the job 31 and the delivery 8. [The shuffle has since moved](first-count.md#a-night-in-one-pass) behind the adoption's maps.
 The simulator charges 2 GB of pileups a genome and 76 GB of sums. It assumes local disks of 2 GB/s, 0.5 ms for a `statx` on shared storage, sums that scale with their threads, and a review that scans keys as fast as an append writes.
 It leaves out the erasure, which follows the delivery, and rows that come from errors. A first model gave the review an output as large as the ledger, and so a night on 500,000 took 255 s.
 
