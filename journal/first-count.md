@@ -6,7 +6,7 @@ Three figures had missed their targets: the first count of `growing-cohort`, its
 
 It took 116 to 120 s for 30,000 files, [where 9f91f8c7 took 67 to 72](against-9f91f8c7.md). The target is 34 s.
 
-A file has 22.0 kB of pileups and 18.8 kB in the ledger. Both cross the switch twice before the commit, and the ledger's bytes all enter one port and leave it again. The meter's transfers showed that port busy in one
+A file has 22.0 kB of pileups and 18.8 kB in the ledger. Both cross the switch twice before the commit, and the ledger's bytes all enter one port and leave it again. That port could work in only one
 direction at a time, since a round shuffled, wrote and copied in turn, and the next began only then.
 
 | The least time for 30,000, calculated at 11.8 MB/s a slot | Seconds |

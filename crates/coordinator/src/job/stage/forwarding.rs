@@ -91,7 +91,7 @@ impl Stage {
 
 fn second_home(cx: &Context, range: Partition, reducer: NodeId) -> Option<NodeId> {
     let cluster = &*cx.cluster;
-    let spread = cluster.spread([reducer].into_iter());
+    let spread = cluster.spread([reducer]);
     cluster.homes(cx.job.goal.step()?.store, range).iter().copied().find(|home| {
         cluster.can_work_on(*home, &cx.job.program)
             && !cluster.workers().are_cut_off(cluster.now(), reducer, *home)
