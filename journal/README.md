@@ -108,6 +108,7 @@ These ten, in this order, explain most of the design. They use today's names and
 - [Reading BAM and CRAM](reading-alignments.md), and [splitting text](splitting-text.md)
 - [CRAM at the speed of samtools](cram-speed.md), and [sixteen slices at once](cram-in-batches.md)
 - [Real genomes](real-genomes.md): runs of reads, bit planes, and qualities in words of 16 bits
+- [A faster map](a-faster-map.md): what the compiler had made of the hot loops, and what is left
 - [Inflating sixteen blocks at once](inflating-many-blocks.md)
 - [Counting by masks](counting-by-masks.md)
 - [Finding a bad input early](checking-input.md)

@@ -6,7 +6,7 @@ genomes are small. `sluice-lab bench genomes` now has that shape.
 
 The targets were for the CPU of a whole job on one core with AVX2, over that of 9f91f8c7.
 
-**None of them is met, and a large file gains least.** These are medians of three alternating runs on a quiet AMD EPYC of family 25, with both
+[A faster map](a-faster-map.md) has the later figures. At first **none of them was met, and a large file gained least.** These are medians of three alternating runs on a quiet AMD EPYC of family 25, with both
 programs built as they ship, four jobs at once, and files that nothing was tuned on. Every VCF was the old one's. The new program, fabd7ddd, also searches
 each read for [anchors](same-reads-twice.md), which the old one did not.
 
@@ -65,7 +65,7 @@ The rows are parts of one profile, and their symbols were told apart by their si
 was not timed: it now parses under 1,000 places in a megabyte, where it parsed most. Three later changes were timed only together with others: searching
 for [anchors](same-reads-twice.md) by masks, sampling a large file by the bits that its first container takes for a base, and unpacking the reference in vectors.
 
-**rANS in words.** A state has 31 bits, so lanes had 32. Twice the state is two words, though, and sixteen times a frequency is one. The step
+**rANS in words.** A state has 31 bits, so lanes had 32. The state is two words, though, and sixteen times a frequency is one. The step
 then needs three multiplications of 16 bits, and the search for the symbol takes sixteen lanes at once. Two streams share the sixteen bytes of a
 shuffle, which holds one key for four contexts of each. With eight symbols a key takes two shuffles. A state needs a second byte only
 after a symbol of under 16 slots, so that is a branch. The same code serves AVX-512, and other processors use htscodecs as before.
