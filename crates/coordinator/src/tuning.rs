@@ -44,6 +44,8 @@ pub const RETRY_DELAY: Duration = Duration::from_millis(200);
 /// A worker whose connection merely broke is back within this time, and its map outputs need not be
 /// made again.
 pub const RECONNECT_GRACE: Duration = Duration::from_millis(300);
+/// One that was stopped on purpose has this long to return, before its unproved files are begun again from other copies.
+pub const RESTART_GRACE: Duration = Duration::from_secs(4);
 /// If doing without a worker would cost more, a job waits for it for this part of that cost, up to a
 /// limit. One that never comes back then costs this part more. See `journal/returning-workers.md`.
 pub const PATIENCE_PART: f64 = 0.2;

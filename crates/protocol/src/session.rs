@@ -85,6 +85,8 @@ pub struct Inventory {
     pub labels: Vec<LabelledIds>,
     /// Whether it only maps, and is to hold nothing that is confirmed.
     pub is_compute_only: bool,
+    /// The files of data sets of which an open job has left kept runs, each with the input bytes that those cover.
+    pub lately_kept: Vec<(FileKey, u64)>,
 }
 
 /// From a node to the leader.

@@ -1,7 +1,7 @@
 //! A biobank's night on a sixteenth of its machines. Times are simulated, and so the same on every host.
 
 use sluice_protocol::{Cause, Purpose};
-use sluice_sim::{NightlyJob, NightlyResult};
+use sluice_sim::{Biobank, NightlyJob, NightlyResult};
 
 fn night(name: &str, stored_samples: usize) -> (NightlyResult, f64) {
     let night = NightlyJob { stored_samples, ..NightlyJob::named(name).unwrap().scaled_to(16) };
@@ -56,4 +56,14 @@ fn the_rounds_of_a_first_count_overlap() {
     let result = NightlyJob { round_files: 8, ..count.scaled_to(4) }.run(1);
     let appended_s = result.report.waves[0].mapped_s.unwrap();
     assert!(appended_s < 1.1 * result.map_bound_s, "the batches have taken {appended_s} s");
+}
+
+#[test]
+fn a_new_leader_has_nothing_read_again_that_was_mapped() {
+    let night = NightlyJob::named("biobank-night").unwrap().scaled_to(16);
+    let biobank = Some(Biobank::NightWithNewLeader);
+    let result = NightlyJob { stored_samples: 600, biobank, ..night }.run(1);
+    // Three fifths had been read by then.
+    let reads = result.storage_read_bytes as f64 / night.load.input_bytes;
+    assert!((1.0..1.05).contains(&reads), "the new files were read {reads} times");
 }

@@ -261,6 +261,7 @@ fn mutants_of_an_opening_never_panic_or_balloon() {
     let blobs = vec![BlobId(1), BlobId(300)];
     let worker = Some(Inventory {
         is_compute_only: false,
+        lately_kept: Vec::new(),
         failed_disks: 0,
         labels: Vec::new(),
         rack: None,

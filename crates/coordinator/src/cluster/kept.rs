@@ -146,6 +146,10 @@ impl KeptFiles {
         self.release(keys_in(before, after))
     }
 
+    pub(super) fn is_in_catalog(&self, file: &FileKey) -> bool {
+        self.in_catalog.contains_key(file)
+    }
+
     /// Counts one more file for each of these keys.
     pub(super) fn hold(&mut self, keys: &[FileKey]) {
         keys.iter().for_each(|key| *self.in_catalog.entry(*key).or_default() += 1);
@@ -190,7 +194,7 @@ impl Cluster {
     pub(super) fn note_kept(&mut self, worker: NodeId, gained: &[FileKey], lost: &[FileKey]) {
         lost.iter().for_each(|file| self.kept.remove(worker, file));
         gained.iter().for_each(|file| self.kept.add(worker, *file));
-        let is_removed = |it: &&FileKey| it.is_in_catalog && !self.kept.in_catalog.contains_key(it);
+        let is_removed = |it: &&FileKey| it.is_in_catalog && !self.kept.is_in_catalog(it);
         let removed = Vec::from_iter(gained.iter().filter(is_removed).copied());
         if !removed.is_empty() {
             self.send(worker, FromLeader::DropKept(removed, None));

@@ -183,6 +183,7 @@ impl Cluster {
         self.replicas.set_inventory(node, known, &inventory.blobs, &inventory.damaged);
         self.note_trash(node, inventory);
         self.kept.forget(node);
+        self.note_leftovers(node, &inventory.lately_kept);
         self.note_kept(node, &inventory.kept, &[]);
         self.repair.review_soon(self.now);
         if !inventory.jobs.is_empty() && !self.is_settled() && self.awaits_returns() {
@@ -297,6 +298,7 @@ impl Cluster {
             ToLeader::Stopping if is_worker => {
                 tracing::info!(worker = self.workers[node].name, "worker is stopping");
                 self.workers[node].is_stopping = true;
+                self.workers[node].stopped_at = Some(self.now);
                 self.sessions.stopping.insert(node);
                 return Some((node, message));
             }

@@ -42,6 +42,8 @@ pub(crate) struct WorkerInfo {
     pub is_compute_only: bool,
     /// Whether it is passing its work on before its process ends.
     pub is_stopping: bool,
+    /// When it last said so. It may only be restarting.
+    pub stopped_at: Option<Time>,
     /// Until then it may be down without being replaced.
     pub maintenance_until: Time,
     /// The machine and the address of another that was refused for having this name, and when.
@@ -108,6 +110,11 @@ impl WorkerInfo {
     pub fn can_run(&self, program: &Program) -> bool {
         let lacks = |name: &String| program.on_demand.iter().any(|it| it.dataset == *name);
         self.has_code_of(program) && !self.does_without.iter().any(lacks)
+    }
+
+    /// Whether it was stopped on purpose a moment ago, and may be about to return.
+    pub fn may_be_restarting(&self, now: Time) -> bool {
+        (self.is_stopping || !self.up) && self.stopped_at.is_some_and(|it| now - it < RESTART_GRACE)
     }
 
     /// Whether its copies count.
@@ -187,6 +194,7 @@ impl WorkerRegistry {
             draining: false,
             is_compute_only: false,
             is_stopping: false,
+            stopped_at: None,
             maintenance_until: Time(0),
             namesake: None,
             health: WorkerHealth::default(),

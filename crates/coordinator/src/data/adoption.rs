@@ -269,7 +269,17 @@ impl Adoption {
         self.is_repeat |= earlier.is_some();
         // Otherwise only the workers that answer matter.
         let needs_all = !self.is_repeat && self.needs_roll_call();
-        if self.number.is_none() && cluster.is_settled() && cluster.coming() == 0 {
+        // No worker that is yet to come has anything more to say of shared storage.
+        let have_all_come = || {
+            self.dataset.edit.is_some()
+                && self.options.roll_call == RollCall::AnyOne
+                && cluster.meta().workers.iter().all(|name| is_up(cluster, name))
+                && cluster.meta().workers.iter().next().is_some()
+        };
+        if self.number.is_none()
+            && (cluster.is_settled() || have_all_come())
+            && cluster.coming() == 0
+        {
             if needs_all && let Err(refusal) = self.call_roll(cluster, |name| is_up(cluster, name))
             {
                 return Some(Err(refusal));
@@ -304,11 +314,7 @@ impl Adoption {
             return None;
         }
         if self.error.is_none() {
-            if cluster
-                .maps_ahead()
-                .get(&request_id)
-                .is_some_and(|ahead| ahead.mapped_bytes.is_some())
-            {
+            if cluster.awaits_mappers(request_id) {
                 return None;
             }
             self.error = self.order_hashing(cluster, request_id).err();
@@ -469,7 +475,13 @@ impl Adoption {
 
     /// Has the new files on shared storage mapped by the workers that are to hash them, if a cohort store will want that.
     /// Says whether there are any.
-    fn map_ahead(&self, cluster: &mut Cluster, request_id: RequestId, orders: &Orders) -> bool {
+    fn map_ahead(
+        &self,
+        cluster: &mut Cluster,
+        request_id: RequestId,
+        orders: &Orders,
+        mapped_by: BTreeMap<String, String>,
+    ) -> bool {
         let (meta, name) = (cluster.meta(), &self.dataset.name);
         // An object is not hashed by being mapped.
         if self.folder.starts_with("s3://") {
@@ -498,7 +510,7 @@ impl Adoption {
         let files = Vec::from_iter(ordered.filter_map(to_map).take(MAX_MAPPED_AHEAD));
         let has_any = !files.is_empty();
         if has_any {
-            cluster.map_ahead(request_id, name, files);
+            cluster.map_ahead(request_id, name, files, mapped_by);
         }
         has_any
     }
@@ -520,11 +532,20 @@ impl Adoption {
             self.answered.len() / self.found.len().max(1)
         };
         let ahead = cluster.maps_ahead().get(&request_id);
-        let mapped_by = ahead.map(|ahead| ahead.mapped_by.clone()).unwrap_or_default();
+        let new = self.found.iter().filter(|(name, _)| !present.contains_key(name));
+        let earlier = entry
+            .filter(|_| !self.has_ordered)
+            .map(|entry| cluster.earlier_mappers(&entry.owner, new.map(|(_, copies)| copies)));
+        let (mut mapped_by, mut whole) = (BTreeMap::new(), BTreeMap::new());
+        for (name, (worker, is_whole)) in earlier.into_iter().flatten() {
+            whole.extend(is_whole.then(|| (name.clone(), worker.clone())));
+            mapped_by.insert(name, worker);
+        }
+        mapped_by.extend(ahead.into_iter().flat_map(|ahead| ahead.mapped_by.clone()));
         let orders =
             hashing.order(cluster, &self.found, &present, &mapped_by, many.max(1))?.clone();
         self.is_mapping = !std::mem::replace(&mut self.has_ordered, true)
-            && self.map_ahead(cluster, request_id, &orders);
+            && self.map_ahead(cluster, request_id, &orders, whole);
         if self.is_mapping {
             return Ok(());
         }

@@ -9,6 +9,7 @@ use super::{DATASET, fit};
 use crate::bases::labels_in;
 use crate::bound::HeldFile;
 use crate::client::{Client, spec};
+use crate::consensus::LeaderFault;
 use crate::stages::{MAP_SPEED, REDUCE_SPEED};
 use crate::world::{Node, OPERATOR, World, ms};
 use crate::{Cores, NightlyJob, NightlyResult};
@@ -71,6 +72,8 @@ pub enum Biobank {
     Night,
     /// The same on workers that keep no runs, so that the genomes are read twice.
     UncachedNight,
+    /// The first, but its leader is killed once each worker has mapped one of its two genomes.
+    NightWithNewLeader,
     /// It counts its whole cohort, which is adopted already, and delivers only the sites.
     ///
     /// That has some ten million transfers, and would take the simulator hours. So this is one rack's share: an
@@ -90,7 +93,7 @@ impl Biobank {
     /// How many genomes the job adds on all 256 machines.
     fn genomes(self) -> usize {
         match self {
-            Biobank::Night | Biobank::UncachedNight => NEW_GENOMES,
+            Biobank::Night | Biobank::UncachedNight | Biobank::NightWithNewLeader => NEW_GENOMES,
             Biobank::Rebuild => COHORT,
             Biobank::ThreeRounds => 3 * BATCH_MEMBERS,
         }
@@ -98,7 +101,7 @@ impl Biobank {
 
     /// Whether the store has the cohort already.
     fn is_night(self) -> bool {
-        matches!(self, Biobank::Night | Biobank::UncachedNight)
+        !matches!(self, Biobank::Rebuild | Biobank::ThreeRounds)
     }
 }
 
@@ -179,7 +182,8 @@ impl NightlyJob {
         let job = JobId(1 + world.quorum.meta.jobs.len() as u64);
         script.extend([Request::Submit(night("tonight", ranges)), Request::Trace(job)]);
         world.checker.stores.storage_speed = Some(self.mean_speed);
-        world.workload.keep_limit = if what == Biobank::Night { 1 << 40 } else { 0 };
+        world.workload.keep_limit =
+            if matches!(what, Biobank::Night | Biobank::NightWithNewLeader) { 1 << 40 } else { 0 };
         (0..workers).for_each(|node| world.worker(node).disk_speed = Some(DISK_SPEED));
         let unread =
             HeldFile { bytes: self.load.input_bytes as u64, holders: (0..workers).collect() };
@@ -193,6 +197,10 @@ impl NightlyJob {
             (true, true, true);
         let (client, submitted) = (world.add(Node::client(OPERATOR, "client", client)), world.now);
         world.start(client);
+        if what == Biobank::NightWithNewLeader {
+            let delay = Duration::from_secs_f64(1.25 * CRAM_BYTES / self.mean_speed);
+            world.after(delay, |world| world.depose(LeaderFault::Killed, ms(1000)));
+        }
         let mappers = vec![Mapper { start_s: 0.0, speed: self.mean_speed }; workers];
         self.await_result(world, client, submitted, &mappers, &[unread])
     }

@@ -23,6 +23,9 @@ const WRITE_BYTES: usize = 32 << 10;
 /// Those of a file that no job has read for so long are removed.
 const KEEP_UNUSED_FOR: Duration = Duration::from_secs(90 * 24 * 3600);
 const DRAFT: &str = "draft-";
+/// What a process leaves to the next, and for how long that is believed.
+const HANDED_ON: &str = "handed-on";
+const HANDED_ON_FOR: Duration = Duration::from_secs(60);
 
 pub type ChunkHash = [u8; HASH_BYTES as usize];
 
@@ -83,6 +86,23 @@ impl HashFolder {
     fn create(&self, path: &Path) -> io::Result<File> {
         fs::DirBuilder::new().recursive(true).mode(0o700).create(path.with_file_name(""))?;
         File::options().write(true).create(true).truncate(false).open(path)
+    }
+
+    /// Leaves some bytes to the next process, if the disk takes them.
+    pub fn hand_on(&self, bytes: &[u8]) {
+        let checked = [ContentHash::of(bytes).to_string().as_bytes(), bytes].concat();
+        let file = self.paths().first().and_then(|path| self.create(&path.join(HANDED_ON)).ok());
+        file.inspect(|file| _ = file.write_all_at(&checked, 0));
+    }
+
+    /// Removes those bytes, and returns them if they are fresh and whole.
+    pub fn take_handed_on(&self) -> Option<Vec<u8>> {
+        let path = self.paths().first()?.join(HANDED_ON);
+        let (age, checked) = (path.metadata().ok()?.modified().ok()?.elapsed(), fs::read(&path));
+        fs::remove_file(path).ok()?;
+        let checked = checked.ok().filter(|_| age.is_ok_and(|age| age < HANDED_ON_FOR))?;
+        let (hash, bytes) = checked.split_at_checked(2 * HASH_BYTES as usize)?;
+        (hash == ContentHash::of(bytes).to_string().as_bytes()).then(|| bytes.to_vec())
     }
 
     pub fn draft(&self) -> Draft {

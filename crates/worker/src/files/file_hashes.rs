@@ -11,7 +11,9 @@ use crate::files::chunk_hashes::{CHUNK_BYTES, ChunkHash, Draft, HashFolder};
 use crate::files::chunks_read::ChunksRead;
 use crate::files::plain::unreadable;
 use crate::lock;
+use serde::{Deserialize, Serialize};
 use sluice_mapreduce::Result;
+use sluice_protocol::encoding::{self, Version, Versions};
 use sluice_protocol::{
     ContentHash, ContentHasher, Failure, HASH_CHUNK_BYTES, HashProgress, MAX_HEADER_BYTES, Stamp,
 };
@@ -24,6 +26,7 @@ use std::path::Path;
 use std::sync::{Arc, Mutex};
 use std::time::{Duration, SystemTime};
 
+const VERSION: Version = Versions::SUPPORTED.newest;
 const MAX_CACHED: usize = 100_000;
 /// A file that is touched during each of so many passes is given up.
 const MAX_PASSES: usize = 5;
@@ -36,7 +39,7 @@ const MAX_CHUNKS_AHEAD: usize = 1 << 20;
 const STAMP_RESOLUTION: Duration = Duration::from_millis(20);
 
 /// A file of this machine in one state.
-#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct FileState {
     pub stamp: Stamp,
     pub bytes: u64,
@@ -75,6 +78,9 @@ pub fn read_directly(file: &File, path: &Path) -> impl Fn(u64, &mut [u8]) -> Res
     }
 }
 
+/// A file, with its hash or else the chunks that are known.
+type HandedOn = (FileState, Option<ContentHash>, Vec<(u64, ChunkHash)>);
+
 /// What a worker knows of the hashes of its files.
 #[derive(Clone)]
 pub struct FileHashes {
@@ -84,8 +90,37 @@ pub struct FileHashes {
 }
 
 impl FileHashes {
+    /// Begins with the hashes that a process has just [handed on](FileHashes::hand_on).
     pub fn new(folder: HashFolder) -> FileHashes {
-        FileHashes { folder, trees: Arc::default() }
+        let handed_on = folder.take_handed_on().and_then(|bytes| {
+            encoding::decode::<Vec<HandedOn>>(VERSION, bytes.strip_prefix(&[VERSION])?).ok()
+        });
+        let trees = handed_on.into_iter().flatten().map(|(state, hash, chunks)| {
+            let mut tree = Tree { hash, is_of_maps: true, ..Tree::new(state.bytes, &folder) };
+            chunks.into_iter().for_each(|(offset, chunk)| tree.add(offset, chunk));
+            (state, Arc::new(Mutex::new(tree)))
+        });
+        FileHashes { trees: Arc::new(Mutex::new(trees.collect())), folder }
+    }
+
+    /// Leaves what maps have hashed to the next process, so that a restart does not have their files read again.
+    pub fn hand_on(&self) {
+        let (trees, mut room) = (lock(&self.trees).clone(), MAX_CHUNKS_AHEAD);
+        let known = trees.into_iter().filter_map(|(state, tree)| -> Option<HandedOn> {
+            let tree = tree.try_lock().ok().filter(|tree| tree.is_of_maps && !tree.is_doubted)?;
+            let prefix = (0..tree.prefix_bytes()).step_by(HASH_CHUNK_BYTES);
+            let offsets = prefix.chain(tree.ahead.keys().copied());
+            let offsets = offsets.take(if tree.hash.is_some() { 0 } else { room });
+            let chunks = Vec::from_iter(offsets.filter_map(|at| Some((at, tree.get(at)?))));
+            room -= chunks.len();
+            Some((state, tree.hash, chunks))
+        });
+        let known = Vec::from_iter(known);
+        if let Ok(bytes) = encoding::encode(VERSION, &known)
+            && !known.is_empty()
+        {
+            self.folder.hand_on(&[&[VERSION], &bytes[..]].concat());
+        }
     }
 
     /// The hash of `file`, and the state that goes with it. `progress` is told of each further amount
@@ -204,12 +239,22 @@ struct Tree {
     folder: HashFolder,
     /// Whether it was begun because the stamp alone could not be believed.
     is_doubted: bool,
+    /// Whether a task has added to it.
+    is_of_maps: bool,
 }
 
 impl Tree {
     fn new(bytes: u64, folder: &HashFolder) -> Tree {
         let (hash, folder) = ((bytes == 0).then(|| ContentHash::of(&[])), folder.clone());
-        Tree { bytes, prefix: None, ahead: BTreeMap::new(), hash, folder, is_doubted: false }
+        Tree {
+            bytes,
+            prefix: None,
+            ahead: BTreeMap::new(),
+            hash,
+            folder,
+            is_doubted: false,
+            is_of_maps: false,
+        }
     }
 
     fn prefix_bytes(&self) -> u64 {
@@ -267,6 +312,7 @@ impl ReadHasher {
         let mut tree = lock(&self.tree);
         let known = tree.get(offset);
         if known.is_none() {
+            tree.is_of_maps = true;
             tree.add(offset, hash);
         }
         known.is_none_or(|known| known == hash)
@@ -360,6 +406,10 @@ mod tests {
             }
             assert_eq!(hasher.hash().is_some(), skipped.is_none());
             assert!(!hasher.saw(0, ChunkHash::default()), "other bytes pass for the same");
+            // A restart loses nothing, and what is handed on is taken only once.
+            hashes.hand_on();
+            let [hashes, later] = [(); 2].map(|()| FileHashes::new(hashes.folder.clone()));
+            assert_eq!(later.read_hasher(state).hash(), None);
             let reads = Cell::new(0);
             let count = |more: HashProgress| reads.set(reads.get() + u32::from(more.bytes > 0));
             assert_eq!(

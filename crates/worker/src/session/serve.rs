@@ -115,6 +115,8 @@ pub async fn serve_until(
     while !worker.pool.is_idle() && began.elapsed() < SHUTDOWN_TIMEOUT {
         sleep(SHUTDOWN_TIMEOUT / 100).await;
     }
+    let hashes = worker.hashes.clone();
+    _ = tokio::time::timeout(SHUTDOWN_TIMEOUT, spawn_blocking(move || hashes.hand_on())).await;
     Ok(())
 }
 

@@ -86,6 +86,16 @@ impl<D: Disk> WorkerState<D> {
         self.kept.files.values().flat_map(BTreeMap::keys)
     }
 
+    /// See [`Inventory::lately_kept`].
+    pub(super) fn lately_kept(&self) -> Vec<(FileKey, u64)> {
+        let mut covered = BTreeMap::<_, u64>::new();
+        let runs = self.kept_runs().filter(|run| run.file.is_in_catalog && !run.is_spare);
+        for run in runs.filter(|run| self.jobs.contains_key(&run.job)) {
+            *covered.entry((run.file, run.job)).or_default() += run.end - run.start;
+        }
+        covered.into_iter().map(|((file, _), bytes)| (file, bytes)).collect()
+    }
+
     /// Whether maps should keep their runs. They do not until the driver has set a limit.
     pub fn keeps_runs(&self) -> bool {
         self.kept.limit_bytes > 0

@@ -172,7 +172,8 @@ impl<D: Disk> WorkerState<D> {
             }
         }
         let jobs = self.jobs().map(|(id, job)| job.describe(id, &blobs)).collect();
-        Inventory { blobs, jobs, kept: self.kept.files(), ..Inventory::default() }
+        let (kept, lately_kept) = (self.kept.files(), self.lately_kept());
+        Inventory { blobs, jobs, kept, lately_kept, ..Inventory::default() }
     }
 
     /// Closes jobs, the largest first, until the rest are quick to describe. The leader then has that

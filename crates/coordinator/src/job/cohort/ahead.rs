@@ -176,7 +176,9 @@ impl Watch {
             self.first_run.get_or_insert(now);
             self.last_news = now;
         }
-        let is_idle = view.attempts.running() == 0 && !step.core.waits.is_empty();
+        let is_idle = view.attempts.running() == 0
+            && !step.core.waits.is_empty()
+            && !cluster.workers().iter().any(|(_, worker)| worker.may_be_restarting(now));
         let is_silent = |since: Time| now - since > HASHING_IS_STUCK_AFTER;
         let is_stuck = is_silent(self.last_news)
             && step.core.workers.values().all(|worker| is_silent(worker.last_progress));

@@ -71,6 +71,7 @@ impl Fixture {
         let name = format!("w{}", self.cluster.workers().len());
         let inventory = Inventory {
             is_compute_only: false,
+            lately_kept: Vec::new(),
             failed_disks: 0,
             labels: Vec::new(),
             rack: rack.map(String::from),
