@@ -17,18 +17,37 @@ Most stops are known beforehand: an upgrade, a rack's maintenance, a spot machin
 **The files of a lost mapper.** `data add` maps new files while it hashes them, so most of a night's reading happens there. Each file had one reader. If that was lost, its files were hashed after all others had ended, and then read again to be mapped.
 Each now has two spare readers, and is hashed by whoever mapped it.
 
+**A new leader** dropped the runs of files that were not yet in the catalog, so a repeated `data add` mapped everything again. It now holds them for 20 s, and gives each file to the worker that had begun it. Keeping only whole files was tried
+first, and saved no reading in the benchmark, where the fault comes before any file is done. In the simulated biobank the new files are read 1.04 times with a change of leader, as without one. Storage whose stamps cannot be trusted keeps no runs, and gains nothing.
+
+**A worker that restarts** leaves the hashes of what it has mapped to its next process, for a minute. Its files wait 4 s for it.
+
 ## What was measured
 
 `sluice-lab bench failures` had missed that cost: its clock began after `data add`, and the night was over before the fault. It now times both commands.
 
-These are single runs of 18 s on a busy machine, with `--untimed --hold 15s`. They show what is waited for, and are not benchmarks.
+These are single runs of 18 s on a busy machine, with `--untimed --hold 15s`. They show what is waited for, and are not benchmarks. A blank was not run.
 
 | scene | seconds added before | after |
 |---|---|---|
 | `worker-killed` | 11.8 | 1.2 |
+| `worker-paused` | | 1.9 |
 | `rack-cut` | 16.4 | 6.0 |
+| `rack-killed` | | 4.2 |
+| `third-unannounced` | | 5.8 |
+| `leader-stopped` | | 1.4 |
+| `leader-killed` | | 3.3 |
+| `leader-rack-lost` | 15.4 | 10.4 |
+| `rolling` | 29.5 | 17.4 |
+| `worker-slow-disk`, whose night takes 3 s | | 13.3 |
 
 ## Not solved
 
 **A lost range is not rebuilt alone.** The plan was to read only its part of each file, and to prove the result by the blob's hash. But a batch that has been merged or carved is not what an append would write, and the range's sums would have to be made again too.
 So three lost homes still cost a count of all files. Homes in [a few sets](homes.md#sets) make that rarer.
+
+**A rolling restart** still costs 17 s. The log shows an adoption that hashes until the last worker has been restarted. Why that takes so long was not found.
+
+**A slow disk** is given 5 s for a reduce before another home tries too.
+
+**Slots idle as long as before** when workers are lost with the leader. Their kernels may hold a buffer for each transfer, and nobody is left who knows which had any. Stating the racks' uplinks bounds what is held.
