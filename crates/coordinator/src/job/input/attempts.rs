@@ -22,6 +22,8 @@ pub(in crate::job) struct Attempt {
     pub state: AttemptState,
     /// The ranges of the file that its mapper is given.
     pub needs: Vec<Range<u64>>,
+    /// Whether another worker has sent it some of those.
+    pub was_sent_input: bool,
     /// The other attempt at the same split, if one of the two is speculative. They share one claim,
     /// and the first to finish wins.
     pub rival: Option<AttemptId>,
@@ -57,6 +59,7 @@ impl Attempt {
             wave: 0,
             state,
             needs: Vec::new(),
+            was_sent_input: false,
             rival: None,
             raced_by: Vec::new(),
             was_told_start: false,

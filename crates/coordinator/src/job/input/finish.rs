@@ -136,6 +136,13 @@ impl MapStage {
                 self.abandon(cx, id);
                 self.shares.invalidate();
             }
+            // It has read another's copy, even if it has a bad one of its own, and would be sent the same again.
+            Failure::Input(reason) | Failure::UncertainBoundary(reason)
+                if attempt.was_sent_input && !self.input.is_set_aside(split.file) =>
+            {
+                self.abandon(cx, id);
+                self.condemn(cx, split.file, &reason);
+            }
             Failure::Input(reason) | Failure::UncertainBoundary(reason) => {
                 self.abandon(cx, id);
                 self.bad_input(cx, split.file, worker, &reason);

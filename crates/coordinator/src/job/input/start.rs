@@ -130,7 +130,10 @@ impl MapStage {
             cx.transfer(Purpose::RemoteRead, from, worker, item);
             fetching.push(range);
         }
-        self.attempts.update_running(id, |attempt| attempt.needs.extend(needs));
+        self.attempts.update_running(id, |attempt| {
+            attempt.needs.extend(needs);
+            attempt.was_sent_input |= !fetching.is_empty();
+        });
         self.await_ranges(cx, id, fetching);
     }
 
