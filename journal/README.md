@@ -143,6 +143,7 @@ These ten, in this order, explain most of the design. They use today's names and
 - [Compact parts, rendered at delivery](compact-parts.md)
 - [Look-ups](look-ups.md): answering analysts from the counts
 - [Filters, files for PLINK, and kinship](questions.md)
+- [Questions at 100,000 samples](questions-at-100000.md): where a gene's time goes, and what the index costs
 - [Questions do not wait behind a fault](questions-beside-faults.md)
 - [Expiring, renewing and revoking credentials](credentials.md)
 - [Showing a job without slowing it](dashboard.md)

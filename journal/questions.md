@@ -41,7 +41,7 @@ The same pages divide a BED file of over 30,000 lines, for which the client had 
 **A look-up's band takes whole windows, and threads read ranges of names.** A batch has a window's pileups in the order of their names, so
 the threads read no pileup twice. Each goes through all directories, so a range has at least 1,024 samples. A window of 100,000 samples then holds 250 MB.
 Beyond 128 million cells it is still read in several bands. A delivery keeps the small bands, since it has one on every thread.
-We have not timed this at 100,000 samples. A test shows that such a window is one band.
+A test shows that such a window is one band. The threads have since been given ranges of members, and [all this was timed](questions-at-100000.md).
 
 **The client puts a `.pgen` together.** Its header has the length of every record, so no part's place is known until all are made.
 The form with a separate index would avoid that. We did not try it, since it is a fourth file that every reader would have to know. The form of fixed width would take 15 TB for 100,000 samples and 600 million rows.

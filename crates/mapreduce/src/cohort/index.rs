@@ -188,12 +188,16 @@ fn holdings_of<'a>(layers: &[Contents<'a>], others: &[StoredMember<'a>]) -> Vec<
     /// Fewer are not worth starting the threads.
     const MIN_SHARED: usize = 8 << 10;
     let mut all = Vec::with_capacity(layers.iter().map(|layer| layer.labels.len()).sum());
-    for (contents, layer) in layers.iter().zip(0..) {
+    // Labels mostly rise from one night to the next, and then need no sorting.
+    let mut numbered = Vec::from_iter(layers.iter().zip(0..));
+    numbered.sort_by_key(|(contents, _)| contents.labels.first());
+    for (contents, layer) in numbered {
         all.extend(contents.labels.iter().map(|&(label, member)| Holding { label, member, layer }));
     }
     let layer = NO_LAYER;
     all.extend(labels_with_members(others).map(|(label, member)| Holding { label, member, layer }));
     match all.len() < MIN_SHARED {
+        _ if all.is_sorted_by_key(|one| one.label) => {}
         true => all.sort_by_key(|one| one.label),
         false => all.par_sort_by_key(|one| one.label),
     }

@@ -3,7 +3,7 @@
 //! ```text
 //! layer  = each window's near block, each window's far block, compressed directory, the directory's length
 //! near   = heads, the cells of the rare alleles
-//! far    = the cells of the common alleles, stretches
+//! far    = the cells of the common alleles, compressed stretches
 //! cells  = for each sample its number and its calls, and then for each its counts
 //! ```
 //!
@@ -14,7 +14,9 @@ use crate::output::Caller;
 use serde::{Deserialize, Serialize};
 use sluice_pileups::pileup::{Allele, Blocks, Counts, Site};
 use sluice_pileups::window::{WIDTH, Window};
+use std::cell::RefCell;
 use std::ops::Range;
+use zstd::bulk::{Compressor, Decompressor};
 
 /// An allele's cells are far if they have more bytes than this.
 const MAX_NEAR_BYTES: u32 = 128;
@@ -33,19 +35,32 @@ pub struct Entry {
     pub stretches_bytes: u32,
 }
 
+// Making one of these takes longer than a short block does, and a question reads hundreds.
+thread_local! {
+    static COMPRESSOR: RefCell<Compressor<'static>> = RefCell::new(Compressor::new(1).expect("that is a level"));
+    static DECOMPRESSOR: RefCell<Decompressor<'static>> = RefCell::default();
+}
+
+pub fn compress(plain: &[u8]) -> Vec<u8> {
+    COMPRESSOR.with_borrow_mut(|own| own.compress(plain)).expect("a vector can grow")
+}
+
+fn decompress(stored: &[u8]) -> Option<Vec<u8>> {
+    let bytes = zstd::zstd_safe::get_frame_content_size(stored).ok()??;
+    DECOMPRESSOR.with_borrow_mut(|own| own.decompress(stored, bytes as usize)).ok()
+}
+
 /// Each window is stored as its distance from the last, so that a run of those without heads takes no room.
 pub fn encode_directory(mut entries: Vec<Entry>) -> Vec<u8> {
     let mut last = 0;
     for Entry { window: Window { index, .. }, .. } in &mut entries {
         *index = index.wrapping_sub(std::mem::replace(&mut last, *index));
     }
-    let plain = postcard::to_stdvec(&entries).expect("a vector can grow");
-    zstd::bulk::compress(&plain, 1).expect("a vector can grow")
+    compress(&postcard::to_stdvec(&entries).expect("a vector can grow"))
 }
 
 pub fn decode_directory(stored: &[u8]) -> Option<Vec<Entry>> {
-    let bytes = zstd::zstd_safe::get_frame_content_size(stored).ok()??;
-    let plain = zstd::bulk::decompress(stored, bytes as usize).ok()?;
+    let plain = decompress(stored)?;
     let (mut entries, mut last) = (postcard::from_bytes::<Vec<Entry>>(&plain).ok()?, 0u32);
     for Entry { window: Window { index, .. }, .. } in &mut entries {
         last = last.wrapping_add(*index);
@@ -193,11 +208,12 @@ pub fn put_stretches(step: u32, (depths, covered): (&[u64], Blocks), out: &mut V
 
 /// Visits each stretch of a window, with its sample.
 pub fn for_each_stretch(
-    mut bytes: &[u8],
+    stored: &[u8],
     mut visit: impl FnMut(usize, Range<usize>) -> Option<()>,
 ) -> Option<()> {
     const END: usize = WIDTH as usize;
-    let mut sample = 0usize;
+    let plain = decompress(stored)?;
+    let (mut bytes, mut sample) = (&plain[..], 0usize);
     while !bytes.is_empty() {
         sample = sample.checked_add(take(&mut bytes)? as usize)?;
         let (edges, mut end) = (take(&mut bytes)?, 0usize);

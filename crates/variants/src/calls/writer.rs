@@ -1,6 +1,6 @@
 //! Makes a layer of the index of calls, a window at a time.
 
-use super::code::{CellWriter, Copies, Entry, encode_directory, put_stretches};
+use super::code::{CellWriter, Copies, Entry, compress, encode_directory, put_stretches};
 use crate::output::Caller;
 use rustc_hash::FxHashMap;
 use sluice_mapreduce::{Records, Result, Workspace, disk, unwritable};
@@ -177,6 +177,7 @@ impl CellFinder {
         };
         let heads = Vec::from_iter(cells.into_iter().map(finish));
         blocks.heads = postcard::to_stdvec(&heads).expect("a vector can grow");
+        blocks.stretches = compress(&blocks.stretches);
         Ok(Some(blocks))
     }
 }

@@ -32,6 +32,11 @@ pub struct Groups {
 }
 
 impl Groups {
+    /// Whether a table has named any groups or samples.
+    pub fn are_given(&self) -> bool {
+        !(self.suffixes.is_empty() && self.samples.is_empty() && self.doubtful.is_empty())
+    }
+
     /// The file and the columns that a value of `--groups` names.
     pub fn split(argument: &str) -> (&Path, Vec<&str>) {
         match argument.rsplit_once(':').filter(|_| !Path::new(argument).exists()) {

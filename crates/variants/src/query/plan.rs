@@ -93,7 +93,11 @@ impl Plan {
 
         let coverage =
             if let Question::Coverage(asked) = &query.question { Some(asked) } else { None };
-        let needs_names = query.frequencies.is_some()
+        // The whole cohort's frequencies come with its calls, for which nobody has to be listed.
+        let needs_names = query
+            .frequencies
+            .as_ref()
+            .is_some_and(|groups| groups.are_given() || !query.filters.calls.passes_all())
             || query.comparison.is_given()
             || coverage.is_some_and(|asked| asked.lines != Lines::BySample);
         let (mut samples, mut names) = choose(

@@ -228,7 +228,7 @@ fn an_indexed_question_takes_one_round_and_opens_hardly_any_batch() {
             assert!(found.lines().count() > samples / 2, "{question}");
             let read =
                 |part: &Watched| Vec::from_iter(part.read.iter().map(|bytes| bytes.load(Relaxed)));
-            (parts[0].opened.load(Relaxed), read(&parts[1]), read(&parts[2]))
+            (parts[0].opened.load(Relaxed), [0, 1, 2].map(|range| read(&parts[range])))
         };
         for question in [
             "--carriers --max-af 0.1",
@@ -236,8 +236,10 @@ fn an_indexed_question_takes_one_round_and_opens_hardly_any_batch() {
             "--format pgen",
             "--format pgen --exclude-samples s003",
         ] {
-            let (steps, read, _) = ask(&format!("{question} --regions long:1-3000"));
+            let (steps, [first, read, _]) = ask(&format!("{question} --regions long:1-3000"));
             assert_eq!(steps, 2, "the first part plans once and answers once");
+            let listed = first[1..=samples].iter().filter(|bytes| **bytes > 0).count();
+            assert_eq!(listed == samples, question.contains("pgen"), "only that names all samples");
             let (of_batches, of_index) = read[1..].split_at(samples);
             let opened = of_batches.iter().filter(|bytes| **bytes > 0);
             assert!(
@@ -249,7 +251,7 @@ fn an_indexed_question_takes_one_round_and_opens_hardly_any_batch() {
         }
         // A window of a read or two is left to the pileups.
         for question in ["--carriers", "--format pgen"] {
-            let (_, _, read) = ask(question);
+            let (_, [.., read]) = ask(question);
             assert!(read[1..=samples].iter().all(|bytes| *bytes > 0));
         }
     }

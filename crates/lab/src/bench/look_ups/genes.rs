@@ -192,14 +192,16 @@ impl<'a> Cohort<'a> {
             }
         }
         let (mut alone, mut of_kinds) = (Vec::new(), BTreeMap::<_, Vec<_>>::new());
-        for (analyst, question) in questions.iter().enumerate() {
+        for (number, question) in questions.iter().enumerate() {
             let before = cluster.cpu_s()?;
-            let times = (0..5).map(|_| time(analyst, question, Instant::now()));
+            // A worker keeps an analyst's processes for a moment, so each time it is another who asks.
+            let times =
+                (0..5).map(|turn| time((5 * number + turn) % ANALYSTS, question, Instant::now()));
             alone.push(percentile(50, times.collect::<Result<Vec<_>>>()?));
             let mut note = |name, figure| {
                 of_kinds.entry(format!("{}_{name}", question.kind)).or_default().push(figure)
             };
-            note("s", alone[analyst]);
+            note("s", alone[number]);
             note("cpu_s", (cluster.cpu_s()? - before) / 5.0);
         }
         let compared = compare(&rivals, &asked, &questions, &alone, &mut of_kinds);
