@@ -25,6 +25,9 @@ use std::io::Write;
 use std::sync::OnceLock;
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
+/// Nearly every member has one.
+type MemberLabels<'a> = SmallVec<[&'a str; 1]>;
+
 /// A summary and those under it.
 struct Stack<'a> {
     /// What the job has written into each, the lowest first.
@@ -202,7 +205,7 @@ impl<'a> Version<'a> {
     }
 
     /// Each of its members, with those of its labels that the member has.
-    pub fn members(&self) -> Result<Vec<(MemberId, SmallVec<[&str; 1]>)>> {
+    pub fn members(&self) -> Result<Vec<(MemberId, MemberLabels<'_>)>> {
         let mut members = self.stored_members()?;
         for member in &mut members {
             member.labels.retain(|label| !self.all.except.contains(*label));

@@ -176,8 +176,9 @@ fn covering(reference: &[u8], sample: usize, rng: &mut StdRng) -> String {
         starts.into_iter().enumerate().filter(|(_, start)| !(gap..gap + 300).contains(start))
     {
         let mut bases = reference[start..start + 100].to_vec();
-        let common =
-            [500, 1500, 2500, 4050].into_iter().filter(|place| (place / 1000 + sample) % 3 == 0);
+        let common = [500, 1500, 2500, 4050]
+            .into_iter()
+            .filter(|place| (place / 1000 + sample).is_multiple_of(3));
         let own = (number % 2 == 0).then_some(17 * sample + 100);
         for place in common.chain(own).filter(|place| (start..start + 100).contains(place)) {
             bases[place - start] = if bases[place - start] == b'A' { b'C' } else { b'A' };
