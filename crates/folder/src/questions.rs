@@ -15,7 +15,7 @@ use sluice_mapreduce::{
 use sluice_protocol::{BatchesRead, Dataset, LEDGER, Members, Partition, Parts};
 use sluice_storage::side_by_side;
 use std::cell::RefCell;
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::fs::File;
 use std::io::{self, BufWriter, Write};
 use std::path::{Path, PathBuf};
@@ -57,9 +57,12 @@ impl Shelf<'_> {
             BatchesRead::Of(some) => some.intersection(&self.version.members),
             BatchesRead::None => Members::default(),
         };
-        let manifest = &self.snapshot.manifest;
-        let index = manifest.index.iter().filter(|_| *read == BatchesRead::Indexed);
-        manifest.layers_of(&members).into_iter().chain(index.map(|index| &index.layers)).collect()
+        self.snapshot.manifest.layers_of(&members).into_iter().chain(self.index(read)).collect()
+    }
+
+    fn index(&self, read: &BatchesRead) -> Vec<&Layers> {
+        let index = self.snapshot.manifest.index.iter().filter(|_| *read == BatchesRead::Indexed);
+        index.map(|index| &index.layers).collect()
     }
 
     fn plan(&self, selection: &Selection) -> Result<SelectionPlan> {
@@ -81,13 +84,42 @@ impl Shelf<'_> {
         reach: Reach,
         earlier: Option<&Version>,
     ) -> Result<Vec<PathBuf>> {
+        let mut ranges = self.settings.bounds.with_keys(plan.keys.as_deref());
+        let mut answers = BTreeMap::new();
+        // On S3 each batch costs requests even if it is not opened. A range that needs one fails without it.
+        let index = self.index(&plan.batches);
+        if self.cohort.place.is_remote()
+            && !index.is_empty()
+            && !self.version.is_thin
+            && earlier.is_none()
+        {
+            answers.extend(self.select_from(&index, &ranges, plan, reach, earlier)?);
+            ranges.retain(|range| answers[range].is_err());
+        }
+        answers.extend(self.select_from(
+            &self.batches(&plan.batches),
+            &ranges,
+            plan,
+            reach,
+            earlier,
+        )?);
+        answers.into_values().filter_map(Result::transpose).collect()
+    }
+
+    /// What each of these ranges says, given these batches and layers of the index.
+    fn select_from(
+        &self,
+        batches: &[&Layers],
+        ranges: &[Partition],
+        plan: &SelectionPlan,
+        reach: Reach,
+        earlier: Option<&Version>,
+    ) -> Result<Vec<(Partition, Result<Option<PathBuf>>)>> {
         let Snapshot { reader, .. } = self.snapshot;
-        let batches = self.batches(&plan.batches);
         let layers = |range: Partition| {
             let earlier = earlier.into_iter().flat_map(move |version| version.stack(range));
             self.version.stack(range).chain(batches.iter().copied()).chain(earlier)
         };
-        let ranges = self.settings.bounds.with_keys(plan.keys.as_deref());
         let packs = ranges
             .iter()
             .flat_map(|range| layers(*range).filter_map(|layers| layers.pack_of(*range)));
@@ -122,7 +154,7 @@ impl Shelf<'_> {
             // Each holds a range's sums.
             false => threads.min(MAX_REMADE_AT_ONCE),
         };
-        Ok(side_by_side(threads, ranges, answer)?.into_iter().flatten().collect())
+        side_by_side(threads, ranges, |range| Ok((*range, answer(*range))))
     }
 
     fn new_folder(&self) -> Result<PathBuf> {
