@@ -141,6 +141,18 @@ impl Persons {
         self.recall(&files, numbering);
     }
 
+    /// Records those of another table's former files that it does not know. Otherwise the name of somebody who has only
+    /// those would be taken to mean whoever has it in a header.
+    pub fn learn_former(&mut self, former: &[Attribution], numbering: &mut Numbering) {
+        let mut editor = Editor::new(self, numbering);
+        for told in former.iter().filter(|told| told.withdrawn_names().next().is_none()) {
+            if editor.table.places_of_content(told.content).next().is_none() {
+                editor.record_as_told(told);
+            }
+        }
+        editor.finish();
+    }
+
     /// Gives the reads of some files to the persons that another table has for them. What is settled here in a present
     /// file stays, unless the other `overrules` it. Names are kept only for present files, so this is repeated once
     /// they have been added.

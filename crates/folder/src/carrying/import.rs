@@ -143,11 +143,16 @@ impl Errand<'_> {
         }
         let files = files_for(&transcript.roll, &roll);
         if !files.is_empty() {
-            let news = Roll {
+            let mut news = Roll {
                 files: files.into_iter().take(MAX_FILES_AT_ONCE).cloned().collect(),
                 has_sheet: roll.has_sheet,
                 ..rolls::withdrawals_for(&transcript.roll, &roll)
             };
+            let known = rolls::Contents::of(&transcript.roll);
+            let former = roll.others.iter().filter(|told| {
+                told.withdrawn_names().next().is_none() && known.like(told).is_none()
+            });
+            news.others.extend(former.take(MAX_FILES_AT_ONCE).cloned());
             return self.data_set.take_roll(transcript.state, news).map(|()| None);
         }
         let Some(store) = &transcript.store else {

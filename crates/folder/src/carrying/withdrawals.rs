@@ -179,6 +179,7 @@ impl Errand<'_> {
             let mut dropped = BTreeSet::new();
             if self.is_export {
                 register.follow_names_of(data_set);
+                register.persons.learn_former(&data_set.others, &mut register.numbering);
             }
             let news = rolls::withdrawals_for(&register.roll(), data_set);
             register.take_withdrawals(&news)?;

@@ -54,6 +54,7 @@ impl MetaState {
         self.remember_former_labels(name, files, &BTreeMap::new());
         self.change_persons(name, |persons, _, numbering| {
             persons.take_withdrawals(roll, numbering);
+            persons.learn_former(&roll.others, numbering);
             persons.learn(&roll.files, false, numbering);
             if roll.has_sheet {
                 persons.note_sheet();
