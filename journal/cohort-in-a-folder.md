@@ -89,17 +89,17 @@ The check did not try several machines, NFS, Amazon, a loss of power or large fi
 
 ## What it costs
 
-These are single runs of a build with little optimization, on a machine with a load of over 200. So trust the counts, and take the CPU seconds only as ratios. `sluice-lab bench folder` has not been run at full size.
+These are single runs of a development build, on a machine with a load of about 100. So trust the counts, and take seconds only as rough ratios. The first rows are from
+`sluice-lab bench folder --large 3000 --genome-size 4000 --size 200MB`, which ran twice. **It has not been run at full size,** where its read files take about 50 GB.
 
-| What | Before | Now |
-|---|---|---|
-| Two workers of one thread map 140 MB of BAM from S3 at 40 ms, the second of two runs | 9.9 s against 2.1 s from a disk; 230 MB fetched; 69 `HEAD`s | 5.1 s against 1.8 s; 159 MB; 7 `HEAD`s |
-| The same without a cluster, on two threads | 3.5 s against 1.3 s | 2.1 s against 1.2 s |
-| `add` and `update` of those files ÷ a plain run, in CPU, before the index of calls | | 1.25 |
-| A night of 500 tiny files, on 1,000 and on 30,000 samples, in CPU | | 0.26 s and 0.78 s |
+| What | Measured | Target | Floor, and what lies above it |
+|---|---|---|---|
+| A gene's rare carriers from a disk, at 3,000 samples | 0.08 to 0.14 s | 0.1 s at 100,000 | The index's blocks of that gene. |
+| The same from S3 at 40 ms | 0.34 s, 9 requests, 0.5 MB | 1 s | The requests depend on each other: the log, the manifest, the settings, the indexes of packs, the layers, and a last look at the log. None is for a batch. |
+| `add` and `update` ÷ a plain run, in CPU | 1.22 and 1.37 | 1.2 | `add` alone takes 0.92 to 0.98 of a run. `update` reads the batch again, for the sums, the index and the changes. |
+| `add` from S3 ÷ from a disk | 1.7 and 2.3, with 1.00 times the bytes | 1.2 | The longer of the download and the map. It takes their sum, since a round's objects are hashed before any is mapped. |
+| A job on two workers, from S3 ÷ from a disk | 1.9 and 2.3, with 1.01 times the bytes | 1.2 and 1.05 | One request's wait for each split. 186 MB took 343 requests, so the splits still seem to be a few MB. |
+| An `add` of 500 tiny files, in CPU | 0.28 s on 1,000 samples, and 0.25 s on about 80,000 | 1.5 times | Its own rows. It wrote 0.8 MB there. With a whole register it took 0.9 s and wrote 17.5 MB, on about 55,000. |
 
-**The targets of 1.2 for S3 and of 1.5 for the night are missed.** A worker's splits were only a few MB here, and each begins with one request and ends with a margin. Larger splits for objects, or
-asking for the next split's first pieces early, would hide that. Without a cluster, all objects are downloaded before any is mapped.
-
-The night grows with the register, which has 21 MB at 100,000 files and is read and written whole. An `add` there took 1.6 s of CPU when it still decoded the register twice. That is nothing beside
-500 genomes, and most of a night of tiny files. A log of additions over a checkpoint would end it, at the price of a second path into the table of persons.
+**Both targets for the time from S3 are missed.** Lifting the waves' limit on an object's splits changed neither the requests nor the time, so something else still cuts them.
+A whole night on 100,000 samples has not been timed. On 3,000 it took 1.1 times that on 100.

@@ -15,6 +15,7 @@ An export is an ordinary [cohort in a folder](cohort-in-a-folder.md), so it answ
 | What is new? | A file whose name, content or *mark* differs. The mark stands for its records, and survives merges and erasures. | A merge changes the hashes of all batches, and would send everything again. |
 | How does a withdrawal cross? | As the hash of a name, and the lanes that it has taken. | A swept cohort has no name to send. |
 | What if the sides disagree on who is who? | The command is refused. So it is after a readmission on one side. | A guess could withdraw the wrong person, or bring one back. |
+| Do former files cross? | Their persons do, as hashes. | Without them the model withdrew a person who had only dropped files, and lost another's file that had her name in its header. |
 | What is an imported file? | A file with a hash and no copy. A job with other read filters is refused. | Leaving it out would give a smaller cohort in silence. |
 
 A batch that has merged old and new members crosses whole, though only the new ones are stored. So export every night.
