@@ -20,7 +20,7 @@ and the lab's disks have none. The simulator charged 15 kB for each split.
 The first try missed because maps change executors whenever another task runs beside them. It is the commit "Read each chunk of a hashed file once, and ask for sampled reads late".
 A trace of the system calls shows what is left: with so few workers, a file's two holders take turns, and each change of worker costs a chunk or two. Files that have no hash yet are read as before, since a held chunk could hide a change.
 
-The lab's shapes in the simulator now pay for whole chunks by the same rule. That costs `lab-congested-400` 0.6 s.
+The lab's shapes in the simulator now pay for whole chunks by the same rule. That costs `lab-congested-400` 0.6, 4.7 and 1.8 s with seeds 1 to 3.
 
 ## Samples of reads
 
@@ -38,7 +38,12 @@ A description of a map output now has only sums, in a report as in a hello. With
 
 On 100 workers with 500 files, the samples are still 16.8 MB of the 34 MB of control traffic. That is twice the least, since most files have two mappers and several waves.
 
+## At full size
+
+One run of `congested-400` on a quiet machine had mapped everything by 56.2 s, and was delivered before its next line of progress was due, at about 71 s. It had 178 MB of control traffic where there had been 230, 117 MB metered,
+74,584 transfers and a peak of 40. **It gave no exact time, no CPU seconds and no check of the answer,** since it was stopped 150 s after the delivery, while it was saving its logs. Smaller runs gave the right answer.
+
 ## What stands in the way of 40 MB and 12 s
 
-The samples alone have 32 MB at least. Besides them, `congested-400` makes 55,000 transfers of about 700 bytes of control traffic each. In a profile of its schedulers, 30% of the time was the kernel's, 19% the runtime's, 13% went to zstd and TLS,
+The samples alone have 32 MB at least. Besides them, `congested-400` makes 55,000 to 75,000 transfers of about 700 bytes of control traffic each. In a profile of its schedulers, 30% of the time was the kernel's, 19% the runtime's, 13% went to zstd and TLS,
 and 8% to the named functions of the state machine. So only fewer messages would help. [Sweeps](sweeps.md) give those, but cost this job 4% of its time.
