@@ -72,6 +72,8 @@ pub struct Attribution {
     pub lanes: Vec<AttributedLane>,
     /// The withdrawn persons who have reads in it, of which nobody has recorded which they are.
     pub unplaced: Vec<u64>,
+    /// Whether it has left the side that tells of it. That side may also have only been told of a file.
+    pub has_left: bool,
 }
 
 /// One [lane](crate::Lanes), without its number.

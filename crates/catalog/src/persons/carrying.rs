@@ -35,6 +35,7 @@ impl FileRecord {
             detail: self.detail as u8,
             lanes: self.lanes.iter().map(told).collect(),
             unplaced: self.unplaced.clone(),
+            has_left: self.has_left,
         })
     }
 

@@ -78,7 +78,9 @@ impl<'a> Editor<'a> {
         if record.is_present {
             present.remove(&record.name);
         }
+        let has_been_present = record.is_present || record.has_left;
         change(record, self.numbering);
+        record.has_left = has_been_present && !record.is_present;
         for lane in &mut record.lanes {
             let is_still_so =
                 |name: &NameHash| withdrawn.contains(name) && lane.is_plainly_of(*name);

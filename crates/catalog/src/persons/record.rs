@@ -15,6 +15,8 @@ pub(super) struct FileRecord {
     /// Its hash, unless that is yet to be found.
     pub content: Option<ContentHash>,
     pub is_present: bool,
+    /// Whether it was present once, and is no more. Other records come from a memo, or from another table.
+    pub has_left: bool,
     pub detail: Detail,
     /// The last is [`FilePart::Rest`].
     pub lanes: Vec<Lane>,

@@ -76,7 +76,10 @@ impl Register {
     /// The files that a data set has had, and that nothing has taken the place of there.
     fn files_dropped_by(&self, data_set: &Roll) -> BTreeSet<String> {
         let present = rolls::by_name(data_set);
-        let known = BTreeSet::from_iter(data_set.attributions().map(|told| told.content));
+        // It also knows of files that only a cohort has had, or that a restore has made it lose.
+        let left = data_set.others.iter().filter(|told| told.has_left);
+        let own = data_set.files.iter().map(|file| &file.attribution).chain(left);
+        let known = BTreeSet::from_iter(own.map(|told| told.content));
         let dropped = self
             .files
             .iter()

@@ -157,3 +157,17 @@ fn an_import_and_an_export_outlast_a_leader_and_a_worker_that_die_under_a_batch(
     }
     assert_eq!([carriers(&sandbox, "data:cohort"), carriers(&sandbox, "copy")], [everybody; 2]);
 }
+
+#[test]
+fn an_export_keeps_a_file_of_which_the_data_set_has_only_been_told() {
+    let sandbox = Sandbox::with_cluster(CLUSTER);
+    five_people(&sandbox, "study", "");
+    write_sam(&sandbox, "pool.sam", &[("Wilhelmina", 600), ("Fay", 700)]);
+    sandbox.shell(
+        "sluice cohort add study ann.sam bea.sam; sluice cohort drop study bea.sam
+         sluice data import cohort study
+         sluice cohort add study bea.sam pool.sam; sluice cohort withdraw study Wilhelmina",
+    );
+    assert_eq!(sandbox.ok("data export cohort study")["dropped_files"], json!([]));
+    assert_eq!(carriers(&sandbox, "study"), "Ann@100 Bea@200 Fay@700");
+}
