@@ -12,8 +12,8 @@ use crate::{Cohort, Snapshot};
 use sluice_mapreduce::cohort::renumber;
 use sluice_mapreduce::{Description, Host, Job, LabelRules, Program, Result, Sheet, disk};
 use sluice_protocol::{
-    CarriedFile, ContentHash, Grounds, ImportedBatch, LEDGER, MemberId, Members, Partition, Roll,
-    StoredFile, Transcript,
+    Attribution, CarriedFile, ContentHash, Grounds, ImportedBatch, LEDGER, MemberId, Members,
+    Partition, Roll, StoredFile, Transcript,
 };
 use sluice_storage::side_by_side;
 use std::collections::{BTreeMap, HashSet};
@@ -141,18 +141,27 @@ impl Errand<'_> {
             self.exchange_withdrawals()?;
             return self.finish(false).map(|()| None);
         }
+        if let Some(file) = rolls::first_misnamed(transcript, &roll) {
+            let (url, name) = (&cohort.url, self.data_set.name());
+            return Err(sluice_mapreduce::Failure::Input(format!(
+                "data:{name} and {url} give reads of {file} to different samples; if the data set is right, \
+                 first run `sluice data export {name} {url}`, and otherwise `sluice data relabel {name}` and a night"
+            )));
+        }
         let files = files_for(&transcript.roll, &roll);
-        if !files.is_empty() {
+        let known = rolls::Contents::of(&transcript.roll);
+        let is_unknown = |told: &&Attribution| {
+            told.withdrawn_names().next().is_none() && known.like(told).is_none()
+        };
+        let former = Vec::from_iter(roll.others.iter().filter(is_unknown).take(MAX_FILES_AT_ONCE));
+        // An empty data set can be edited only by giving it files.
+        if !files.is_empty() || !former.is_empty() && !transcript.roll.files.is_empty() {
             let mut news = Roll {
                 files: files.into_iter().take(MAX_FILES_AT_ONCE).cloned().collect(),
                 has_sheet: roll.has_sheet,
                 ..rolls::withdrawals_for(&transcript.roll, &roll)
             };
-            let known = rolls::Contents::of(&transcript.roll);
-            let former = roll.others.iter().filter(|told| {
-                told.withdrawn_names().next().is_none() && known.like(told).is_none()
-            });
-            news.others.extend(former.take(MAX_FILES_AT_ONCE).cloned());
+            news.others.extend(former.into_iter().cloned());
             return self.data_set.take_roll(transcript.state, news).map(|()| None);
         }
         let Some(store) = &transcript.store else {

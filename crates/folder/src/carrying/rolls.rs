@@ -2,8 +2,8 @@
 
 use crate::register::Register;
 use sluice_protocol::{
-    AttributedLane, Attribution, CarriedFile, ContentHash, FilePart, Grounds, Roll, Withdraw,
-    name_hash,
+    AttributedLane, Attribution, CarriedFile, ContentHash, FilePart, Grounds, Roll, StoredFile,
+    Transcript, Withdraw, name_hash,
 };
 use std::collections::{BTreeMap, BTreeSet, HashMap};
 
@@ -130,6 +130,24 @@ pub fn first_dispute<'a>(data_set: &'a Roll, cohort: &Roll, is_export: bool) -> 
         lanes.any(|here| told.lane(here.part).is_some_and(|there| is_disputed(here, there)))
     };
     data_set.files.iter().find(has_dispute).map(|file| &file.name)
+}
+
+/// A file of both whose reads a data set has settled or counted as somebody else's than a cohort has. The table that
+/// follows an import would then contradict one of the two.
+pub fn first_misnamed<'a>(data_set: &'a Transcript, cohort: &Roll) -> Option<&'a String> {
+    let theirs = by_name(cohort);
+    let differs = |(file, stored): &(&CarriedFile, &StoredFile)| {
+        let own = &file.attribution;
+        let told = theirs.get(&file.name).map(|told| &told.attribution);
+        let Some(told) = told.filter(|told| told.content == own.content) else { return false };
+        own.lanes.iter().any(|here| {
+            here.has_reads == Some(true)
+                && (stored.member.is_some() || here.grounds == Grounds::Settled)
+                && !is_withheld(here, &data_set.roll.withdrawn)
+                && told.lane(here.part).is_some_and(|there| there.holder != here.holder)
+        })
+    };
+    data_set.roll.files.iter().zip(&data_set.stored).find(differs).map(|(file, _)| &file.name)
 }
 
 /// A roll's files by their names.

@@ -171,3 +171,41 @@ fn an_export_keeps_a_file_of_which_the_data_set_has_only_been_told() {
     assert_eq!(sandbox.ok("data export cohort study")["dropped_files"], json!([]));
     assert_eq!(carriers(&sandbox, "study"), "Ann@100 Bea@200 Fay@700");
 }
+
+#[test]
+fn an_import_is_refused_while_one_side_has_relabelled_a_file_of_both() {
+    let sandbox = Sandbox::with_cluster(CLUSTER);
+    five_people(&sandbox, "study", "");
+    sandbox.write("swap.csv", "sample,file\nBea,ann.sam\nAnn,bea.sam\n");
+    sandbox.shell(
+        "sluice cohort add study ann.sam bea.sam; sluice data import cohort study
+         cp -r study stale; sluice cohort add stale cleo.sam
+         sluice cohort relabel study --sample-sheet swap.csv",
+    );
+    let refusal = "give reads of ann.sam to different samples";
+    sandbox.fails("data import cohort study", refusal);
+    sandbox.ok("data relabel cohort --sample-sheet swap.csv");
+    sandbox.ok("data import cohort study");
+
+    // The table of this import would go by the headers again.
+    sandbox.fails("data import cohort stale", refusal);
+    sandbox.shell("sluice data export cohort stale; sluice data import cohort stale");
+    assert_eq!(carriers(&sandbox, "data:cohort"), "Bea@100 Ann@200 Cleo@300");
+}
+
+#[test]
+fn an_import_without_new_files_tells_of_a_former_one() {
+    let sandbox = Sandbox::with_cluster(CLUSTER);
+    five_people(&sandbox, "study", "");
+    write_sam(&sandbox, "mislabelled.sam", &[("Bea", 600)]);
+    sandbox.write("sheet.csv", "sample,file\nAnn,ann.sam\nFay,mislabelled.sam\n");
+    sandbox.write("later.csv", "sample,file\nBea,bea.sam\n");
+    sandbox.shell(
+        "sluice cohort add study --sample-sheet sheet.csv ann.sam mislabelled.sam
+         sluice data import cohort study
+         sluice cohort add study --sample-sheet later.csv bea.sam; sluice cohort drop study bea.sam
+         sluice data import cohort study",
+    );
+    sandbox.ok("data withdraw cohort Bea --confirm");
+    assert_eq!(sandbox.ok("data ls cohort")["files"].as_array().unwrap().len(), 2);
+}
