@@ -16,6 +16,8 @@ An export is an ordinary [cohort in a folder](cohort-in-a-folder.md), so it answ
 | How does a withdrawal cross? | As the hash of a name, and the lanes that it has taken. | A swept cohort has no name to send. |
 | What if the sides disagree on who is who? | The command is refused. So it is after a readmission on one side. | A guess could withdraw the wrong person, or bring one back. |
 | Do former files cross? | Their persons do, as hashes. | Without them the model withdrew a person who had only dropped files, and lost another's file that had her name in its header. |
+| Which files does an export drop? | Those that have left the data set. | At first it dropped all that the data set knew and lacked. A cohort's withdrawal tells it of shared files that it never had, so their other samples left the backup. |
+| Which names do the sexes have? | The recorded ones. | The night's own are those of its sheet. A renamed sample lost its sex, and its withdrawal left the other name behind. |
 | What is an imported file? | A file with a hash and no copy. A job with other read filters is refused. | Leaving it out would give a smaller cohort in silence. |
 
 A batch that has merged old and new members crosses whole, though only the new ones are stored. So export every night.

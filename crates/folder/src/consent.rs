@@ -70,6 +70,14 @@ impl Register {
                     group.sample = FORMER_NAME.into();
                 }
                 *groups = kept.into();
+            } else if let Header::Samples(samples) = &mut entry.labels.header {
+                // Only an export of what version 7 has listed brings such a header.
+                let mut kept = std::mem::take(samples).into_vec();
+                kept.retain(|sample| !out.contains(&FilePart::Sample(name_hash(sample))));
+                for sample in kept.iter_mut().filter(|sample| is_withdrawn(sample)) {
+                    *sample = FORMER_NAME.into();
+                }
+                *samples = kept.into();
             }
         }
         let is_erased = |member: &Member| {

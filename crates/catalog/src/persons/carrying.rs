@@ -200,7 +200,12 @@ impl Persons {
         if !is_needed && !counted().any(is_named) {
             return Some(BTreeMap::new());
         } else if record.detail < Detail::Groups {
-            return None;
+            // One line will do for a file that is all one person's.
+            let holder = record.certain().next()?.holder?;
+            let is_whole = record.filled().all(|lane| lane.holder == Some(holder));
+            let name =
+                self.spelling(holder, file).filter(|_| is_whole && !self.is_withdrawn(holder))?;
+            return Some([(Vec::new(), name)].into());
         }
         let parts = file.labels.header.parts(&file.name);
         let line = |lane: &Lane| {

@@ -1,7 +1,7 @@
 //! Brings a cohort the records of a data set's files that it lacks, one of the cluster's batches at a time.
 
-use super::rolls;
 use super::{Carried, DataSet, Errand};
+use super::{columns, rolls};
 use crate::add::lines_for;
 use crate::manifest::Batch;
 use crate::reader::Chained;
@@ -13,8 +13,8 @@ use sluice_mapreduce::{
     Description, Failure, Job, Opened, PartBytes, Result, Sheet, disk, unwritable,
 };
 use sluice_protocol::{
-    BasePart, CarriedFile, CopyOrder, LEDGER, MemberId, Members, Partition, Review, StoreOutline,
-    StoredFile, Transcript, WhichStore,
+    BasePart, CarriedFile, CopyOrder, Header, LEDGER, MemberId, Members, Partition, Review, Roll,
+    StoreOutline, StoredFile, Transcript, WhichStore,
 };
 use std::collections::{BTreeMap, BTreeSet};
 use std::fs::File;
@@ -63,12 +63,38 @@ impl Cohort {
         let ending = errand.exchange_withdrawals().and_then(|()| errand.finish(outcome.is_ok()));
         outcome.and(ending).map(|()| errand.carried)
     }
+
+    /// Gives the lines of the cluster's sheet to those files for which too little is known of the header to make any.
+    fn follow_sheet(&self, data_set: &Roll, sheet: &Sheet) -> Result<()> {
+        let is_vague = |file: &&CarriedFile| !matches!(file.header, Header::Groups(_));
+        let vague = Vec::from_iter(data_set.files.iter().filter(is_vague));
+        if vague.is_empty() {
+            return Ok(());
+        }
+        let follow = |register: &mut Register, _: &_| {
+            let (mut files, mut before) = (Vec::new(), Vec::new());
+            for CarriedFile { name, attribution, .. } in &vague {
+                let own = register.files.get(name).filter(|own| own.hash == attribution.content);
+                files.extend(own.map(|own| own.as_file(name)));
+                before.extend(own.map(|own| own.lines.clone()));
+            }
+            register.follow_table(&files, |file| {
+                Some(lines_for(sheet, &file.name, &file.labels.header))
+            });
+            let after =
+                files.iter().map(|file| register.files.get(&file.name).map(|own| &own.lines));
+            let has_changed = !after.eq(before.iter().map(Some));
+            register.consents += 1;
+            Ok(has_changed.then_some(()))
+        };
+        self.edit(&Scope::whole(), follow).map(drop)
+    }
 }
 
 impl Register {
     /// Enters some files of a data set, and leaves them without members. A withdrawal may keep any of them out.
     fn enter_exported(&mut self, wanted: &Wanted<'_>, sheet: Option<&Sheet>) -> Result<()> {
-        let roll = sluice_protocol::Roll {
+        let roll = Roll {
             files: wanted.values().map(|(file, _)| (*file).clone()).collect(),
             ..Default::default()
         };
@@ -157,7 +183,18 @@ impl Errand<'_> {
         if cohort.follow_reference(&settings, &program)? {
             return Ok(None);
         }
-        cohort.record_remarks(&description.remarks)?;
+        let sheet = description.sheet.as_ref();
+        if let Some(file) =
+            sheet.and_then(|sheet| columns::first_unrecorded(&transcript.roll, sheet))
+        {
+            let name = self.data_set.name();
+            return Err(Failure::Input(format!(
+                "data:{name} has not recorded whose reads {file} has, as after an upgrade; run a night with its \
+                 sheet, or `sluice data relabel {name}`, and export again"
+            )));
+        }
+        cohort.record_remarks(&columns::remarks_by_person(&transcript.roll, &description))?;
+        sheet.map_or(Ok(()), |sheet| cohort.follow_sheet(&transcript.roll, sheet))?;
         for (members, blobs) in &transcript.batches {
             let some = Wanted::from_iter(
                 members.iter().filter_map(|member| Some((member, *wanted.get(&member)?))),
@@ -166,12 +203,7 @@ impl Errand<'_> {
                 continue;
             }
             let source = Source::new(self.data_set, outline, blobs, &cohort.work.scratch)?;
-            let arrival = Arrival {
-                cohort,
-                settings: &settings,
-                wanted: &some,
-                sheet: description.sheet.as_ref(),
-            };
+            let arrival = Arrival { cohort, settings: &settings, wanted: &some, sheet };
             let stored = arrival.store(&cohort.snapshot()?, &source);
             self.carried.bytes += source.fetched_bytes();
             let Some(count) = stored? else { return Ok(None) };
@@ -346,7 +378,11 @@ impl Arrival<'_> {
         let (copied, plain): (Wanted<'_>, Wanted<'_>) = wanted
             .iter()
             .filter(|(_, (file, _))| register.awaits_member(&file.name))
-            .partition(|(_, (file, _))| register.bears_on(file));
+            .partition(|(_, (file, _))| {
+                // No withdrawal could find a name that only the sheet has for somebody.
+                register.bears_on(file)
+                    || sheet.is_some_and(|sheet| columns::is_renamed(file, sheet))
+            });
         let files = Vec::from_iter(plain.values().chain(copied.values()).copied());
         if files.is_empty() {
             return Ok(Some(0));

@@ -12,8 +12,10 @@
 //! |---|---|
 //! | `export`, `import` | how the records travel |
 //! | `withdrawals` | the part that both share |
+//! | `columns` | how a night's sheet and remarks bear on the recorded persons |
 //! | `rolls` | how the two sides' files and persons compare |
 
+mod columns;
 mod export;
 mod import;
 mod rolls;

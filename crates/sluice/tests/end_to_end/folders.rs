@@ -43,7 +43,7 @@ pub fn changes(sandbox: &Sandbox, arguments: &str) -> String {
 }
 
 /// The files of `study` that have a name. It must be too long to occur by chance.
-fn files_with(sandbox: &Sandbox, name: &str) -> Vec<String> {
+pub fn files_with(sandbox: &Sandbox, name: &str) -> Vec<String> {
     let files = sandbox.shell("find study -type f");
     let has_it = |file: &&str| pack_has_name(&fs::read(sandbox.path(file)).unwrap(), name);
     files.lines().filter(has_it).map(String::from).collect()

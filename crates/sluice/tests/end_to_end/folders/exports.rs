@@ -209,3 +209,23 @@ fn an_import_without_new_files_tells_of_a_former_one() {
     sandbox.ok("data withdraw cohort Bea --confirm");
     assert_eq!(sandbox.ok("data ls cohort")["files"].as_array().unwrap().len(), 2);
 }
+
+#[test]
+fn a_column_that_a_later_sheet_has_renamed_keeps_its_sex_and_leaves_no_name_behind() {
+    let sandbox = Sandbox::with_cluster(CLUSTER);
+    five_people(&sandbox, "unused", "");
+    sandbox.write("ploidy", "c 1 10000 M 1\n");
+    sandbox.ok("data put cohort ann.sam bea.sam");
+    for name in ["Ann", "Pseudonym"] {
+        sandbox.write("sheet.csv", format!("sample,file\n{name},ann.sam\nBea,bea.sam\n"));
+        sandbox.write("sexes", format!("{name} M\nBea F\n"));
+        sandbox.ok(&format!(
+            "{NIGHT} --genotypes --ploidy-file ploidy --sexes sexes --sample-sheet sheet.csv data:cohort"
+        ));
+    }
+    sandbox.ok("data export cohort study");
+    let calls = sandbox.shell("sluice fetch study | bcftools query -f '[%SAMPLE=%GT ]' | xargs");
+    assert_eq!(calls, "Ann=1 Bea=./. Ann=. Bea=1/1\n");
+    sandbox.shell("sluice data withdraw cohort Ann; sluice data export cohort study");
+    assert_eq!(files_with(&sandbox, "Pseudonym"), [""; 0]);
+}

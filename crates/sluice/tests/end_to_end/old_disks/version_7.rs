@@ -1,6 +1,7 @@
 //! The cluster of `golden/released/7-cluster.sh`. None of its adopted files is where it was adopted.
 
 use super::{COUNT, Old, says_the_same};
+use crate::folders::{carriers, files_with};
 use crate::sandbox::{Sandbox, until};
 use serde_json::Value;
 
@@ -206,4 +207,18 @@ fn a_sample_that_was_withdrawn_before_the_upgrade_is_erased_when_its_last_versio
         store["former_files"] == 0 && store["files_to_erase"] == 0
     });
     assert_eq!(store()["expired_files"], 0);
+}
+
+/// Version 7 has listed only the samples of a header, and has not recorded what the sheet made of them.
+#[test]
+fn an_export_has_the_names_of_the_sheet_and_none_that_is_withdrawn() {
+    let Some(old) = Old::of_version(7) else { return };
+    let sandbox = &old.sandbox;
+    sandbox.restart();
+    sandbox.fails("data export family study", "has not recorded whose reads");
+    sandbox.ok(&format!("{SMALL} --sample-sheet old/family.csv --deliver changes data:family"));
+    sandbox.ok("data export family study");
+    assert_eq!(carriers(sandbox, "study"), carriers(sandbox, "data:family"));
+    // A stored name follows its length.
+    assert_eq!(files_with(sandbox, "\x03Ann"), [""; 0]);
 }
