@@ -154,6 +154,11 @@ class Case:
         last = [one for one in self.record.restorations if one.time < by][-1:]
         return any(job in self.nights and self.nights[job].start < one.time and job not in one.jobs for one in last)
 
+    def has_forgotten(self, time: float, by: float) -> bool:
+        """Whether restores have taken the schedulers back behind what they were told at this time."""
+        last = [one for one in self.record.restorations if time < one.time < by][-1:]
+        return any(one.backup < time or self.has_forgotten(time, one.backup) for one in last)
+
 
 def counted_by(night: Night, held: Holding) -> Samples:
     samples = samples_of(held.files, night.sheet)
@@ -394,7 +399,7 @@ def tries_before(case: Case, night: Night) -> list[Delivery]:
 
 def settles(case: Case, got: Delivery, night: Night) -> bool:
     """Whether the night must know of this delivery, and may not skip it for what its `--since` hides."""
-    if got.status != 0 or got.end >= night.start:
+    if got.status != 0 or got.end >= night.start or case.has_forgotten(got.end, night.start):
         return False
     earlier = case.nights[got.job]
     if not earlier.since:

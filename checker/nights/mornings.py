@@ -26,6 +26,8 @@ class MorningCohort(Cohort):
         self.holders: dict[tuple[str, str], list[str]] = {}
         self.avoided: set[str] = set()
         self.readmits = True
+        # Those to whom a sheet has rightly given a file with another's name in its header.
+        self.joined: set[str] = set()
         # The names of `--also`.
         self.also: list[str] = []
 
@@ -84,7 +86,8 @@ class MorningCohort(Cohort):
         with self.lab.acting_as(self.owner):
             call = self.lab.insist(*words)
             error = call.get("error", "")
-            if self.sheets and ("not known whose reads" in error or "may have renamed them" in error):
+            is_joined = words[-1] in self.joined and f"a sample sheet has joined as {words[-1]} " in error
+            if is_joined or (self.sheets and ("not known whose reads" in error or "may have renamed them" in error)):
                 call = self.lab.insist(*words, "--confirm")
         return call
 

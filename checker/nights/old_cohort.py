@@ -118,6 +118,7 @@ class OldCohort(MorningCohort):
         lab.note(Holding(self.name, call.start, call.end, self.counted()))
         self.note_withdrawal([her], call)
         self.plain_night(True, {his: him})
+        self.joined.add(him)
         self.put(random, {his: {him: self.files[his][her]}}, [])
         self.plain_night(True)
 

@@ -372,6 +372,18 @@ class Judge(unittest.TestCase):
                 run = Call(["run"], time, time + 1, 0, False, {"job": 3, "state": "committed"}, "")
                 self.assertEqual(bool(list(check(Record([run, RESTORE, later])))), is_broken)
 
+    def test_a_restore_loses_only_the_confirmations_that_its_backup_lacks(self) -> None:
+        def is_broken(*backups: float) -> bool:
+            restores = [replace(RESTORE, backup=backup, time=80 + place) for place, backup in enumerate(backups)]
+            case = judge.Case(Record([*HONEST[:8], *restores, night(8, 90), delivery(8, 92, CHANGES)]), TRUTH)
+            return any(judge.changes_are_told_since_the_last_output_that_their_user_got(case))
+
+        # The changes of job 3 were delivered from 42 to 43 s.
+        for backups in [], [44], [42.5, 44], [44, 80.5]:
+            self.assertTrue(is_broken(*backups), backups)
+        for backups in [42.5], [44, 42.5], [42.5, 80.5]:
+            self.assertFalse(is_broken(*backups), backups)
+
     def test_every_promise_catches_its_forgeries(self):
         for promise in judge.PROMISES:
             for forgery in FORGERIES[promise]:
