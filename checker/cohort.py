@@ -28,6 +28,9 @@ class Read(NamedTuple):
     cigar: str
     bases: str
     qualities: str
+    # Only a read with a mate has these: their name, and its RNEXT, PNEXT and TLEN.
+    name: str = ""
+    mate: str = "*\t0\t0"
 
 
 @dataclass
@@ -150,8 +153,9 @@ def write_bam(path, contigs, reads, order="coordinate", tags=str):
     lines += [f"@SQ\tSN:{name}\tLN:{len(bases)}" for name, bases in contigs.items()]
     lines += [f"@RG\tID:g{name}\tSM:{name}" for name in sorted({name for name, _ in reads if name})]
     for number, (sample, read) in enumerate(reads):
-        place = f"{read.contig}\t{read.position}\t60\t{read.cigar}\t*\t0\t0"
+        place = f"{read.contig}\t{read.position}\t60\t{read.cigar}\t{read.mate}"
         group = f"\tRG:Z:g{sample}" if sample else ""
-        lines.append(f"r{number}\t{read.flag}\t{place}\t{read.bases}\t{read.qualities}{group}{tags()}")
+        name = read.name or f"r{number}"
+        lines.append(f"{name}\t{read.flag}\t{place}\t{read.bases}\t{read.qualities}{group}{tags()}")
     command = ["samtools", "view", "--no-PG", "-b", "-o", path]
     subprocess.run(command, input="\n".join(lines) + "\n", text=True, check=True)

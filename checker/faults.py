@@ -9,7 +9,7 @@ from contextlib import contextmanager
 from random import Random
 
 from .lab import Lab
-from .record import Fault, Lasting, Outage
+from .record import Edit, Fault, Lasting, Outage
 
 KEEP_OUTPUTS_H = 24 * 30
 
@@ -30,6 +30,24 @@ def terminate(lab: Lab, random: Random, leader: str) -> None:
     lab.terminate(leader)
     time.sleep(random.uniform(0.1, 4))
     lab.fault("restart", leader)
+
+
+def stop(lab: Lab, random: Random, worker: str) -> None:
+    """It passes its work on within ten seconds, unless the restart comes first."""
+    lab.terminate(worker)
+    time.sleep(random.choice([0.1, 1, 2, 6]) * random.uniform(1, 2))
+    lab.fault("restart", worker)
+
+
+def maintain(lab: Lab, random: Random, node: str) -> None:
+    """A worker or a rack is down for longer than a repair would wait. The announced time may be too short."""
+    for span in random.choice(["4s", "1h"]), "0s":
+        call = lab.insist("admin", "maintenance", node, "--for", span)
+        lab.note(Edit(str(call), True, call.status, call.get("error")))
+        if span != "0s":
+            lab.fault("kill", node)
+            time.sleep(random.uniform(5, 10))
+            lab.fault("restart", node)
 
 
 def pause(lab, random, node):

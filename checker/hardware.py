@@ -12,8 +12,10 @@ from .lab import Lab
 from .record import Fault, Links
 
 # The lab gives a worker one `--dir`. This stands in for `sluice`, and makes several of it.
+# The lab also gives all workers the same flags.
 WRAPPER = """#!/bin/bash
-[[ $1 != worker ]] || set -- worker --dir="$3"/mount-{{1..{disks}}}/sluice "${{@:4}}"
+[[ $1 != worker || " {spot_workers} " != *" $5 "* ]] || set -- "$@" --compute-only
+[[ $1 != worker || {disks} == 1 ]] || set -- worker --dir="$3"/mount-{{1..{disks}}}/sluice "${{@:4}}"
 exec {program} "$@"
 """
 
@@ -27,12 +29,13 @@ def add_arguments(parser: ArgumentParser) -> None:
 
 def prepare(lab: Lab, options: Namespace) -> list[str]:
     """Returns further flags for `sluice-lab up`."""
-    if options.disks > 1:
+    if options.disks > 1 or lab.spot_workers:
         folder = lab.folder / "programs"
         folder.mkdir()
         lab.program = shutil.copy2(lab.program, folder)
         program = shlex.quote(str(options.programs / "sluice"))
-        (folder / "sluice").write_text(WRAPPER.format(disks=options.disks, program=program))
+        wrapper = WRAPPER.format(disks=options.disks, spot_workers=" ".join(lab.spot_workers), program=program)
+        (folder / "sluice").write_text(wrapper)
         (folder / "sluice").chmod(0o755)
     addresses = [f"10.2.{number // 250}.{number % 250 + 1}" for number in range(options.workers)]
     rates = {address: kbit * 125 for address, kbit in zip(addresses, cycle(options.worker_kbit))}

@@ -25,6 +25,8 @@ class Lab:
         self.program = programs / "sluice-lab"
         self.folder = folder
         self.workers = [f"worker-{number}" for number in range(workers)]
+        # Those that were started with `--compute-only`. They are not among the others.
+        self.spot_workers: list[str] = []
         self.schedulers = [f"scheduler-{number}" for number in range(schedulers)]
         # The workload of each job that a client has heard of.
         self.jobs = {}
@@ -35,6 +37,8 @@ class Lab:
         self.is_on_detour = False
         self.credentials = self.node_folder("cluster")
         self.scheduler_flags = []
+        # What every night is given.
+        self.counting_flags: list[str] = []
         self._acting = threading.local()
         self._began = time.monotonic()
         self._numbers = itertools.count()
@@ -87,12 +91,14 @@ class Lab:
         done = self.command("fault", *words, check=False)
         self.note(Fault(list(words), self.now(), hit=done.returncode == 0))
 
-    def terminate(self, scheduler: str) -> None:
+    def terminate(self, node: str) -> None:
         """Sends it SIGTERM, unless another fault has ended it. The lab's processes see only each other."""
         listing = self.command("exec", "--", "ps", "-e", "-ww", "-o", "pid=,args=").stdout.splitlines()
-        ids = [line.split()[0] for line in listing if f"{self.node_folder(scheduler)}/disk" in line]
+        own = [line for line in listing if f"{self.node_folder(node)}/disk" in line]
+        # A worker's executors have no name.
+        ids = [line.split()[0] for line in own if node in self.schedulers or f"--name {node} " in line]
         done = self.command("exec", "--", "sh", "-c", 'kill -TERM "$@"', "sh", *ids, check=False)
-        self.note(Fault(["terminate", scheduler], self.now(), hit=done.returncode == 0))
+        self.note(Fault(["terminate", node], self.now(), hit=done.returncode == 0))
 
     @contextmanager
     def acting_as(self, user):
@@ -174,7 +180,7 @@ class Lab:
 
     def all_up(self, role):
         nodes = self.call("nodes").get(role, [])
-        return sum(node["up"] for node in nodes) >= len(getattr(self, role))
+        return sum(node["up"] and not node.get("compute_only") for node in nodes) >= len(getattr(self, role))
 
     def keep(self, content):
         """Stores content under its digest, so that a wrong answer can be compared with `diff`."""

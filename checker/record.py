@@ -383,6 +383,26 @@ class Survey:
 
 
 @dataclass
+class Errand:
+    """What the only user of an archive asked for, and how it had ended at this time."""
+
+    cohort: str
+    # One of night, strict-night, withdraw, export, fetch-export, import and fetch-import. The first sets bad files aside.
+    verb: str
+    time: float
+    status: int | None
+    error: str | None = None
+    # What its folder had, as in a `Delivery`.
+    found: dict[str, str] | None = None
+    # The data set's damaged files, which its `Holding` lacks.
+    bad: list[str] = field(default_factory=list)
+    # The exports that the withdrawal of an exported sample named.
+    named: list[str] = field(default_factory=list)
+    # The withdrawn samples whose names an export had afterwards.
+    traces: list[str] = field(default_factory=list)
+
+
+@dataclass
 class Logged:
     """How often the schedulers have logged each of some deeds that no client sees. No promise is judged by it."""
 

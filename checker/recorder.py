@@ -19,6 +19,8 @@ DEEDS = {
     "handovers": "handing over to scheduler",
     "layers of the index": "has added to its index",
     "broken sweeps": "a sweep broke",
+    "versions that dropped their sums": "an old version does without its sums",
+    "sums that were made again": "has made the sums of an old version again",
 }
 RACKS = 3
 USERS = ["ada", "bob"]
@@ -62,7 +64,7 @@ def collect(lab: Lab) -> None:
     lab.note(Meter(meter["peak_transfers"], meter["peak_uplink_transfers"], time.time() - lab.now()))
     logs = "".join((lab.node_folder(node) / "log").read_text(errors="replace") for node in lab.schedulers)
     lab.note(Logged({deed: logs.count(phrase) for deed, phrase in DEEDS.items()}))
-    for node in lab.schedulers + lab.workers:
+    for node in lab.schedulers + lab.workers + lab.spot_workers:
         log = (lab.node_folder(node) / "log").read_text(errors="replace")
         for line in log.splitlines():
             if "panicked" in line:

@@ -166,7 +166,7 @@ class Cohort:
     def words(self, night: Night) -> list:
         folder, token = self.lab.folder / "input", self.lab.unique("night")
         words = ["variants", f"data:{self.name}", "--reference", folder / "reference.fa", "--token", token]
-        words += OPTIONS[night.options].words() + ["--deliver=changes"] * night.tells_changes
+        words += OPTIONS[night.options].words() + self.lab.counting_flags + ["--deliver=changes"] * night.tells_changes
         if night.subset:
             words += ["--samples", ",".join(night.subset)]
         if night.sheet:

@@ -4,7 +4,7 @@ import math
 from collections.abc import Iterator
 
 from .. import judge
-from ..record import Fault, LookUp, Night, Record
+from ..record import Errand, Fault, LookUp, Night, Record
 
 
 def tried(record: Record) -> Iterator[tuple[str, int]]:
@@ -28,6 +28,23 @@ def tried(record: Record) -> Iterator[tuple[str, int]]:
         pauses = spans(record, "pause", "resume", "worker")
         within = [asked for asked in answered if any(start < asked.start and asked.end < end for start, end in pauses)]
         yield "look-ups answered within a worker's pause", len(within)
+    if "old-versions" in also:
+        yield from ((deed, logged.get(deed, 0)) for deed in ("versions that dropped their sums", "sums that were made again"))
+    if "mates" in also:
+        yield "nights that counted mates once", sum("--count-mates-once" in call.words for call in record.calls("run"))
+    errands, faults = record.all(Errand), [one.words for one in record.all(Fault) if one.hit]
+    if "exports" in also:
+        yield "exports and imports that were read", sum(one.verb.startswith("fetch") and bool(one.found) for one in errands)
+        yield "withdrawals of exported samples", sum(one.verb == "withdraw" for one in errands)
+    if "bad-files" in also:
+        yield "nights that set files aside", sum("set-aside" in (one.found or {}) for one in errands)
+    if "stops" in also:
+        yield "workers that were stopped", sum(words[0] == "terminate" and words[1].startswith("worker") for words in faults)
+    if "maintenance" in also:
+        yield "spans of maintenance", sum("maintenance" in call.words and "0s" not in call.words for call in record.calls("admin"))
+    if "compute-only" in also:
+        workers = [worker for call in record.calls("nodes") for worker in call.get("workers", [])]
+        yield "compute-only workers", len({worker["name"] for worker in workers if worker.get("compute_only")})
     for extra in {"handovers", "sweeps"} & set(also):
         yield from judge.tried(record, extra)
 

@@ -2,11 +2,26 @@
 
 import itertools
 import math
+import re
 from collections import Counter
 from collections.abc import Callable, Iterator
 
 from .. import capture, judge
-from ..record import Act, Call, Delivery, Erasure, Expiry, Fault, Holding, LookUp, Night, Record, Recovery, Withdrawal
+from ..record import (
+    Act,
+    Call,
+    Delivery,
+    Erasure,
+    Errand,
+    Expiry,
+    Fault,
+    Holding,
+    LookUp,
+    Night,
+    Record,
+    Recovery,
+    Withdrawal,
+)
 from . import extras, ledger_judge, questions
 from .questions import Question
 from .truth import OPTIONS, Allele, Samples, Truth, digest_of, files_of, samples_of
@@ -29,6 +44,7 @@ GENERAL = [
     judge.no_node_panics,
 ]
 PROMISES: list[Callable] = []
+FILE_NAME = re.compile(r"file-\d+\.bam")
 
 
 class Case:
@@ -388,6 +404,44 @@ def only_outputs_that_are_too_old_expire(case: Case) -> Iterator[str]:
 def copies_return_and_drains_end_under_any_load(case: Case) -> Iterator[str]:
     for one in case.record.all(Recovery):
         yield from (f"{one.end - one.start:.0f} s after {one.cause} at {one.start:.1f} s, {lack}" for lack in one.lacks)
+
+
+def is_the_archive(case: Case, errand: Errand) -> bool:
+    """Whether its folder has the whole table of the sound files, or changes since nothing."""
+    samples = samples_of(case.holdings(errand.cohort, errand.time, errand.time)[-1].files, {})
+    table, found = case.truth.digest(samples, OPTIONS["usual"]), errand.found or {}
+    changes = {
+        "changes": "#since\tnone\nsample\tchange\n" + "".join(f"{name}\tadded\n" for name in sorted(samples)),
+        "sites": case.truth.digest(samples, OPTIONS["usual"], columns=[]),
+        "new-samples": table,
+    }
+    return {name: found[name] for name in found if name != "set-aside"} in [{"variants": table}, changes]
+
+
+@promise
+def bad_files_fail_a_night_or_are_set_aside_and_all_are_named(case: Case) -> Iterator[str]:
+    for one in case.record.all(Errand):
+        if one.verb == "strict-night" and one.bad:
+            if one.status != 1 or one.found or set(FILE_NAME.findall(one.error or "")) != set(one.bad):
+                yield f"{one} should have failed, naming its bad files"
+        elif one.verb in ("night", "strict-night"):
+            if one.status != 0 or not is_the_archive(case, one):
+                yield f"{one} is not the table of the sound files"
+            elif set(FILE_NAME.findall(one.found.get("set-aside", ""))) != set(one.bad):
+                yield f"{one} does not list its bad files"
+
+
+@promise
+def an_export_and_its_import_are_the_cohort_without_the_withdrawn(case: Case) -> Iterator[str]:
+    for one in case.record.all(Errand):
+        if one.verb in ("night", "strict-night"):
+            continue
+        if one.status != 0 or one.traces:
+            yield f"{one} failed, or has left a withdrawn name"
+        elif one.verb.startswith("fetch") and not is_the_archive(case, one):
+            yield f"{one} is not the cohort's table"
+        elif one.verb == "withdraw" and not one.named:
+            yield f"{one} does not name the export that has her"
 
 
 def tries_before(case: Case, night: Night) -> list[Delivery]:

@@ -18,36 +18,45 @@ from ..record import Disks, Erasure, Setup
 from ..recorder import RACKS, collect, leader
 from ..stories import DOOMED_RACK
 from . import truth
+from .archive import Archive
 from .clients import GUEST, Cohort, Step, datasets, fetch, pending_erasures, read_all
 from .mornings import MorningCohort
 from .old_cohort import OldCohort
 from .registry import REGISTRAR, Registry
-from .traces import DELETION_S, traces
+from .traces import DELETION_S, packed_references, traces
 from .years import Years
 
 # Stores are filled, merged and erased only in idle time. So the clients rest for a part of each period, and the faults do not.
 PERIOD_S, REST_S = 22, 7
 EXTRAS = ["stacked-sums", "filters", "shared-storage", "late-holders", "handovers", "sweeps"]
+EXTRAS += ["old-versions", "mates", "exports", "bad-files", "stops", "maintenance", "compute-only"]
 
 
 def record(options: Namespace) -> None:
     options.folder.mkdir(parents=True)
     random = Random(options.seed)
-    genome, lanes = truth.make_lanes(options.folder / "input", random)
-    if "stacked-sums" in options.also:
+    genome, lanes = truth.make_lanes(options.folder / "input", random, "mates" in options.also)
+    if {"stacked-sums", "old-versions"} & set(options.also):
         genome = truth.widen(options.folder / "input", genome, random)
+    options.workers += RACKS * ("compute-only" in options.also)
     lab = Lab(options.programs, options.folder, options.workers, 3)
     lab.racks = {worker: f"rack-{number * RACKS // options.workers}" for number, worker in enumerate(lab.workers)}
+    if "compute-only" in options.also:
+        lab.spot_workers = list({rack: worker for worker, rack in lab.racks.items()}.values())
+        lab.workers = [worker for worker in lab.workers if worker not in lab.spot_workers]
+    lab.counting_flags = ["--count-mates-once"] * ("mates" in options.also)
     also = ["mornings"] * options.mornings + options.years + options.also
     lab.note(Setup(options.seed, options.slots, options.port_kbit * 125, 0, 0, also, lab.racks))
+    has_archive = bool({"exports", "bad-files"} & set(options.also))
     shape = [f"--workers={options.workers}", f"--threads={options.threads}", f"--racks={RACKS}"]
     switch = [f"--slots={options.slots}", f"--port-rate={options.port_kbit}kbit"]
-    others = [f"--clients={(5 + 2 * options.mornings) * options.cohorts + 7}"]
+    others = [f"--clients={(5 + 2 * options.mornings) * options.cohorts + 7 + has_archive}"]
     others += ["--keep-files", "--worker-flag=--allow-stream"]
     others += [f"--speeds={options.read_rates}", "--cache-blobs"] * bool(options.read_rates)
     others += ["--policy=sweeps"] * ("sweeps" in options.also)
+    others += [f"--scheduler-flag=--expect-workers={len(lab.workers)}"] * bool(lab.spot_workers)
     others += hardware.prepare(lab, options)
-    lab.scheduler_flags = [*switch, f"--expect-workers={options.workers}"]
+    lab.scheduler_flags = [*switch, f"--expect-workers={len(lab.workers)}"]
     lab.scheduler_flags += [flag for flag in others if flag.startswith("--uplink-slots")]
     lab.command("up", *shape, *switch, *others)
     try:
@@ -57,11 +66,12 @@ def record(options: Namespace) -> None:
             seen = sorted(allele for reads in alt_reads.values() for allele in reads.elements())
             kind = OldCohort if options.years else MorningCohort
             cohorts = [kind(lab, number, genome, lanes, seen) for number in range(options.cohorts)]
-        for cohort in with_mornings(cohorts):
+        archives = [Archive(lab, len(cohorts), genome, lanes, [])] * has_archive
+        for cohort in with_mornings(cohorts + archives):
             cohort.also = options.also
         for worker in lab.workers:
             lab.insist("share", lab.node_folder(worker) / "input", "group:everyone")
-        for user in [GUEST, REGISTRAR, *(user for cohort in cohorts for user in (cohort.owner, cohort.reader))]:
+        for user in [GUEST, REGISTRAR, *(user for cohort in cohorts + archives for user in (cohort.owner, cohort.reader))]:
             issue = ["--cluster=", "credentials", "issue", lab.credentials, "--user", user]
             subprocess.run([options.programs / "sluice", *issue], check=True, capture_output=True)
         lab.insist("share", lab.folder / "input", "group:everyone")
@@ -70,7 +80,9 @@ def record(options: Namespace) -> None:
             lab.insist("share", f"data:{cohort.name}", cohort.reader)
             # After a whole VCF the store fills in the background.
             cohort.plain_night(tells_changes=number % 2 == 1)
-        load(lab, cohorts, options)
+        for archive in archives:
+            archive.open(random)
+        load(lab, cohorts, archives, options)
         if options.years:
             Years(lab, cohorts, random).play(options.years)
         lose_a_rack(lab, cohorts)
@@ -87,7 +99,7 @@ def record(options: Namespace) -> None:
         lab.command("down")
 
 
-def load(lab: Lab, cohorts: list[Cohort], options: Namespace) -> None:
+def load(lab: Lab, cohorts: list[Cohort], archives: list[Archive], options: Namespace) -> None:
     began = lab.now()
     deadline = began + options.seconds
 
@@ -128,7 +140,19 @@ def load(lab: Lab, cohorts: list[Cohort], options: Namespace) -> None:
         repeat(lambda _: registry.play(1), 0.1, True, random)
         registry.close()
 
-    doomed = [worker for worker, rack in lab.racks.items() if rack == DOOMED_RACK]
+    def keep_an_archive(archive: Archive, random: Random) -> None:
+        repeat(archive.play, 0.1, False, random)
+        archive.close()
+
+    def read_an_old_version(cohort: Cohort, random: Random) -> None:
+        """Some versions are left unread for long enough to drop their sums."""
+        versions = [night.job for night in cohort.kept() if night.tells_changes and night.options != "region"]
+        cohort.pinned = set(versions[:4])
+        if len(versions) > 4:
+            fetch(lab, job := random.choice(versions[:3]), [])
+            cohort.remove(job)
+
+    doomed = [worker for worker in lab.workers if lab.racks[worker] == DOOMED_RACK]
     on_the_leader = [faults.pause, restart_schedulers, faults.kill, faults.cut_off, faults.wipe, faults.kill_everything]
     on_workers = [faults.kill, faults.pause, faults.cut_off, faults.drain, faults.cut_pair, faults.fill_disk]
     on_the_leader = [faults.lose_a_worker_and_then_the_leader] * 2 * options.mornings + on_the_leader
@@ -144,15 +168,26 @@ def load(lab: Lab, cohorts: list[Cohort], options: Namespace) -> None:
     ]
     if "late-holders" in options.also:
         actors += [(deal([faults.pause, faults.lose_packets], lambda random: random.choice(lab.workers)), 1, False)]
+    if "stops" in options.also:
+        actors += [(deal([faults.stop], lambda random: random.choice(lab.workers)), 2, False)]
+    if "maintenance" in options.also:
+        places = [*lab.workers, *sorted(set(lab.racks.values())) * 2]
+        actors += [(deal([faults.maintain], lambda random: random.choice(places)), 15, False)]
+    if lab.spot_workers:
+        on_spot_workers = [faults.wipe, faults.stop, faults.kill, faults.pause]
+        actors += [(deal(on_spot_workers, lambda random: random.choice(lab.spot_workers)), 2, False)]
+    if "old-versions" in options.also:
+        actors += [(partial(read_an_old_version, cohort), 8, False) for cohort in cohorts]
     for cohort in cohorts:
         actors += [(cohort.edit, 3, True), (cohort.prune, 3, True), (cohort.browse, 1.5, True)]
         actors += [(partial(owners_night, cohort), 0.5, True)]
         actors += [(partial(cohort.random_night, user=cohort.reader), 2, True)]
     actors += [(cohort.ask, 0.5, True) for cohort in with_mornings(cohorts)] * 2
-    with ThreadPoolExecutor(len(actors) + 1) as pool:
+    with ThreadPoolExecutor(len(actors) + 1 + len(archives)) as pool:
         randoms = (Random(f"{options.seed} {number}") for number in itertools.count())
         everyone = [pool.submit(repeat, *actor, next(randoms)) for actor in actors]
         everyone.append(pool.submit(keep_a_registry, next(randoms)))
+        everyone += [pool.submit(keep_an_archive, archive, next(randoms)) for archive in archives]
         for running in everyone:
             running.result()
 
@@ -253,6 +288,7 @@ def erase(lab: Lab, cohorts: list[Cohort], random: Random) -> None:
 
     # Not every blob has its samples' names in it. But all of these are made of samples that are now withdrawn.
     blobs = {blob for kind in ("blobs", "trash") for names in lab.blobs(kind).values() for blob in names}
+    blobs -= packed_references(lab)
     blobs |= {run for names in lab.blobs("kept").values() for run in names} - {"in-use"}
     for cohort in cohorts:
         cohort.change(random, cohort.new_files([cohort.new_sample()]), list(cohort.files))

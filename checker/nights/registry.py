@@ -323,7 +323,7 @@ class Registry:
         if "--deliver=changes" in flags and since is None:
             since = max((job for job in ledger.jobs(State.KEPT) if not ledger.outputs[job].is_subset), default=0)
         words = ["run", "variants", f"data:{self.name}", "--reference", str(self.lab.folder / "input" / "reference.fa")]
-        words += OPTIONS["usual"].words() + flags + self.token() + self.sheet_words(sheet)
+        words += OPTIONS["usual"].words() + self.lab.counting_flags + flags + self.token() + self.sheet_words(sheet)
         words += [f"--since={since or 'none'}"] * (since is not None) + [f"--samples={','.join(samples or [])}"] * bool(
             samples
         )
@@ -393,7 +393,9 @@ class Registry:
         self.ledger.follow(act)
         self.call_them(act.sheet or {})
         deadline = lab.now() + TIMEOUT_S
-        while (survey := self.survey()).out_of_reach and lab.now() < deadline:
+        # A restore lists the outputs that were removed since its backup, but nobody has their blobs.
+        removed = set(self.ledger.jobs(State.GONE))
+        while set((survey := self.survey()).out_of_reach) - removed and lab.now() < deadline:
             lab.note(survey)
             time.sleep(1)
         lab.note(survey)

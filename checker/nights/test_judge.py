@@ -10,6 +10,7 @@ from ..record import (
     Call,
     Delivery,
     Erasure,
+    Errand,
     Expiry,
     Holding,
     LookUp,
@@ -119,8 +120,18 @@ def unaided(lines, **new):
     return [*UNAIDED, delivery(8, 76, changes("job-3", lines, **new) | {"sites": table([], cy="c")})]
 
 
+def errand(verb: str, found: dict[str, str] | None = None, status: int = 0, **rest: str | list[str]) -> Errand:
+    return Errand("cohort", verb, 70, status, found=found, **rest)
+
+
+BAD = ["file-8.bam", "file-9.bam"]
+SET_ASIDE = {"set-aside": "file-8.bam\tis cut short\nfile-9.bam\thas a wrong checksum\n"}
+ALL_NEW = changes("none", "bo\tadded\ncy\tadded\n", bo="b", cy="cd")
 # Each may follow the honest record.
 SEQUELS = [
+    [errand("night", SECOND | SET_ASIDE, bad=BAD), errand("night", ALL_NEW), errand("strict-night", SECOND)],
+    [errand("strict-night", status=1, error=SET_ASIDE["set-aside"], bad=BAD)],
+    [errand("withdraw", named=["folder"]), errand("export"), errand("fetch-export", SECOND), errand("fetch-import", SECOND)],
     unaided("3\twithdrawn\nbo\twithdrawn\ncy\tchanged\n", cy="c"),
     [RESTORE, delivery(6, 82, None, status=1), Recovery("a loss", 82, 90, [])],
     [Expiry(["job-3"], [], 70, 10), delivery(3, 72, None, status=1)],
@@ -277,6 +288,26 @@ FORGERIES = {
         [replace(RESTORE, outputs=["job-2"])],
         [replace(RESTORE, files={"cohort": ["2"]})],
         [replace(RESTORE, files={"cohort": ["1", "2", "3"]})],
+    ],
+    judge.bad_files_fail_a_night_or_are_set_aside_and_all_are_named: [
+        [errand("strict-night", SECOND, bad=BAD)],
+        [errand("strict-night", status=1, error="file-8.bam is cut short", bad=BAD)],
+        [errand("strict-night", status=1, error="file-7.bam, file-8.bam and file-9.bam", bad=BAD)],
+        [errand("strict-night", status=1, error="file-8.bam is cut short")],
+        [errand("night", status=1, error=SET_ASIDE["set-aside"], bad=BAD)],
+        [errand("night", SECOND, bad=BAD)],
+        [errand("night", SECOND | SET_ASIDE, bad=BAD[:1])],
+        [errand("night", {"variants": table(bo="b", cy="c")} | SET_ASIDE, bad=BAD)],
+        [errand("night", ALL_NEW | {"changes": CHANGES["changes"]})],
+    ],
+    judge.an_export_and_its_import_are_the_cohort_without_the_withdrawn: [
+        [errand("export", status=1)],
+        [errand("import", status=1)],
+        [errand("export", traces=["al"])],
+        [errand("fetch-export", FIRST)],
+        [errand("fetch-import", FIRST)],
+        [errand("fetch-import")],
+        [errand("withdraw")],
     ],
     judge.only_outputs_that_are_too_old_expire: [[Expiry(["job-6"], [], 70, 10)]],
     judge.copies_return_and_drains_end_under_any_load: [[Recovery("a loss", 70, 250, ["job-3 has 1 of 2 copies"])]],

@@ -7,6 +7,7 @@ from contextlib import suppress
 
 from ..lab import Lab
 from .clients import SAMPLE_NAME
+from .truth import LENGTHS, WIDE, WIDE_LENGTH
 
 # How long the workers may take to delete what the status no longer shows.
 DELETION_S = 45
@@ -25,7 +26,7 @@ def traces(lab: Lab, samples: set[str], blobs: set[str], in_files: set[str]) -> 
         return b"" if read_group[1].decode() in in_files else read_group[0]
 
     found = []
-    for worker in lab.workers:
+    for worker in lab.workers + lab.spot_workers:
         disk = lab.node_folder(worker) / "disk"
         listing = subprocess.run(["find", disk, "-type", "f", "-printf", "%P\n"], capture_output=True, text=True)
         for name in listing.stdout.splitlines():
@@ -36,6 +37,17 @@ def traces(lab: Lab, samples: set[str], blobs: set[str], in_files: set[str]) -> 
                 named |= in_header if in_header <= samples else set()
                 if named or {own_name, own_name.split("-")[0]} & blobs:
                     found.append(" ".join([f"{worker}/{name}", *sorted(named)]))
+    return found
+
+
+def packed_references(lab: Lab) -> set[str]:
+    """The blobs in which a store with large sums keeps the wide reference, at two bits a base."""
+    least, found = (sum(LENGTHS.values()) + WIDE_LENGTH) // 4, set()
+    for worker in lab.workers:
+        for file in lab.files(worker, "blobs") + lab.files(worker, "trash"):
+            with suppress(FileNotFoundError):
+                if 0 <= file.stat().st_size - least < 8192 and WIDE.encode() in file.read_bytes()[least:]:
+                    found.add(file.name.split("-")[0])
     return found
 
 

@@ -15,6 +15,7 @@ from random import Random
 from typing import NamedTuple
 
 from .. import cohort, pileup
+from . import mates
 
 LENGTHS = {"chr2": 6000, "chr10": 3000, "chrM": 600}
 PEOPLE = 12
@@ -48,7 +49,9 @@ OPTIONS = {
 }
 
 
-def make_lanes(folder: Path, random: Random) -> tuple[dict[str, str], dict[str, list[cohort.Read]]]:
+def make_lanes(
+    folder: Path, random: Random, has_mates: bool = False
+) -> tuple[dict[str, str], dict[str, list[cohort.Read]]]:
     """Writes the reference, and a file of each lane for samtools. Returns the genome and each lane's reads."""
     (folder / "lanes").mkdir(parents=True)
     genome = {name: "".join(random.choices(cohort.BASES, k=length)) for name, length in LENGTHS.items()}
@@ -59,6 +62,8 @@ def make_lanes(folder: Path, random: Random) -> tuple[dict[str, str], dict[str, 
         reads = cohort.draw_reads(genome, common | cohort.draw_alleles(genome, random, 15), 2000, random)
         lanes |= {f"lane-{person}-{third}": reads[third::3] for third in range(3)}
     for name, reads in lanes.items():
+        if has_mates:
+            lanes[name], reads = mates.pair_up(name, reads, random)
         ordered = cohort.in_order([(None, read) for read in reads], genome)
         cohort.write_bam(folder / "lanes" / f"{name}.bam", genome, ordered)
     return genome, lanes
