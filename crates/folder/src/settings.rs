@@ -113,6 +113,14 @@ impl Cohort {
         Ok(!is_known && self.found(&settings, &spec, &host)? == Founding::Grown)
     }
 
+    /// Whether the reference has gained contigs since it was that of a store's latest job.
+    pub(crate) fn has_outgrown(&self, present: &Settings, program: &Program) -> Result<bool> {
+        if program.on_demand.iter().all(|file| present.files.contains(&file.hash)) {
+            return Ok(false);
+        }
+        Ok(present.former_keys.contains(&self.settings_for(program)?.0.key))
+    }
+
     fn settings_for(&self, program: &Program) -> Result<(Settings, CohortSpec, Host)> {
         let mut host = self.host()?;
         for file in &program.on_demand {

@@ -176,13 +176,14 @@ impl Errand<'_> {
         } else if !transcript.roll.withdrawn.is_subset(register.persons.withdrawn_names()) {
             return self.exchange_withdrawals().map(|()| None);
         }
-        let wanted = self.wanted_files(transcript, &register, had)?;
-        drop(register);
         let (program, description) =
             cohort.registry.forget_files(&self.data_set.complete_program(&outline.program)?)?;
         if cohort.follow_reference(&settings, &program)? {
             return Ok(None);
         }
+        let is_ahead = cohort.has_outgrown(&settings, &program)?;
+        let wanted = self.wanted_files(transcript, &register, had, is_ahead)?;
+        drop(register);
         let sheet = description.sheet.as_ref();
         if let Some(file) =
             sheet.and_then(|sheet| columns::first_unrecorded(&transcript.roll, sheet))
@@ -213,12 +214,14 @@ impl Errand<'_> {
         Ok(Some(()))
     }
 
-    /// The files whose records the cohort lacks, or has in another making.
+    /// The files whose records the cohort lacks, or has in another making that is no better. Its reference may be
+    /// `ahead` of the cluster's.
     fn wanted_files<'t>(
         &mut self,
         transcript: &'t Transcript,
         register: &Register,
         had: &BTreeSet<u64>,
+        is_ahead: bool,
     ) -> Result<Wanted<'t>> {
         let mut wanted = Wanted::new();
         let known = BTreeSet::from_iter(transcript.roll.attributions().map(|told| told.content));
@@ -241,12 +244,13 @@ impl Errand<'_> {
                 own.member.as_ref().is_some_and(|(_, member)| member.mark == stored.mark)
                     && (!own.is_wanted || stored.is_wanted)
             };
+            let is_better = |own: &Entry| !own.is_wanted && (stored.is_wanted || is_ahead);
             let mut lanes =
                 file.attribution.lanes.iter().filter(|lane| lane.has_reads == Some(true));
             match stored.member {
                 _ if had.contains(&stored.mark) => {}
                 _ if lanes.all(|lane| rolls::is_withheld(lane, &transcript.roll.withdrawn)) => {}
-                Some(member) if !own.is_some_and(is_alike) => {
+                Some(member) if !own.is_some_and(|own| is_alike(own) || is_better(own)) => {
                     _ = wanted.insert(member, (file, stored))
                 }
                 None if own.is_none() => self.carried.lacking_files.push(file.name.clone()),

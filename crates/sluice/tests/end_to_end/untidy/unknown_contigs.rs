@@ -132,3 +132,18 @@ fn an_export_follows_a_reference_that_has_gained_a_contig() {
         assert_eq!(night("grown.fa", &format!("from-{folder}")), WITH_VIRUS);
     }
 }
+
+#[test]
+fn an_export_keeps_what_only_the_cohort_has_counted_on_a_gained_contig() {
+    let sandbox = Sandbox::with_cluster("--threads 1 --schedulers 1");
+    write_files(&sandbox);
+    sandbox.shell(&format!(
+        "sluice data put cohort reads/*
+         sluice run variants {REFERENCE} --skip-unknown --deliver changes data:cohort
+         sluice data export cohort study; sluice cohort init study --reference grown.fa"
+    ));
+    sandbox.fails("cohort update study", "bea.sam");
+    sandbox.ok("cohort add study --skip-unknown reads");
+    assert_eq!(sandbox.ok("data export cohort study")["new_files"], 0);
+    assert_eq!(carriers_in(&sandbox, "sluice fetch study"), WITH_VIRUS);
+}
