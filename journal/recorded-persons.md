@@ -20,7 +20,7 @@ Each job records the lanes that it reads, as ranges. A withdrawal is a set of la
 
 | Question | Chosen | Rejected |
 |---|---|---|
-| Who applies a sheet? | The leader. It logs only the lines that do not repeat the table, so the log of a nightly sheet does not grow with the old files. | The client, from pages of the table. An edit could come between the pages and the submission, and a reader's client could misstate what its job reads. |
+| Who applies a sheet? | The catalog, when the submission is applied. The whole sheet is logged, so a night's entry grows with the old files. | Logging only the lines that do not repeat the table: an edit that is already proposed could replace a file whose line was left out. The client, from pages of the table. An edit could come between the pages and the submission, and a reader's client could misstate what its job reads. |
 | What is a rename? | All of a person's reads get one name that nobody else has. It changes nothing in the table. | Recording later names. A script that pools cases and controls would then join people. |
 | A name that is somebody's, and also in another file's header | It means the recorded person. That is what a sheet which undoes a swap is for, and it worked so before. | Asking each time. |
 | A line for a whole shared file | It passes over a withdrawn person who has no line, so a sheet can lose those lines. | Letting it take all groups, which would count them again. |

@@ -7,9 +7,8 @@
 use super::editor::{Editor, Numbering};
 use super::record::{Basis, Detail, FileRecord, Lane, NameHash, Presence};
 use super::{Persons, Place};
-use rustc_hash::FxHashMap;
 use sluice_protocol::{
-    DataFile, FilePart, FileRule, Header, Lanes, Naming, Refusal, Sheet, Whose, name_hash, tails,
+    DataFile, FilePart, FileRule, Header, Lanes, Naming, Refusal, Sheet, Whose, name_hash,
 };
 use std::cell::LazyCell;
 use std::collections::{BTreeMap, BTreeSet};
@@ -362,55 +361,6 @@ impl Persons {
 
     pub(super) fn name_of(&self, person: NameHash) -> Option<&str> {
         self.persons.get(&person)?.name.as_deref()
-    }
-
-    /// A sheet without the lines that only repeat the table. So what is logged of a nightly sheet does not grow with
-    /// the old files. If the rest [renames](Reading::renames) a column, only the whole shows whether it divides a person.
-    pub fn news_in(&self, sheet: &Sheet, files: &[DataFile]) -> Sheet {
-        let has_groups_of_any_file = sheet.0.contains_key("");
-        let mut is_old = FxHashMap::default();
-        for file in files {
-            let Some(Named { place, lines, .. }) = self.named(sheet, file) else { continue };
-            if lines.is_incomplete {
-                // Any line without a file may be this one's.
-                return sheet.clone();
-            }
-            let record = self.record(place);
-            let mut is_repeat = !lines.are_vague()
-                && record.unplaced.is_empty()
-                && record.certain().all(Lane::is_settled)
-                && self.columns_by(file, record, &lines).all(|(lane, to)| self.is_called(lane, to));
-            // Other lines must not come to stand for the file.
-            let shorter = lines.path.into_iter().flat_map(|path| tails(path).skip(1));
-            is_repeat &= shorter.filter(|tail| sheet.0.contains_key(*tail)).count() == 0;
-            is_repeat &= lines.path.is_none() || !has_groups_of_any_file;
-            if let Some(path) = lines.path {
-                *is_old.entry((path, None)).or_insert(true) &= is_repeat;
-            }
-            if has_groups_of_any_file {
-                for id in file.labels.header.parts(&file.name).iter().filter_map(|part| part.id) {
-                    *is_old.entry(("", Some(id))).or_insert(true) &= is_repeat;
-                }
-            }
-        }
-        let is_news = |path: &str, id: &[u8]| {
-            let mention = if path.is_empty() { ("", Some(id)) } else { (path, None) };
-            is_old.get(&mention) != Some(&true)
-        };
-        let mut news = Sheet::default();
-        for (path, lines) in &sheet.0 {
-            for (id, sample) in lines.iter().filter(|(id, _)| is_news(path, id)) {
-                news.0.entry(path.clone()).or_default().insert(id.clone(), sample.clone());
-            }
-        }
-        news
-    }
-
-    fn is_called(&self, lane: &Lane, name: &str) -> bool {
-        match self.is_withheld(lane) {
-            true => lane.holder == Some(name_hash(name)),
-            false => lane.holder.and_then(|holder| self.name_of(holder)) == Some(name),
-        }
     }
 
     /// Records the sheet with which the owner has counted these files. If that job was no more than a trial on a part

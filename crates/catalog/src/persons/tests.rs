@@ -67,23 +67,6 @@ fn content_that_comes_back_gets_its_old_lanes_under_any_name_and_a_copy_gets_new
 }
 
 #[test]
-fn only_the_new_lines_of_a_growing_sheet_are_logged() {
-    for has_files in [true, false] {
-        let line =
-            |file, group, sample| if has_files { [file, "", sample] } else { ["", group, sample] };
-        let mut cohort = Cohort::default();
-        let old = file("run/a", "first", &["T1"]);
-        cohort.set(vec![old.clone()]);
-        cohort.record(&sheet([line("a", "0", "Ann")]));
-        let mut new = file("run/b", "second", &[]);
-        new.labels.header = Header::of(&[DeclaredGroup { id: "1".into(), sample: "T2".into() }]);
-        cohort.set(vec![old, new]);
-        let grown = sheet([line("a", "0", "Ann"), line("b", "1", "Bea")]);
-        assert_eq!(cohort.table.news_in(&grown, &cohort.files), sheet([line("b", "1", "Bea")]));
-    }
-}
-
-#[test]
 fn a_job_that_read_a_file_before_its_groups_were_known_has_read_each_of_them() {
     let mut cohort = Cohort::default();
     let known = file("pair", "first", &["Ann", "Bea"]);

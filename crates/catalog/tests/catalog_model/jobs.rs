@@ -113,7 +113,7 @@ impl Cluster {
                 remarks: Default::default(),
             }));
         }
-        let spec = Arc::new(self.meta.with_news_of_sheet(spec).map_err(|refusal| refusal.reason)?);
+        let spec = Arc::new(spec);
         self.request(Change::Submit { spec: spec.clone(), unix_ms: 0 })?;
         let id = self.meta.job_of(&spec).ok_or("the job was not accepted")?;
         self.submissions.insert(job, Submission { id, request, sheet: sheet.cloned() });

@@ -85,7 +85,7 @@ impl Leader {
                 meta.check_countable(None, &spec)?;
                 let plan_size = check_job(meta, &spec)?;
                 let spec = self.cluster.meta().with_inherited_store(spec);
-                let spec = self.cluster.meta().with_news_of_sheet(spec)?;
+                self.cluster.meta().check_sheet(&spec)?;
                 self.cluster.charge(request_id.0, cost_of_items(plan_size));
                 Reply::Forecast(forecast(&mut self.cluster, spec)?)
             }

@@ -116,21 +116,12 @@ impl MetaState {
         }
     }
 
-    /// Checks a job's sheet, and takes out of what is logged the lines that only repeat the table.
-    pub fn with_news_of_sheet(&self, mut spec: JobSpec) -> Result<JobSpec, Refusal> {
-        if let [Input::Dataset(name)] = &spec.inputs[..]
-            && let Some(Naming { sheet: Some(sheet), chosen: None }) =
-                spec.program.labels.naming.as_deref()
-            && let Some(entry) = self.datasets.get(name)
-        {
-            let files = &entry.dataset.files;
-            let news = Naming { sheet: Some(entry.persons.news_in(sheet, files)), chosen: None };
-            if entry.persons.reading(files, Some(&news))?.renames {
-                self.reads_of(&spec)?;
-            }
-            Arc::make_mut(&mut spec.program.labels).naming = Some(news.into());
+    /// Refuses a job's sheet, if it has one, as its submission would.
+    pub fn check_sheet(&self, spec: &JobSpec) -> Result<(), Refusal> {
+        match spec.program.labels.naming.as_deref() {
+            Some(Naming { sheet: Some(_), .. }) => self.reads_of(spec).map(drop),
+            _ => Ok(()),
         }
-        Ok(spec)
     }
 
     /// A map finds the rule for its file by that file's name.
