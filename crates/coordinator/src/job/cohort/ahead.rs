@@ -133,7 +133,8 @@ fn may_be_taken_over(cluster: &Cluster, running: &Running, id: JobId, request: R
     rules.withdrawn == job.core.program.labels.withdrawn
         && append_to(running, store.id).is_none()
         && !running.values().any(is_better)
-        && (cluster.maps_ahead().contains_key(&request) || adopted_files(cluster, job).is_some())
+        && (cluster.maps_ahead().contains_key(&request)
+            || adopted_files(cluster, job).is_some_and(|files| steps::are_plain(&files, &rules)))
 }
 
 /// The step that a night can take over, with its files. Those are at least half of what the night lacks.

@@ -72,6 +72,13 @@ pub(super) fn proved(file: &DataFile) -> DataFile {
     DataFile { unproved: Default::default(), ..file.clone() }
 }
 
+/// Whether these files are counted whole, and by their headers.
+pub(super) fn are_plain(files: &[&DataFile], rules: &LabelRules) -> bool {
+    files.iter().all(|file| {
+        file.labels.withdrawn.is_empty() && !rules.files.contains_key(&name_hash(&file.name))
+    })
+}
+
 impl Order<'_> {
     /// Makes a batch of these files, each of which has a hash.
     pub fn append(self, cluster: &mut Cluster, files: Vec<DataFile>) -> RunningJob {
@@ -115,12 +122,6 @@ impl Order<'_> {
     ) -> bool {
         let (ours, theirs) = (self.spec, &*ahead.core.spec);
         let (rules, their_rules) = (self.rules(cluster), &theirs.program.labels);
-        let is_plain = |file: &&DataFile| {
-            let name = name_hash(&file.name);
-            file.labels.withdrawn.is_empty()
-                && !rules.files.contains_key(&name)
-                && !their_rules.files.contains_key(&name)
-        };
         ours.reuse == Reuse::All
             && ours.user == theirs.user
             && ours.refuses_equal_inputs == theirs.refuses_equal_inputs
@@ -129,7 +130,8 @@ impl Order<'_> {
             && theirs.copies == cluster.store_copies()
             && rules.names == their_rules.names
             && rules.withdrawn == their_rules.withdrawn
-            && files.iter().all(is_plain)
+            && are_plain(files, &rules)
+            && are_plain(files, their_rules)
     }
 
     /// Turns such a step into the append of its `files`, which have got their hashes.

@@ -2,6 +2,7 @@
 
 mod bad_files;
 mod lists;
+mod taken_over;
 mod unknown_contigs;
 
 use crate::sandbox::Sandbox;
