@@ -431,6 +431,7 @@ impl Night {
             input.mapped_bytes() >= input.bytes() / 4 * 3
         };
         let is_due = self.has_more_rounds
+            && !self.set_aside.files.are_too_many()
             && rounds.clone().count() < MAX_ROUNDS_AT_ONCE
             && rounds.clone().all(is_mostly_mapped)
             && records.fold(0, u64::saturating_add)
@@ -441,8 +442,7 @@ impl Night {
         }
         self.has_more_rounds = false;
         let store = cluster.meta().store_for(&self.spec)?;
-        let coverage = choice::coverage(cluster, Some(self.job), &self.spec, &self.stale).ok()?;
-        let mut lacking = self.set_aside.leave_out(coverage).lacking;
+        let mut lacking = self.coverage_between_rounds(cluster)?.lacking;
         let taken = FxHashSet::from_iter(rounds.flat_map(|round| round.core.goal.new_files()));
         let useless = self.useless();
         lacking.retain(|file| {
@@ -454,6 +454,12 @@ impl Night {
         let mut round = self.order(store.id).append(cluster, files);
         round.core.queued_for = self.elapsed(cluster);
         Some(steps::launch(cluster, round))
+    }
+
+    /// What the store has of the files that it counts.
+    fn coverage_between_rounds<'a>(&self, cluster: &'a Cluster) -> Option<Coverage<'a>> {
+        let coverage = choice::coverage(cluster, Some(self.job), &self.spec, &self.stale).ok()?;
+        Some(self.set_aside.leave_out(coverage))
     }
 
     /// The next batch of lacking files whose members it can copy, if there are any.
@@ -702,7 +708,7 @@ impl Night {
             }
         }
         if !others.is_empty()
-            && let Ok(coverage) = choice::coverage(cluster, Some(self.job), &self.spec, &self.stale)
+            && let Some(coverage) = self.coverage_between_rounds(cluster)
         {
             self.count(&coverage);
         }
