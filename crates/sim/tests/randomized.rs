@@ -344,6 +344,7 @@ fn any_worker_reads_a_cohort_on_shared_storage_and_a_rewritten_file_is_noticed()
         "a list was updated",
         "a file was mapped as it was hashed",
         "a night took an adoption's shuffle over",
+        "a batch's copy was computed from forwarded segments",
         "kept run was reused",
         "summaries were brought up to date",
         "rack wiped",
@@ -356,6 +357,7 @@ fn a_night_is_right_with_several_rounds_under_way() {
     let rare = [
         "a round was committed before an earlier one",
         "a night took an adoption's shuffle over",
+        "a batch's copy was computed from forwarded segments",
         "members were relabelled",
         "rack wiped",
     ];
