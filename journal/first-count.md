@@ -23,10 +23,10 @@ A round takes files of every holder, and the next begins when three quarters of 
 
 | One run each, on 32 cores | |
 |---|---|
-| 30,000 samples of 40 kb | **About 80 s.** 27,000 were committed after 74 s. The host was disturbed, and the run was stopped before it printed its figures. |
+| 30,000 samples of 40 kb | **Not measured to its end.** 27,000 were committed after 74 s, on a disturbed host, and the run was stopped before it printed its figures. That rate would give a little over 80 s. |
 | 100,000 samples of 5 kb | 141 s, for 4.7 GB with the third copies |
 
-That mends most of the regression, but not all of it. With four rounds on slow ports, the ledger's port was full in most seconds, and the switch then had two or three of its four slots busy. The changes were not timed apart.
+If that estimate holds, most of the regression is mended, but not all of it. With four rounds on slow ports, the ledger's port was full in most seconds, and the switch then had two or three of its four slots busy. The changes were not timed apart.
 
 | What stands in the way | |
 |---|---|
@@ -50,7 +50,8 @@ Writing the batch during the adoption would hide that too. But each blob has its
 One fault was the leader's. It took a worker's share of the file server for the speed of its disk. Once the first copies showed other disks to be fast, healthy reducers counted as sick, and a third of the segments were sent again.
 The other was the simulator's: its store had no index, so one was built during the night, and was modelled as large as the pileups.
 
-The 170 MB/s had been a lower bound. The example `time_append` gives 355 to 384 MB/s in a release build.
+**Part of the gain is therefore the model's, and not the product's:** the index that the store now starts with, and the halved charge for an append. Neither was timed apart from the changes in its row.
+The 170 MB/s had been a lower bound. The example `time_append` gives 355 to 384 MB/s in a release build, on one thread, from the page cache into the page cache and without a sync. The same change raised a record of the ledger from 12 to 19 kB.
 
 | Where the 96.1 s go; reading the files needs 75 | Seconds |
 |---|---|
@@ -82,4 +83,4 @@ A sheet is still matched against every file, and the index of version 7's batche
 ## What keeps these figures
 
 No clock decides these tests. `costs` in `variants` bounds the bytes of a new file, and those that a review reads of an old one. `biobank` in `sim` bounds the leader's messages for old files,
-the bytes that cross and the wait for the switch, and demands that rounds overlap. `old_files` counts the system calls. The variation `rounds` puts overlapping rounds and the take-over through faults.
+the bytes that cross and the wait for the switch, and demands that rounds overlap. `old_files` counts the system calls. The variation `rounds` puts overlapping rounds, the take-over and the computed copy through faults. `untidy::taken_over` in `sluice` changes the data set or the options between an adoption and its night.
