@@ -824,9 +824,12 @@ impl Adoption {
     fn check_complete(&self, cluster: &Cluster) -> Result<(), Refusal> {
         let (folder, only) = (&self.folder, &self.options.only);
         let missing = Vec::from_iter(only.iter().filter(|name| !self.found.contains_key(*name)));
-        if only.is_empty() && self.answered.is_empty() {
+        let unanswered = || {
             let reason = format!("no worker has answered what {folder} holds; start one");
-            return Err(Refusal::unavailable(reason, SESSION_TIMEOUT));
+            Refusal::unavailable(reason, SESSION_TIMEOUT)
+        };
+        if only.is_empty() && self.answered.is_empty() {
+            return Err(unanswered());
         } else if missing.is_empty() {
             let nothing = || Refusal::failed(not_found("any files", folder));
             return if self.found.is_empty() { Err(nothing()) } else { Ok(()) };
@@ -839,6 +842,8 @@ impl Adoption {
                 format!("no worker that answered has {missing} in {folder}; absent are {who}"),
                 SESSION_TIMEOUT,
             ),
+            // None has ever joined.
+            None if self.answered.is_empty() => unanswered(),
             None => Refusal::not_found(not_found(&missing, folder)),
         })
     }
