@@ -575,6 +575,7 @@ Each page is as it was written. [Rules](../README.md#all-entries) have since rep
 - [The audit log called a read refused](audit-calls-a-read-refused.md)
 - [The audit report could lack a refusal that had just been sent](audit-report-lacks-the-last-refusal.md)
 - [The charts of a night began at its last step](charts-of-a-night-begin-at-its-last-step.md)
+- [Two nights with other labels undo each other's work until one fails](two-nights-undo-each-other.md)
 - [The check of sexes took PLINK's codes for ploidies](sex-check-takes-codes-for-ploidy.md)
 - [The chunks of an upload to S3 differed in length](s3-chunks-differ-in-length.md)
 - [The copies on a read-only disk counted after it had died](read-only-disk-went-on-counting.md)

@@ -13,7 +13,7 @@ use sluice_catalog::{MetaState, hash_of};
 use sluice_protocol::{
     BasePart, Baseline, BatchLabel, BlobId, CohortSpec, CohortStep, CohortTask, CopyOrder,
     Findings, IndexOrder, JobId, JobReport, LEDGER, Labelling, Member, MemberId, Members,
-    Partition, RecallOrder, Review, ReviewOrder, Subset, SummaryOrder,
+    Partition, RecallOrder, Review, ReviewOrder, StoreReport, Subset, SummaryOrder,
 };
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -327,6 +327,12 @@ impl Step {
             Work::Carve(order) => order.label.is_none(),
             Work::Version(_) | Work::Merge { .. } | Work::Index(_) | Work::MapAhead { .. } => false,
         }
+    }
+
+    /// Whether it is the version of a night that has had files to add to the store.
+    pub fn follows_own_batch(&self) -> bool {
+        matches!((&self.work, &self.sponsor), (Work::Version(_), Sponsor::Night { so_far, .. })
+            if matches!(so_far.store, Some(StoreReport::Used { new_files: 1.., .. })))
     }
 
     fn blobs_of(&self, meta: &MetaState, members: &Members, range: Partition) -> Vec<BasePart> {

@@ -71,7 +71,7 @@ pub(super) struct Cohorts {
     ahead: ahead::StepsAhead,
     /// The steps whose changes to a store are on their way into the log. Each keeps its blobs until then.
     committing: Vec<(JobId, Arc<StoreChange>)>,
-    /// The night whose append was committed last. No night with other labels may undo that before it goes on.
+    /// The night whose append was committed last, or has just been reviewed. No night with other labels may undo that before it goes on.
     goes_first: Option<JobId>,
     /// Whether something has happened that may let a step begin.
     pub is_due: bool,
@@ -209,7 +209,11 @@ impl Cohorts {
                     None => self.upkeep.note_failure(cluster, step),
                 }
             }
-            (_, Some(night)) => night.note_misfits(cluster, misfits(&job.core.goal)),
+            (_, Some(night)) => {
+                night.note_misfits(cluster, misfits(&job.core.goal));
+                self.goes_first =
+                    self.goes_first.or(job.core.goal.night().filter(|_| step.follows_own_batch()));
+            }
             (_, None) => self.upkeep.note_failure(cluster, step),
         }
         self.close(cluster, running, id);

@@ -381,6 +381,8 @@ impl Night {
             }
             self.state = State::Behind(other.core.id);
             return Ok(Next::Wait);
+        } else if !self.stale.is_empty() && is_another_nights_turn(cluster, running, id) {
+            return Ok(Next::Wait);
         } else if let Some(files) = self.to_rename(cluster, store, &coverage) {
             self.order(id).rename(cluster, files)
         } else if let Some((step, files)) =
@@ -747,6 +749,17 @@ impl Night {
         };
         (waiting_for.or(filling), report)
     }
+}
+
+/// Whether a night that has added to a store awaits its review. If a night with other labels replaced members meanwhile, the
+/// two could undo each other's work in turn until one gave up.
+fn is_another_nights_turn(cluster: &Cluster, running: &Running, store: StoreId) -> bool {
+    running.values().any(|job| {
+        job.core.goal.step().is_some_and(|step| step.store == store && step.follows_own_batch())
+            && job.core.goal.version().is_some_and(|version| version.review.is_none())
+            && job.core.is_running()
+            && report::waiting_for(job, cluster).is_none()
+    })
 }
 
 /// Turns the report of a night's step into that of the night.
