@@ -1,10 +1,11 @@
 //! Lists a data set's labels, each with her files and the outputs that have her.
 
+use super::POOLED;
 use crate::Client;
 use crate::error::Result;
 use serde::Serialize;
 use sluice_mapreduce::Registry;
-use sluice_protocol::{Consent, JobId, name_hash};
+use sluice_protocol::{Consent, Descendant, JobId, name_hash};
 use std::collections::{BTreeSet, HashMap};
 
 /// The labels of a data set and of its outputs.
@@ -76,11 +77,26 @@ impl Client {
                 all.entry(label.clone()).or_default().files.push(file.name.clone());
             }
         }
+        let presumed = BTreeSet::from_iter(files.iter().flat_map(|file| &file.presumed));
+        let pooled = unlisted_outputs.iter().filter(|output| output.why == POOLED);
+        let pooled = BTreeSet::from_iter(pooled.map(|output| output.job));
         // An output may have a label's reads under another name, or under none.
         let labels = Vec::from_iter(all.keys().filter(|_| !descendants.jobs.is_empty()).cloned());
         for some in labels.chunks(Consent::MAX_LABELS) {
             let traced = self.descendants(name, &some.iter().cloned().collect()).await?;
-            for output in traced.jobs.into_iter().filter(|job| job.is_committed) {
+            // The catalog only presumes reads without a group. Where one output shows them, a pooled one has them too.
+            let shows = |output: &Descendant, label: &String| {
+                presumed.contains(label)
+                    && all.get(label).is_some_and(|known| known.outputs.contains(&output.job))
+            };
+            let shown = traced.jobs.iter().flat_map(|output| {
+                output.may_hold.iter().filter(move |label| shows(output, label)).cloned()
+            });
+            let shown = BTreeSet::from_iter(shown);
+            for mut output in traced.jobs.into_iter().filter(|job| job.is_committed) {
+                if pooled.contains(&output.job) {
+                    output.holds.extend(output.may_hold.intersection(&shown).cloned());
+                }
                 for label in output.holds {
                     all.entry(label).or_default().outputs.push(output.job);
                 }

@@ -23,6 +23,9 @@ use std::collections::BTreeSet;
 /// A job's labels, or why they cannot be told.
 type Listing = std::result::Result<OutputLabels, String>;
 
+/// One such reason.
+const POOLED: &str = "its samples are pooled";
+
 /// So often is a request worked out, while edits or the sheets of nights overtake it.
 const MAX_TRIES: u32 = 5;
 
@@ -69,7 +72,7 @@ impl Client {
         }
         Ok(match self.labels_of(of.job, &of.kind, registry).await {
             Ok(None) => Err(format!("the output of `{}` names no samples", of.kind)),
-            Ok(Some(OutputLabels::Merged)) => Err("its samples are pooled".into()),
+            Ok(Some(OutputLabels::Merged)) => Err(POOLED.into()),
             Ok(Some(labels)) => Ok(labels),
             Err(error @ Error::Unreachable(_)) => return Err(error),
             Err(error) => Err(format!("it cannot be read now ({error})")),

@@ -341,6 +341,25 @@ fn a_pooled_job_does_not_answer_for_its_data_set_and_a_regional_one_says_what_it
 }
 
 #[test]
+fn a_pooled_output_is_listed_for_a_sample_that_only_its_files_name_gives() {
+    let sandbox = three_files();
+    let pooled = format!("run {VARIANTS} --pooled data:cohort");
+    sandbox.ok("data put cohort cohort/one.sam");
+    sandbox.ok(&pooled);
+    // Its header does not show that it has reads without a group.
+    let reads = [(700, "G", "\tRG:Z:0"), (800, "G", "")];
+    write_reads(&sandbox, "cohort/loose.sam", "@RG\tID:0\tSM:S4\n", &reads);
+    sandbox.ok("data add cohort cohort/loose.sam");
+    sandbox.ok(&pooled);
+    sandbox.ok(&format!("run {VARIANTS} data:cohort"));
+    sandbox.ok(&format!("run {VARIANTS} --samples S4 data:cohort"));
+    let census = sandbox.ok("data ls cohort --samples");
+    let row = census["samples"].as_array().unwrap().iter().find(|row| row["sample"] == "loose");
+    assert_eq!(row.unwrap()["outputs"], json!([2, 3]));
+    assert_eq!(holders(&sandbox.ok("data withdraw cohort loose")), [(2, true), (3, true)]);
+}
+
+#[test]
 fn truncated_files_and_unknown_samples_are_refused_and_all_are_named() {
     let sandbox = Sandbox::with_cluster("--threads 1 --schedulers 1");
     sandbox.cohort(3_000_000);
