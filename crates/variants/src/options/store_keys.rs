@@ -7,7 +7,7 @@ use crate::output::Style;
 use crate::ploidy::Ploidy;
 use sluice_mapreduce::{ContentHash, Descent};
 use sluice_pileups::reference::Reference;
-use sluice_pileups::selection::{Compressed, checksum, hash};
+use sluice_pileups::selection::{Compressed, Regions, checksum, hash};
 
 /// This is part of every store's name, and is never raised: a store under another name would be filled from the read
 /// files, which may be archived. A new encoding of pileups, or a new fingerprint, is read beside the old ones instead.
@@ -27,10 +27,18 @@ impl Variants {
 
     /// The stores of the references that this job's begins with. Keys have their contigs by number, so only the last may be new.
     pub(crate) fn descent(&self, reference: &Reference) -> Descent {
-        let options = hash(&(PILEUPS_REVISION, self.pileup, self.mapped_regions()));
-        let mut keys =
-            reference.prefix_hashes().iter().rev().map(|contigs| checksum(&(options, contigs)));
-        Descent { own: keys.next(), forerunners: keys.take(MAX_GAINED_CONTIGS).collect() }
+        let keys = |regions: Option<&Regions>| {
+            let options = hash(&(PILEUPS_REVISION, self.pileup, regions));
+            reference.prefix_hashes().iter().rev().map(move |contigs| checksum(&(options, contigs)))
+        };
+        let earlier = |regions| keys(regions).skip(1).take(MAX_GAINED_CONTIGS);
+        let wider = self.wider_store_key().map(|_| earlier(None));
+        Descent {
+            own: keys(self.mapped_regions()).next(),
+            forerunners: earlier(self.mapped_regions())
+                .chain(wider.into_iter().flatten())
+                .collect(),
+        }
     }
 
     /// The same for the pileups of the whole genome, if this job makes only those of its sites. A job with

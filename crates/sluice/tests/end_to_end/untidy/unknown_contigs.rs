@@ -147,3 +147,21 @@ fn an_export_keeps_what_only_the_cohort_has_counted_on_a_gained_contig() {
     assert_eq!(sandbox.ok("data export cohort study")["new_files"], 0);
     assert_eq!(carriers_in(&sandbox, "sluice fetch study"), WITH_VIRUS);
 }
+
+#[test]
+fn a_job_on_listed_sites_still_needs_no_file_once_the_reference_has_grown() {
+    let sandbox = Sandbox::with_cluster("--threads 1 --schedulers 1");
+    write_files(&sandbox);
+    sandbox.shell("sluice data adopt cohort $PWD/reads");
+    let run = |reference: &str, options: &str| {
+        let job =
+            format!("run variants --reference {reference} --skip-unknown {options} data:cohort");
+        carriers_of_job(&sandbox, &sandbox.ok(&job))
+    };
+    sandbox.write("sites", "c\t100\t.\tA\tC\nvirus\t7\t.\tA\tC\n");
+    run("reference.fa", "--deliver changes");
+    assert_eq!(run("reference.fa", "--sites sites --only-sites"), "Ann@c:100");
+    run("grown.fa", "--deliver changes");
+    sandbox.shell("rm reads/*");
+    assert_eq!(run("grown.fa", "--sites sites --only-sites"), "Ann@c:100 Bea@virus:7");
+}
