@@ -316,6 +316,25 @@ impl Persons {
         grouped.chain(record.lane(FilePart::Rest).filter(is_named_alone).zip(lines.rest))
     }
 
+    /// Refuses a sheet that leaves a file to its header, though an earlier sheet has overruled that.
+    pub fn check_unnamed_files(&self, sheet: &Sheet, files: &[DataFile]) -> Result<(), Refusal> {
+        let is_overruled = |lane: &&Lane| {
+            lane.is_settled() && !self.is_withheld(lane) && lane.holder != lane.declared
+        };
+        for file in files.iter().filter(|file| self.named(sheet, file).is_none()) {
+            let lanes = self.place_of(file).into_iter().flat_map(|at| self.record(at).certain());
+            if let Some(holder) = lanes.filter(is_overruled).find_map(|lane| lane.holder) {
+                return Err(Refusal::conflict(format!(
+                    "the sample sheet has no line for {}, whose reads are recorded as {}'s in spite \
+                     of its header; keep that line, or have the owner run `sluice data relabel` first",
+                    file.name,
+                    self.name_of(holder).unwrap_or("another sample")
+                )));
+            }
+        }
+        Ok(())
+    }
+
     /// Refuses a sheet that does more to settled reads than rename or pool their columns.
     fn renames_in<'a>(&self, named: &[Named<'a>]) -> Result<Renames<'a>, Refusal> {
         let mut renames = Renames::new();

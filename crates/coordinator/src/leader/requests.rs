@@ -84,6 +84,7 @@ impl Leader {
                 meta.growing_input(&spec).map_or(Ok(()), Entry::check_whole)?;
                 meta.check_countable(None, &spec)?;
                 let plan_size = check_job(meta, &spec)?;
+                meta.check_partial_sheet(&spec)?;
                 let spec = self.cluster.meta().with_inherited_store(spec);
                 self.cluster.meta().check_sheet(&spec)?;
                 self.cluster.charge(request_id.0, cost_of_items(plan_size));
@@ -496,6 +497,7 @@ impl Leader {
         self.cluster.meta().receipts.check_new_job(&spec.user, &spec.token, is_own)?;
         let spec = self.cluster.meta().with_inherited_store(spec);
         let plan_size = check_job(self.cluster.meta(), &spec)?;
+        self.cluster.meta().check_partial_sheet(&spec)?;
         if let Err(refusal) = self.cluster.meta().check_files_are_judged(&spec) {
             sluice_catalog::dataset_names(&spec.inputs)
                 .for_each(|name| self.cluster.hurry_hashes(name));

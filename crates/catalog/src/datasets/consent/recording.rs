@@ -116,6 +116,17 @@ impl MetaState {
         }
     }
 
+    /// Checks a job whose maps take a file that its sheet does not name. Those of any other job refuse the file.
+    pub fn check_partial_sheet(&self, spec: &JobSpec) -> Result<(), Refusal> {
+        let sheet = spec.program.labels.naming.as_ref().and_then(|naming| naming.sheet.as_ref());
+        let Some(sheet) = sheet.filter(|_| spec.legend.cautions.skips.is_some()) else {
+            return Ok(());
+        };
+        dataset_names(&spec.inputs)
+            .filter_map(|name| self.datasets.get(name))
+            .try_for_each(|entry| entry.persons.check_unnamed_files(sheet, &entry.dataset.files))
+    }
+
     /// Refuses a job's sheet, if it has one, as its submission would.
     pub fn check_sheet(&self, spec: &JobSpec) -> Result<(), Refusal> {
         match spec.program.labels.naming.as_deref() {

@@ -152,6 +152,23 @@ fn a_sheet_may_name_only_some_files() {
 }
 
 #[test]
+fn but_it_may_not_leave_a_file_to_a_header_that_an_earlier_sheet_has_overruled() {
+    let sandbox = three_people();
+    sandbox.up("--threads 1 --schedulers 1");
+    sandbox.shell("sluice data put cohort reads/*");
+    let night = format!(
+        "run variants {REFERENCE} --sample-sheet sheet --skip-unknown --deliver changes data:cohort"
+    );
+    sandbox.write("sheet", "file,sample\nAnn.sam,Bea\nBea.sam,Ann\nCleo.sam,Cleo\n");
+    sandbox.ok(&night);
+    sandbox.write("sheet", "file,sample\nCleo.sam,Cleo\n");
+    sandbox.fails(&night, "no line for Ann.sam, whose reads are recorded as Bea's");
+    sandbox.write("sheet", "file,sample\nAnn.sam,Bea\nBea.sam,Ann\n");
+    let job = sandbox.ok(&night);
+    assert_eq!(super::carriers_of_job(&sandbox, &job), "Bea@c:100 Ann@c:200 Cleo@c:300");
+}
+
+#[test]
 fn alleles_groups_and_sites_are_taken_as_they_come() {
     let sandbox = three_people();
     let ask = |options: &str| carriers_in(&sandbox, &format!("sluice fetch study {options}"));
