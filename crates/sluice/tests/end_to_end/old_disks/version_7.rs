@@ -222,3 +222,23 @@ fn an_export_has_the_names_of_the_sheet_and_none_that_is_withdrawn() {
     // A stored name follows its length.
     assert_eq!(files_with(sandbox, "\x03Ann"), [""; 0]);
 }
+
+/// This is expected to fail: see the known issues.
+#[test]
+#[should_panic = "the ID stays"]
+fn a_repeated_withdrawal_erases_the_id_of_a_read_group_that_version_7_withheld() {
+    let old = Old::of_version(7).expect("without namespaces, take it that the ID stays");
+    let sandbox = &old.sandbox;
+    sandbox.restart();
+    sandbox.ok("data withdraw family Ann --outputs");
+    sandbox.ok(&format!(
+        "{SMALL} --sample-sheet old/family.csv --deliver changes --since none data:family"
+    ));
+    until("it shows nothing to erase", || {
+        let store = sandbox.ok("data ls family")["stores"][0].take();
+        store["former_files"] == 0 && store["files_to_erase"] == 0
+    });
+    // In a file's record, a read group's ID comes before its sample's pseudonym.
+    let search = r"LC_ALL=C grep -rlsaP '\x01[01].\x01withdrawn' cluster/worker-?/ || true";
+    assert_eq!(sandbox.shell(search), "", "the ID stays");
+}
