@@ -113,7 +113,7 @@ impl Cohort {
     fn record_set_aside(&self, sources: &[Source], bad: &BadFiles) -> Result<()> {
         let recorded = self.edit(&Scope::default(), |register, _| {
             let before = register.set_aside.clone();
-            sources.iter().for_each(|source| _ = register.set_aside.0.remove(&source.name));
+            sources.iter().for_each(|source| register.forget_set_aside(&source.name));
             register.set_aside.absorb(bad);
             Ok((register.set_aside != before).then_some(()))
         });

@@ -98,7 +98,7 @@ impl Register {
     pub(crate) fn begin_erasure(&mut self) {
         self.consents += 1;
         self.begins_erasure = true;
-        self.set_aside = Default::default();
+        self.mask_set_aside();
     }
 
     /// Repeats the withdrawals of those who have reads in these files, which have just come or have been relabelled.
@@ -211,10 +211,10 @@ impl Cohort {
     /// Takes files out of the next version. Earlier versions keep them.
     pub fn drop_files(&self, names: &BTreeSet<String>) -> Result<()> {
         let dropped = self.edit(&Scope::of_files(names), |register, _| {
-            let is_known = |name: &&String| register.files.contains_key(*name) || register.set_aside.has(name);
+            let is_known = |name: &&String| register.files.contains_key(*name) || register.is_set_aside(name);
             match names.iter().find(|name| !is_known(name)) {
                 None => {
-                    register.set_aside.0.retain(|name, _| !names.contains(name));
+                    names.iter().for_each(|name| register.forget_set_aside(name));
                     let counted = names.iter().filter(|name| register.files.contains_key(*name));
                     register.take_out(&counted.cloned().collect());
                     Ok(Some(()))

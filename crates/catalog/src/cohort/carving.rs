@@ -87,7 +87,7 @@ impl Store {
     }
 
     /// The member from which that of a file with this key is to be carved.
-    pub(crate) fn original_for(&self, key: &MemberKey) -> Option<MemberId> {
+    pub(super) fn original_for(&self, key: &MemberKey) -> Option<MemberId> {
         self.carvings.originals.get(key).map(|original| original.member)
     }
 

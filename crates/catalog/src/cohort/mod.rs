@@ -228,11 +228,17 @@ impl Store {
         self.files.member_of(file)
     }
 
-    /// How many of the data set's files have no member.
     pub(crate) fn has_member_for(&self, key: &MemberKey) -> bool {
         self.files.has_member_for(key)
     }
 
+    /// Whether a file has a member, or is to get one by carving.
+    pub(crate) fn has_counted(&self, file: &DataFile) -> bool {
+        self.member_of(file).is_some()
+            || MemberKey::of(file).is_some_and(|key| self.original_for(&key).is_some())
+    }
+
+    /// How many of the data set's files have no member.
     pub fn lacking_files(&self) -> usize {
         self.files.lacking()
     }

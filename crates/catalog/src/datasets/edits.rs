@@ -9,7 +9,7 @@
 //! and a backup may know where they are, so they are then only set aside.
 
 use crate::bounds::limits::{MAX_DATASET_ITEMS, MAX_REMEMBERED_DROPS, MAX_REMEMBERED_EDITS};
-use crate::cohort::MemberKey;
+use crate::cohort::{MemberKey, Store};
 use crate::datasets::consent::ConsentChange;
 use crate::files::file_index::take_out;
 use crate::files::toggle;
@@ -50,8 +50,18 @@ pub struct History {
     /// The [`name_hash`] of each [tail](tails) of the names of the files that were dropped. The names
     /// themselves are not kept, since a file may be dropped for privacy.
     pub(crate) dropped: VecDeque<u64>,
-    /// The [`name_hash`] of each file that other content has replaced, with its key in the stores.
-    pub(crate) replaced: VecDeque<(u64, Option<MemberKey>)>,
+    /// The files whose names other content has taken, or may take since they were dropped.
+    pub(crate) replaced: VecDeque<Predecessor>,
+}
+
+/// A file that has left its data set.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub(crate) struct Predecessor {
+    /// Its [`name_hash`].
+    pub name: u64,
+    pub key: Option<MemberKey>,
+    /// Whether a store had it when it left. Any withdrawal may have the store forget it.
+    pub was_stored: bool,
 }
 
 /// An edit takes some files out of the list, and appends the new ones.
@@ -406,12 +416,16 @@ impl MetaState {
         let History { made, undo, dropped, replaced } = &mut entry.history;
         let successors = BTreeMap::from_iter(added.iter().map(|file| (&file.name, file)));
         let is_replaced = |file: &&DataFile| {
-            successors
-                .get(&file.name)
-                .is_some_and(|new| new.hash.is_none() || new.hash != file.hash)
+            successors.get(&file.name).is_none_or(|new| new.hash.is_none() || new.hash != file.hash)
         };
         let former = removed.iter().map(|(_, file)| file).filter(is_replaced);
-        replaced.extend(former.map(|file| (name_hash(&file.name), MemberKey::of(file))));
+        let is_its = |store: &&Store| store.is_attached() && store.dataset == *name;
+        let stores = Vec::from_iter(self.stores.values().filter(is_its));
+        replaced.extend(former.map(|file| Predecessor {
+            name: name_hash(&file.name),
+            key: MemberKey::of(file),
+            was_stored: stores.iter().any(|store| store.has_counted(file)),
+        }));
         replaced.drain(..replaced.len().saturating_sub(MAX_REMEMBERED_DROPS));
         let last_job = JobId(self.last_job);
         undo.push_back(Undo { last_job, removed, added: added.len(), absences });

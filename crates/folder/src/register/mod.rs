@@ -5,6 +5,7 @@
 
 mod rows;
 mod scope;
+mod set_aside;
 
 pub use scope::Scope;
 
@@ -47,7 +48,7 @@ pub struct Register {
     pub readmitted: BTreeSet<NameHash>,
     /// How often the reference has gained contigs, after which a file may give other records.
     pub references: u32,
-    /// The files that the last `add` of each has found bad. A withdrawal forgets them, since nobody knows whose they are.
+    /// The files that the last `add` of each has found bad. A withdrawal [masks](Register::mask_set_aside) them.
     pub set_aside: sluice_protocol::BadFiles,
     /// What is said of single labels, such as a sample's sex.
     #[serde(skip)]

@@ -3,7 +3,7 @@
 use super::{
     REFERENCE, assert_warns, carriers_in, carriers_of_folder, carriers_of_job, sam, write_reference,
 };
-use crate::sandbox::Sandbox;
+use crate::sandbox::{Sandbox, until};
 use serde_json::Value;
 
 const OPTION: &str = "--set-aside-bad-files";
@@ -181,4 +181,47 @@ fn a_cohort_in_a_folder_names_them_until_they_are_mended() {
     sandbox.ok(update);
     assert_eq!(listed(&sandbox, "night"), "FILE ann-2.sam dora.sam");
     assert_eq!(carriers(), "Ann@c:100 Bea@c:200 Dora@c:400");
+}
+
+#[test]
+fn a_bad_successor_is_not_new_after_a_drop_or_once_the_store_has_forgotten_the_old_file() {
+    let sandbox = Sandbox::with_cluster("--threads 1 --schedulers 1");
+    write_files(&sandbox);
+    sandbox.write("cleo.sam", long_sam("Cleo", 300));
+    sandbox.write("edna.sam", long_sam("Edna", 500));
+    sandbox.ok("data put cohort ann.sam cleo.sam dora.sam edna.sam");
+    let night = format!("run variants {REFERENCE} {OPTION} --deliver changes data:cohort");
+    sandbox.ok(&night);
+    sandbox.write("dora.sam", damaged(&long_sam("Dora", 450)));
+    sandbox.ok("data add cohort --replace dora.sam");
+    sandbox.ok("data withdraw cohort Cleo --outputs");
+    until("the store has only the present files", || {
+        let store = sandbox.ok("data ls cohort")["stores"][0].take();
+        store["former_files"] == 0 && store["files_to_erase"] == 0
+    });
+    sandbox.fails(&night, "dora.sam, or a file that it replaces, has been counted");
+
+    sandbox.ok("data drop cohort dora.sam edna.sam");
+    sandbox.write("edna.sam", damaged(&long_sam("Edna", 550)));
+    sandbox.ok("data add cohort edna.sam");
+    sandbox.fails(&night, "edna.sam, or a file that it replaces, has been counted");
+}
+
+#[test]
+fn a_folder_still_tells_of_them_after_a_withdrawal_but_keeps_no_name() {
+    let sandbox = Sandbox::new();
+    write_files(&sandbox);
+    sandbox.ok(&format!("cohort init study {REFERENCE}"));
+    sandbox.ok(&format!("cohort add study {OPTION} {ALL}"));
+    sandbox.ok("cohort withdraw study Ann");
+    let bad_files = || sandbox.ok("cohort update study")["bad_files"].as_object().unwrap().len();
+    assert_eq!(bad_files(), 2);
+    sandbox.ok("cohort sweep study");
+    assert_eq!(sandbox.shell("grep -rlsa ann-2 study || true"), "");
+
+    sandbox.ok("cohort drop study ann-2.sam");
+    assert_eq!(bad_files(), 1);
+    sandbox.write("bea.sam", long_sam("Bea", 200));
+    sandbox.ok("cohort add study bea.sam");
+    assert_eq!(bad_files(), 0);
 }
