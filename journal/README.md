@@ -79,7 +79,7 @@ These ten, in this order, explain most of the design. They use today's names and
 - [`--overwrite` keeps the old folder](overwrite-keeps-the-old-folder.md), and [workers keep a trash](trash.md)
 - [A blob says what it holds](blob-labels.md): labels, and the one rule of deletion
 - [The cohort store](cohort-store.md), and [the design of its next format](next-store-format.md)
-- [Mates in a store](mates-in-a-store.md): counting a fragment once without a record for each pair
+- [Mates in a store](mates-in-a-store.md): counting a fragment once, and why each pair leaves a record
 - [Layers](store-layers.md): sums that cost what changed, and the index of calls
 - [A year's sums, and nights with little to do](a-year-of-sums.md): old versions make their sums again, and a delivery keeps its processes
 - [Untidy input](untidy-input.md): bad files, unknown contigs, and a reference that grows

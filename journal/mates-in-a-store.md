@@ -3,46 +3,52 @@
 ## The problem
 
 `--count-mates-once` had no cohort store, and so no changes, no coverage and no allele without a row. Each pair left a record under its name, and the reducer counted what was
-left of the overlaps from the reads themselves, with the reference. A night shuffled 42 times the bytes of one without the option.
+left of the overlaps from the reads themselves, with the reference.
 
 ## What was built
 
-**A pair that meets in a mapper leaves nothing.** The first read counts its own half and waits in a table. The second settles both. A table that is full, and the end of the split, turn the waiting reads into claims.
+**Each read claims the positions that it keeps,** under a hash of its name. It *offers* its counts in its mate's half.
 
-**A claim has its counts ready-made,** as a pileup of one read. Settling it is cutting that pileup by position, so no reader needs the reference or the options.
+**An offer has its counts ready-made,** as a pileup of one read. Settling it is cutting that pileup by position, so no reader needs the reference or the options. Claims are settled
+in the one place where a sample's files are added up, so the sums, the index, exports and look-ups needed no change.
 
-**An append settles the pairs of one file,** which were parted by a split or by the file's order. The store keeps only the claims that are still open: those of reads whose mates are filtered out, missing or in another file,
-or whose mate fields are wrong. They are settled in the one place where a sample's files are added up, so the sums, the index, exports and look-ups needed no change.
+**An offer waits in the mapper for its mate,** which mostly keeps all of it. Only the rest is counted and emitted.
 
-## The rule had to change for namesakes
+## What was taken out
 
-The old rule let a read yield to any namesake on the other side. A pair that is dropped in a mapper cannot be seen by a third read of its name in another split, so the counts would have depended on the splits.
-Names were always required to tell pairs apart, but merged runs can break that.
+In "Give --count-mates-once a cohort store", a pair that met in a mapper left no record at all. A night then shuffled only 1.05 times the bytes of one without the option.
+A third read of that name could no longer see the pair, so the rule was changed: two reads of one file whose mate fields mirror each other were a *couple*, and concerned no other read.
 
-| Option | Why not |
+Names are required to tell pairs apart, but merged runs can break that, and the counts then depended on the plan in three ways.
+
+| Input | What decided the counts |
 |---|---|
-| Keep a hash of each pair's name | Four bytes a pair nearly double a pileup, and they would have to stay for ever, since a later file may have a namesake. |
+| Two pairs with one name, the same positions and the same `TLEN` | The splits chose which reads were joined. Three split sizes gave three outputs. |
+| A couple and a third namesake | `--regions` left one read of the couple out, which freed the other to take bases from the third. A site had depth 1 with the option and 2 without. |
+| Such pairs in two files of one length | Files were told apart by their lengths. An append joins reads file by file, and a reducer did not. |
+
+Such input cannot be refused alike under every plan either, since finding it needs a record of each pair. So the rule is again that a read yields to any namesake on the other side, and each pair leaves its record.
+That rule asks only about reads which span the position, so neither splits nor regions can change it.
+
+| Other option | Why not |
+|---|---|
 | Drop any two namesakes that meet | With three of one name, the answer depends on the splits. |
+| Drop a file's couples only in the append, which sees them all | Whether a read is of a couple still depends on a mate that `--regions` may leave out. |
 | Join only reads whose mate fields mirror each other | Reads that a tool has clipped without updating those fields would be counted twice, which they were not. |
 | Refuse mates in different files | A file does not show whether a missing mate was filtered out or lies elsewhere. |
 | Go by the `MC` tag or by `TLEN` alone | A read would give up bases that its filtered mate does not count. |
 
-So two reads of one file whose fields mirror each other are a *couple*, and concern no other read. All others go by the old rule. A reducer must come to the same as a mapper, so a read that may be of a couple sends a claim to every window
-that its template reaches, even an empty one. That is why a couple's template is bounded. Files are told apart by their lengths, which every job and every copy of a member agree on.
-
-Input whose names tell pairs apart has the same counts as before. The test with 4,000 reads of three names passes with its old oracle, since none of its reads mirror each other.
-One case still depends on the splits: two different pairs in one file with the same name, positions and length. No record of bounded size could settle it.
-
 ## Figures
 
-Six made-up samples with 60 MB of BAM, on three workers, with `--deliver changes`. These are bytes, from one run each.
+Six made-up samples with 58 MB of BAM, on three workers, with `--deliver changes`. These are bytes, from one run each.
 
 | | Without the option | With it | Ratio |
 |---|---|---|---|
-| Shuffled | 1,569,590 | 1,655,192 | 1.05 |
-| Copied to other homes | 3,473,914 | 3,517,292 | 1.01 |
-| Shuffled, with `--min-mapq 20` | 1,589,782 | 1,617,801 | 1.02 |
+| Shuffled | 1,914,544 | 7,110,938 | 3.7 |
+| The store | 3.43 MB | 13.7 MB | 4.0 |
+
+Version 7 shuffled 5,048,746 bytes with the option, and had no store. Its keys had the names, which compress better here than their hashes of 16 bytes.
 
 ## What is left
 
-A filtered read does not tell its mate that it exists, so each read whose mate alone is filtered out stays a claim. The map with the option still counts read by read, and was not timed.
+One record for all of a sample's pairs in a window, with shorter hashes, should be much smaller. The map with the option still counts read by read, and was not timed.

@@ -149,9 +149,6 @@ fn write_batch(
                     }
                     None => job.compact(&key, &mut value)?,
                 }
-                if value.is_empty() && summarizer.schema().is_provisional(&key) {
-                    continue;
-                }
                 batch.push(&key, member.id, &value)?;
             }
         }

@@ -82,7 +82,7 @@ pub trait Schema: Sync {
     fn combine(&self, key: &[u8], value: &mut Vec<u8>, other: &[u8]) -> Result<()>;
 
     /// Whether what a record adds is known only once it is combined over all of its label's files. Such a record comes
-    /// before the others of its group, and says nothing if its value is empty.
+    /// before the others of its group.
     fn is_provisional(&self, _key: &[u8]) -> bool {
         false
     }

@@ -326,7 +326,7 @@ impl<'a> Counter<'a> {
         self.fingerprints.add(read, (contig, position), group, false, details)
     }
 
-    /// The positions at which a read is now known to count, unless those are all.
+    /// The positions at which a read counts whatever its mate does, unless those are all.
     #[inline(always)]
     fn share_with_mate(
         &mut self,
@@ -343,7 +343,8 @@ impl<'a> Counter<'a> {
             let problem = "it has no name to find its mate by; leave out --count-mates-once";
             return Err(bad(problem.into()));
         }
-        self.mates.add(&mut self.kernel, read, place, sample, &halves)
+        self.mates.add(read, place, (sample, &halves), self.kernel.builders.out)?;
+        Ok(Some(halves.own))
     }
 
     #[inline(always)]
@@ -396,7 +397,7 @@ impl<'a> Counter<'a> {
         self.backlog.drain(&mut self.kernel)?;
         self.kernel.builders.flush()?;
         let out = self.kernel.builders.out;
-        self.mates.emit_claims(out)?;
+        self.mates.emit_offers(out)?;
         COUNTERS.iter().zip(self.outcomes).for_each(|(counter, reads)| out.count(counter, reads));
         let mut skipped = Skipped::default();
         self.skipped

@@ -170,9 +170,9 @@ pub fn count(
 ) -> (Table, BTreeMap<String, u64>) {
     let mut samples = BTreeMap::<String, Pileup>::new();
     let mut counters = BTreeMap::new();
-    // The reads that count, by their sample, their contig and their name. Each follows its file's number.
-    let mut templates = BTreeMap::<_, Vec<(usize, &Read)>>::new();
-    for (file_number, file) in files.iter().enumerate() {
+    // The reads that count, by their sample, their contig and their name.
+    let mut templates = BTreeMap::<_, Vec<&Read>>::new();
+    for file in files {
         for sample in declared_samples(file, options) {
             samples.entry(sample).or_default();
         }
@@ -184,10 +184,7 @@ pub fn count(
             let counter = match placed_on(contig, read, reference, options) {
                 Ok(contig) => {
                     let sample = sample_of(file, read.group.as_deref(), options);
-                    templates
-                        .entry((sample, contig, &read.name))
-                        .or_default()
-                        .push((file_number, read));
+                    templates.entry((sample, contig, &read.name)).or_default().push(read);
                     "reads_counted"
                 }
                 Err(dropped) => dropped,
@@ -198,9 +195,7 @@ pub fn count(
 
     for ((sample, contig, _), reads) in templates {
         let pileup = samples.entry(sample).or_default();
-        for mates in possible_mates(reads, options) {
-            mates.iter().for_each(|read| pileup.add(read, &mates, contig, reference, options));
-        }
+        reads.iter().for_each(|read| pileup.add(read, &reads, contig, reference, options));
     }
 
     let seen = samples.values().flat_map(|pileup| pileup.alleles.keys());
@@ -383,47 +378,16 @@ fn placed_on(
     }
 }
 
-/// Divides namesakes, which follow their files' numbers, into each couple and all the rest.
-fn possible_mates<'a>(namesakes: Vec<(usize, &'a Read)>, options: &Options) -> Vec<Vec<&'a Read>> {
-    let can_be_coupled = |read: &Read| {
-        let start = read.mate_position_on_same_contig.unwrap_or(0).min(read.position);
-        (1..=100_000).contains(&read.template_length)
-            && read.position + span_of(read) <= start + read.template_length + 200
-            && (!read.bases.is_empty() || options.min_baseq == 0)
-    };
-    let is_later = |read| side_and_cut(read).map(|(is_later, _)| is_later);
-    let (mut groups, mut rest) = (Vec::new(), Vec::<(usize, &Read)>::new());
-    for (file, read) in namesakes {
-        let fits = |&(its_file, other): &(usize, &'a Read)| {
-            its_file == file
-                && can_be_coupled(read)
-                && can_be_coupled(other)
-                && is_later(read).zip(is_later(other)).is_some_and(|(one, other)| one != other)
-                && read.mate_position_on_same_contig == Some(other.position)
-                && other.mate_position_on_same_contig == Some(read.position)
-                && read.template_length == other.template_length
-        };
-        match rest.iter().position(fits) {
-            Some(place) => groups.push(vec![rest.remove(place).1, read]),
-            None => rest.push((file, read)),
-        }
-    }
-    groups.push(rest.into_iter().map(|(_, read)| read).collect());
-    groups
-}
-
-fn span_of(read: &Read) -> usize {
-    read.cigar.iter().filter(|it| "MDN=X".contains(it.1)).map(|it| it.0).sum()
-}
-
 /// Whether `--count-mates-once` leaves this position of a read to its mate.
 fn is_left_to_mate(read: &Read, namesakes: &[&Read], position: usize, options: &Options) -> bool {
     let Some((is_later, cut)) = side_and_cut(read) else { return false };
     let counts_there = |mate: &&Read| {
         let Some((mate_is_later, its_cut)) = side_and_cut(mate) else { return false };
+        let span: usize =
+            mate.cigar.iter().filter(|it| "MDN=X".contains(it.1)).map(|it| it.0).sum();
         mate_is_later != is_later
             && mate_is_later == (position >= its_cut)
-            && (mate.position..mate.position + span_of(mate)).contains(&position)
+            && (mate.position..mate.position + span).contains(&position)
             && mate.mate_position_on_same_contig <= Some(position)
             && (!mate.bases.is_empty() || options.min_baseq == 0)
     };
@@ -528,7 +492,7 @@ struct Pileup {
 }
 
 impl Pileup {
-    /// `namesakes` are those of the sample's reads that count on this contig and may be its mates.
+    /// `namesakes` are the sample's reads of the same name that count on this contig.
     fn add(
         &mut self,
         read: &Read,

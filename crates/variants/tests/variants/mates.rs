@@ -199,21 +199,19 @@ fn a_read_gives_up_nothing_that_its_mate_does_not_count() {
     }
 }
 
-/// The bytes of all records that some files leave in a store, and that store.
-fn stored(bench: &Bench, options: &str, files: &[&str]) -> (usize, Parts) {
+/// The parts of a store's version of some files.
+fn stored(bench: &Bench, options: &str, files: &[&str]) -> Parts {
     let job = &*bench.job(options).unwrap();
     let mut cohort = Cohort::new(bench, job);
     for file in files {
         cohort.put(job, file, std::fs::read_to_string(bench.path(file)).unwrap());
     }
     let version = cohort.night(job, [None; 2]);
-    let parts = cohort.store.parts(&version);
-    let summaries: usize = version.summaries.iter().map(Vec::len).sum();
-    (parts.iter().map(Vec::len).sum::<usize>() - summaries, parts)
+    cohort.store.parts(&version)
 }
 
 #[test]
-fn a_store_keeps_nothing_of_the_pairs_that_have_met_and_joins_the_others_when_it_is_read() {
+fn a_store_joins_mates_wherever_they_lie() {
     let bench = bench!();
     short_fragments(&bench);
     let options = format!("{ONCE} --pooled");
@@ -222,34 +220,43 @@ fn a_store_keeps_nothing_of_the_pairs_that_have_met_and_joins_the_others_when_it
         "samtools view -h -o sorted.sam s.bam; samtools view -h -f READ1 -o 1.sam -U 2.sam s.bam
          (samtools view -H s.bam; samtools view s.bam | sort -k 2,2n) > apart.sam",
     );
-    let (twice, _) = stored(&bench, "--pooled", &["sorted.sam"]);
     for files in [&["sorted.sam"][..], &["apart.sam"], &["1.sam", "2.sam"]] {
-        let (bytes, parts) = stored(&bench, &options, files);
+        let parts = stored(&bench, &options, files);
         assert_same_lines(text("vcf", &parts).lines(), expected.lines());
-        // Without errors or poor bases, where the reads end is most of a pileup. A pair's name would take ten times that.
-        assert!(files.len() > 1 || bytes < 2 * twice, "{files:?}: {bytes} bytes for {twice}");
     }
 }
 
-/// Runs that are merged into one file may both have a pair of this name.
+/// Runs that are merged may have several pairs of one name, and even of one place and length. Two files of one length have them here.
 #[test]
-fn pairs_whose_mate_fields_agree_take_nothing_from_their_namesakes() {
+fn namesakes_follow_the_written_rule_under_every_plan() {
     let mut bench = bench!();
-    bench.write("ref.fa", format!(">c\n{}\n", "A".repeat(40)));
-    let read = |flags: u16, start: u32, mate: u32| {
-        format!("r\t{flags}\tc\t{start}\t60\t10M\t=\t{mate}\t20\tCCCCCCCCCC\t*\n")
-    };
-    let reads = [read(99, 1, 11), read(99, 6, 16), read(147, 11, 1), read(147, 16, 6)];
-    let lone = read(99, 12, 12).replace("\t99\t", "\t163\t").replace("\t20\t", "\t2\t");
-    bench.write("s.sam", format!("@SQ\tSN:c\tLN:40\n{}{lone}", reads.concat()));
-    let expected = bench.run("--min-alt-reads 1", &["s.sam"]).unwrap().vcf;
-    for split_bytes in [None, Some(40), Some(90)] {
-        bench.split_bytes = split_bytes;
-        let rows = |vcf: &str| {
-            Vec::from_iter(vcf.lines().filter(|line| !line.starts_with('#')).map(String::from))
-        };
-        assert_eq!(rows(&bench.run(ONCE, &["s.sam"]).unwrap().vcf), rows(&expected));
+    bench.write("ref.fa", format!(">c\n{}\n", "A".repeat(200)));
+    let mut rng = StdRng::seed_from_u64(3);
+    let files = ["1.sam", "2.sam"];
+    for file in files {
+        let mut sam = "@SQ\tSN:c\tLN:200\n".to_owned();
+        for _ in 0..60 {
+            let name = rng.random_range(0..10);
+            let first = *[10, 12, 40].choose(&mut rng).unwrap();
+            let sides = [(163, first, first + 15), (147, first + 15, first)];
+            let (flags, start, mate) = sides.choose(&mut rng).unwrap();
+            let aligned = rng.random_range(10..=40);
+            let bases = ["C", "G", "T"].choose(&mut rng).unwrap().repeat(50);
+            let cigar = format!("{aligned}M{}S", 50 - aligned);
+            writeln!(sam, "r{name}\t{flags}\tc\t{start}\t60\t{cigar}\t=\t{mate}\t50\t{bases}\t*")
+                .unwrap();
+        }
+        bench.write(file, sam);
     }
+    let options = format!("{ONCE} --pooled");
+    let expected = bench.run(&options, &files).unwrap().vcf;
+    for split_bytes in [100, 300, 1000] {
+        bench.split_bytes = Some(split_bytes);
+        assert_same_lines(bench.run(&options, &files).unwrap().vcf.lines(), expected.lines());
+        let parts = stored(&bench, &options, &files);
+        assert_same_lines(text("vcf", &parts).lines(), expected.lines());
+    }
+    check(&bench, Rules { count_mates_once: true, min_alt_reads: 1, ..DEFAULTS }, &["1.sam"]);
 }
 
 /// These two are of different pairs, and the first would give up bases to the second.

@@ -1,7 +1,5 @@
-//! The records of reads whose mates were not in their split. A cohort store keeps those that are still open when their
-//! file has been mapped, so this is a stored format.
+//! What reads say of the positions that concern their mates. A cohort store keeps these records, so this is a stored format.
 
-use super::{Template, unkept};
 use crate::pileup::{Allele, Pileup, Strands, encode_strands};
 use crate::window::{Key, Window, undecodable};
 use serde::{Deserialize, Serialize};
@@ -9,31 +7,18 @@ use sluice_mapreduce::Result;
 use sluice_mapreduce::cohort::EmitRecord;
 use std::ops::Range;
 
-/// What a read says of one window. A record's value is any number of these in a row.
-#[derive(PartialEq, Serialize, Deserialize)]
+/// What a read says of some positions of a window. A record's value is any number of these in a row.
+#[derive(Serialize, Deserialize)]
 pub(super) struct Claim<'a> {
-    pub standing: Standing,
     pub is_later: bool,
-    /// It has counted these offsets itself.
-    pub kept: Range<u16>,
-    /// Its offer counts at those of these offsets that no mate keeps.
-    pub offered: Range<u16>,
+    pub offsets: Range<u16>,
+    /// What counts there unless a mate does, if the positions are in its mate's half. Otherwise it has counted them itself.
     #[serde(borrow)]
-    pub offer: Offer<'a>,
-}
-
-#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub(super) enum Standing {
-    /// Any namesake on the other side that is left without a couple is its mate.
-    Single,
-    /// The same, unless one has this template too.
-    Coupled(Template),
-    /// It has met the other read of its couple, so its offer counts.
-    Met,
+    pub offer: Option<Offer<'a>>,
 }
 
 /// A read's counts, at its offered offsets and perhaps at others.
-#[derive(Default, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Serialize, Deserialize)]
 pub(super) struct Offer<'a> {
     pub pileup: &'a [u8],
     pub long_indels: Vec<(Allele, Strands)>,
@@ -55,51 +40,48 @@ fn parse(mut value: &[u8]) -> Result<Vec<Claim<'_>>> {
     Ok(claims)
 }
 
-/// Lets the couples among some namesakes meet. This may be done to any part of their claims, any number of times.
-fn couple(mut claims: Vec<Claim<'_>>) -> Vec<Claim<'_>> {
-    claims.sort_by_key(|claim| (claim.standing, claim.is_later));
-    for alike in claims.chunk_by_mut(|one, next| one.standing == next.standing) {
-        if !matches!(alike[0].standing, Standing::Coupled(_)) {
-            continue;
+/// Takes out of each offer what a mate keeps. No later claim could bring that back, so this may be done to any part of
+/// a name's claims, any number of times.
+fn trim(claims: Vec<Claim<'_>>) -> Vec<Claim<'_>> {
+    let (mut trimmed, offers): (Vec<_>, Vec<_>) =
+        claims.into_iter().partition(|claim| claim.offer.is_none());
+    trimmed.sort_unstable_by_key(|kept| (kept.is_later, kept.offsets.start));
+    trimmed.dedup_by(|next, kept| {
+        let joins = next.is_later == kept.is_later && next.offsets.start <= kept.offsets.end;
+        if joins {
+            kept.offsets.end = kept.offsets.end.max(next.offsets.end);
         }
-        let (earlier, later) = alike.split_at_mut(alike.partition_point(|claim| !claim.is_later));
-        for (earlier, later) in earlier.iter_mut().zip(later) {
-            earlier.offered = unkept(&earlier.offered, &later.kept);
-            later.offered = unkept(&later.offered, &earlier.kept);
-            for claim in [earlier, later] {
-                claim.standing = Standing::Met;
-                claim.kept = 0..0;
+        joins
+    });
+    let mut unkept = Vec::new();
+    for Claim { is_later, offsets: Range { mut start, end }, offer } in offers {
+        let by_mates = trimmed.iter().filter(|kept| kept.is_later != is_later);
+        for kept in by_mates.map(|kept| &kept.offsets).chain([&(end..end)]) {
+            let offsets = start..kept.start.min(end);
+            if !offsets.is_empty() {
+                unkept.push(Claim { is_later, offsets, offer: offer.clone() });
             }
+            start = start.max(kept.end);
         }
     }
-    claims.retain(|claim| claim.standing != Standing::Met || !claim.offered.is_empty());
-    claims
+    trimmed.extend(unkept);
+    trimmed
 }
 
-/// Makes a record of claims smaller. That of a couple mostly becomes empty.
+/// Makes a record of claims smaller.
 pub fn compact(value: &mut Vec<u8>) -> Result<()> {
     let mut smaller = Vec::new();
-    couple(parse(value)?).iter().for_each(|claim| claim.append_to(&mut smaller));
+    trim(parse(value)?).iter().for_each(|claim| claim.append_to(&mut smaller));
     *value = smaller;
     Ok(())
 }
 
 /// The part of a record of claims that concerns these offsets.
 pub fn share(value: &[u8], offsets: &Range<u16>) -> Result<Vec<u8>> {
-    let within = |range: &Range<u16>| {
-        let range = range.start.max(offsets.start)..range.end.min(offsets.end);
-        if range.is_empty() { 0..0 } else { range }
-    };
     let mut share = Vec::new();
     for mut claim in parse(value)? {
-        claim.kept = within(&claim.kept);
-        claim.offered = within(&claim.offered);
-        if claim.offered.is_empty() {
-            claim.offer = Offer::default();
-        }
-        // The other read of a couple must learn that this one exists.
-        let is_coupled = matches!(claim.standing, Standing::Coupled(_)) && !offsets.is_empty();
-        if is_coupled || !claim.kept.is_empty() || !claim.offered.is_empty() {
+        claim.offsets = claim.offsets.start.max(offsets.start)..claim.offsets.end.min(offsets.end);
+        if !claim.offsets.is_empty() {
             claim.append_to(&mut share);
         }
     }
@@ -111,38 +93,12 @@ pub fn share(value: &[u8], offsets: &Range<u16>) -> Result<Vec<u8>> {
 pub fn settle(key: &[u8], value: &[u8], emit: &mut EmitRecord<'_>) -> Result<()> {
     let window = Window::parse(key)?;
     let sample = Key::unit_of_claims(key)?;
-    let claims = couple(parse(value)?);
-    let kept_by = [false, true].map(|is_later| all_kept(&claims, is_later));
-    for claim in claims.iter().filter(|claim| !claim.offered.is_empty()) {
-        let by_mates = match claim.standing {
-            Standing::Met => &[][..],
-            _ => &kept_by[usize::from(!claim.is_later)],
-        };
-        let Range { mut start, end } = claim.offered;
-        for kept in by_mates.iter().chain([&(end..end)]) {
-            let offsets = start..kept.start.min(end);
-            if !offsets.is_empty() {
-                claim.offer.emit_at(offsets, (window, sample), emit)?;
-            }
-            start = start.max(kept.end);
+    for Claim { offsets, offer, .. } in trim(parse(value)?) {
+        if let Some(offer) = offer {
+            offer.emit_at(offsets, (window, sample), emit)?;
         }
     }
     Ok(())
-}
-
-/// The offsets that the reads on one side keep, ascending and apart.
-fn all_kept(claims: &[Claim<'_>], is_later: bool) -> Vec<Range<u16>> {
-    let side = claims.iter().filter(|claim| claim.is_later == is_later && !claim.kept.is_empty());
-    let mut kept = Vec::from_iter(side.map(|claim| claim.kept.clone()));
-    kept.sort_unstable_by_key(|offsets| offsets.start);
-    kept.dedup_by(|next, last| {
-        let joins = next.start <= last.end;
-        if joins {
-            last.end = last.end.max(next.end);
-        }
-        joins
-    });
-    kept
 }
 
 impl Offer<'_> {

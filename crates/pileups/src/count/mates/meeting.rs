@@ -1,7 +1,6 @@
-//! Brings couples together in one mapper, and turns the reads that stay alone into claims.
+//! Emits a split's claims. An offer is costly and mostly void, so it waits for the mate that may follow.
 
-use super::claims::{Claim, Offer, Standing};
-use super::{Stakes, Template, unkept};
+use super::claims::{Claim, Offer};
 use crate::count::bases::Bases;
 use crate::count::builder::PileupBuilders;
 use crate::count::kernel::{Kernel, split_at_windows};
@@ -10,12 +9,11 @@ use crate::count::read::{GroupTag, Halves, Qualities, Read};
 use crate::options::PileupOptions;
 use crate::pileup::{Allele, Strands, combine, decode_strands};
 use crate::reference::{PageCache, Reference};
-use crate::window::{Key, WIDTH, Window, undecodable};
+use crate::window::{Key, Window, undecodable};
 use rustc_hash::FxHashMap;
 use sluice_mapreduce::{Emit, FileReads, InputSplit, Result};
 use std::cell::RefCell;
 use std::collections::BTreeMap;
-use std::collections::hash_map::Entry;
 use std::ops::Range;
 use xxhash_rust::xxh3::xxh3_128;
 
@@ -26,7 +24,6 @@ const OFFER_MEMORY_BYTES: usize = 64 << 10;
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash)]
 struct Pair {
     contig: u32,
-    template: Option<Template>,
     /// A store may part two units again, so their reads meet only when they are read.
     unit: u32,
     name_hash: u128,
@@ -36,12 +33,22 @@ struct Pair {
 struct Waiting {
     is_later: bool,
     position: u32,
-    stakes: Stakes,
+    /// It counts here, so its mate does not.
+    kept: Range<u32>,
+    /// It counts here unless its mate does.
+    offered: Range<u32>,
     /// It is empty unless the read offers anything.
     copy: ReadCopy,
 }
 
 impl Waiting {
+    /// Takes the start off its offer, as far as this mate keeps that.
+    fn yield_to(&mut self, mate: &Waiting) {
+        if mate.is_later != self.is_later && mate.kept.contains(&self.offered.start) {
+            self.offered.start = mate.kept.end;
+        }
+    }
+
     fn bytes(&self) -> usize {
         2 * size_of::<(Pair, Waiting)>() + self.copy.bytes.capacity()
     }
@@ -87,15 +94,14 @@ impl ReadCopy {
     }
 }
 
-/// The reads of one split whose mates have not come.
+/// The reads of one split whose offers are not yet emitted.
 pub struct Meeting<'a> {
     options: &'a PileupOptions,
     reference: &'a Reference,
-    units: &'a [String],
-    file_bytes: u64,
     waiting: FxHashMap<Pair, Waiting>,
-    /// These can be of no couple, or a read just like them is waiting already.
-    alone: Vec<(Pair, Waiting)>,
+    /// These wait no longer, and still offer something.
+    offering: Vec<(Pair, Waiting)>,
+    writer: ClaimWriter<'a>,
     bytes: usize,
     max_bytes: usize,
 }
@@ -107,126 +113,116 @@ impl<'a> Meeting<'a> {
         units: &'a [String],
         split: &InputSplit<'_>,
     ) -> Meeting<'a> {
-        let (waiting, alone) = Default::default();
+        let (waiting, offering, key, value) = Default::default();
+        let writer = ClaimWriter { units, key, value };
         let max_bytes = split.workspace.memory_bytes / 8;
-        let file_bytes = split.file_bytes;
-        Meeting { options, reference, units, file_bytes, waiting, alone, bytes: 0, max_bytes }
+        Meeting { options, reference, waiting, offering, writer, bytes: 0, max_bytes }
     }
 
-    /// Takes a read that counts, and that lies at `positions` of the reference's `contig`. Returns the positions at which
-    /// the caller is to count it, unless those are all.
+    /// Takes a read that counts, and that lies at `positions` of the reference's `contig`. The caller counts its own half.
     pub fn add(
         &mut self,
-        kernel: &mut Kernel<'_>,
         read: &Read<'_>,
         (contig, positions): (u32, Range<u32>),
-        unit: u32,
-        halves: &Halves,
-    ) -> Result<Option<Range<u32>>> {
-        let template = Template::of(read, &positions, self.file_bytes);
-        let pair = Pair { contig, template, unit, name_hash: xxh3_128(read.name) };
-        let stakes = Stakes::of(halves, positions.end);
-        let min_baseq = self.options.min_baseq;
-        let wait = || Waiting {
-            is_later: halves.is_later,
+        (unit, halves): (u32, &Halves),
+        out: &mut dyn Emit,
+    ) -> Result<()> {
+        let pair = Pair { contig, unit, name_hash: xxh3_128(read.name) };
+        let Halves { is_later, ref own, ref mates, mate_position } = *halves;
+        let mut new = Waiting {
+            is_later,
             position: positions.start,
-            stakes: stakes.clone(),
-            copy: match stakes.offered.is_empty() {
-                true => ReadCopy::default(),
-                false => ReadCopy::of(read, min_baseq),
-            },
+            // No mate offers what lies before its start.
+            kept: own.start.max(mate_position)..own.end.min(positions.end),
+            offered: mates.start..mates.end.min(positions.end),
+            copy: ReadCopy::default(),
         };
-        let mut share = halves.own.clone();
-        match self.waiting.entry(pair) {
-            Entry::Occupied(mate) if mate.get().is_later != halves.is_later => {
-                let mate = mate.remove();
-                self.bytes -= mate.bytes();
-                let mates_rest = unkept(&mate.stakes.offered, &stakes.kept);
-                if !mates_rest.is_empty() {
-                    let place = (contig, mate.position);
-                    kernel.add(&mate.copy.read(place), place, unit, Some(mates_rest))?;
-                }
-                let rest = unkept(&stakes.offered, &mate.stakes.kept);
-                match rest {
-                    _ if rest.is_empty() => {}
-                    Range { start, end } if end == share.start => share.start = start,
-                    Range { start, end } if start == share.end => share.end = end,
-                    _ => kernel.add(read, (contig, positions.start), unit, Some(rest))?,
+        for (window, offsets) in windows_of(contig, &new.kept) {
+            self.writer.emit(window, pair, Claim { is_later, offsets, offer: None }, out)?;
+        }
+        let mut mate = self.waiting.remove(&pair);
+        if let Some(mate) = &mut mate {
+            self.bytes -= mate.bytes();
+            mate.yield_to(&new);
+            new.yield_to(mate);
+        }
+        if !new.offered.is_empty() {
+            new.copy = ReadCopy::of(read, self.options.min_baseq);
+        }
+        match mate {
+            Some(mate) => {
+                for read in [mate, new].into_iter().filter(|read| !read.offered.is_empty()) {
+                    self.bytes += read.bytes();
+                    self.offering.push((pair, read));
                 }
             }
-            Entry::Vacant(free) if template.is_some() => self.bytes += free.insert(wait()).bytes(),
-            _ => {
-                let alone = wait();
-                self.bytes += alone.bytes();
-                self.alone.push((pair, alone));
+            None => {
+                self.bytes += new.bytes();
+                self.waiting.insert(pair, new);
             }
         }
-        if self.bytes > self.max_bytes {
-            self.emit_claims(kernel.builders.out)?;
-        }
-        let is_whole = share.start <= positions.start && positions.end <= share.end;
-        Ok((!is_whole).then_some(share))
+        if self.bytes > self.max_bytes { self.emit_offers(out) } else { Ok(()) }
     }
 
     /// Waits no longer for any mate.
-    pub fn emit_claims(&mut self, out: &mut dyn Emit) -> Result<()> {
-        self.alone.extend(self.waiting.drain());
+    pub fn emit_offers(&mut self, out: &mut dyn Emit) -> Result<()> {
+        self.offering.extend(self.waiting.drain().filter(|(_, read)| !read.offered.is_empty()));
         self.bytes = 0;
-        if self.alone.is_empty() {
+        if self.offering.is_empty() {
             return Ok(());
         }
-        self.alone.sort_by_key(|(pair, read)| (pair.contig, read.position, *pair));
+        self.offering.sort_by_key(|(pair, read)| (pair.contig, read.position, *pair));
         let counted = RefCell::default();
         let mut offers = Offers(&counted);
-        let builders = PileupBuilders::new(self.units, &mut offers, OFFER_MEMORY_BYTES);
+        let builders = PileupBuilders::new(self.writer.units, &mut offers, OFFER_MEMORY_BYTES);
         let pages = PageCache::new(self.reference, OFFER_MEMORY_BYTES);
         let mut kernel = Kernel::new(builders, pages, self.options);
-        let mut key = Vec::new();
-        let mut value = Vec::new();
-        for (pair, read) in self.alone.drain(..) {
-            let Stakes { kept, offered } = read.stakes;
-            if !offered.is_empty() {
-                let place = (pair.contig, read.position);
-                kernel.add(&read.copy.read(place), place, pair.unit, Some(offered.clone()))?;
-                kernel.builders.flush()?;
-            }
+        for (pair, read) in self.offering.drain(..) {
+            let place = (pair.contig, read.position);
+            kernel.add(&read.copy.read(place), place, pair.unit, Some(read.offered.clone()))?;
+            kernel.builders.flush()?;
             let mut counted: BTreeMap<Window, Counted> = counted.take();
-            let spans = match pair.template {
-                Some(template) => [template.reach(), 0..0],
-                None => [kept.clone(), offered.clone()],
-            };
-            let spans = spans.into_iter().filter(|span| !span.is_empty());
-            let windows = spans.flat_map(|span| split_at_windows(pair.contig, span));
-            let mut windows = Vec::from_iter(windows.map(|(window, _)| window));
-            windows.sort();
-            windows.dedup();
-            let unit = &self.units[pair.unit as usize];
-            for window in windows {
-                let Counted { pileup, long_indels } = counted.remove(&window).unwrap_or_default();
-                let claim = Claim {
-                    standing: pair.template.map_or(Standing::Single, Standing::Coupled),
-                    is_later: read.is_later,
-                    kept: offsets_in(window, &kept),
-                    offered: offsets_in(window, &offered),
-                    offer: Offer { pileup: &pileup, long_indels },
+            for (window, offsets) in windows_of(pair.contig, &read.offered) {
+                let Some(Counted { pileup, long_indels }) = counted.remove(&window) else {
+                    continue;
                 };
-                value.clear();
-                claim.append_to(&mut value);
-                Key::write_claims(window, pair.name_hash, unit.as_bytes(), &mut key);
-                out.label(Key::sample_of_unit(unit));
-                out.emit(&key, &value)?;
+                let offer = Some(Offer { pileup: &pileup, long_indels });
+                let claim = Claim { is_later: read.is_later, offsets, offer };
+                self.writer.emit(window, pair, claim, out)?;
             }
         }
         Ok(())
     }
 }
 
-/// The part of some positions that lies in a window, or `0..0`.
-fn offsets_in(window: Window, positions: &Range<u32>) -> Range<u16> {
-    let offset =
-        |position: u32| u64::from(position).saturating_sub(window.start()).min(WIDTH.into()) as u16;
-    let offsets = offset(positions.start)..offset(positions.end);
-    if offsets.is_empty() { 0..0 } else { offsets }
+/// Makes records of claims, in buffers that it uses again.
+struct ClaimWriter<'a> {
+    units: &'a [String],
+    key: Vec<u8>,
+    value: Vec<u8>,
+}
+
+impl ClaimWriter<'_> {
+    fn emit(
+        &mut self,
+        window: Window,
+        pair: Pair,
+        claim: Claim<'_>,
+        out: &mut dyn Emit,
+    ) -> Result<()> {
+        let unit = &self.units[pair.unit as usize];
+        self.value.clear();
+        claim.append_to(&mut self.value);
+        Key::write_claims(window, pair.name_hash, unit.as_bytes(), &mut self.key);
+        out.label(Key::sample_of_unit(unit));
+        out.emit(&self.key, &self.value)
+    }
+}
+
+/// The windows that have any of these positions, which may end before they start, and the offsets in each.
+fn windows_of(contig: u32, positions: &Range<u32>) -> impl Iterator<Item = (Window, Range<u16>)> {
+    split_at_windows(contig, positions.start.min(positions.end)..positions.end)
+        .map(|(window, offsets)| (window, offsets.start as u16..offsets.end as u16))
 }
 
 /// What one read offers in one window.
