@@ -46,6 +46,8 @@ pub struct Cluster {
     tokens: u64,
     /// The versions whose sums have been made again.
     pub remade: BTreeSet<sluice_protocol::JobId>,
+    /// The blobs that any version had in its stack when it did without its sums.
+    pub dropped_sums: BTreeSet<sluice_protocol::BlobId>,
     pub marks: Vec<&'static str>,
 }
 
@@ -77,6 +79,7 @@ impl Cluster {
             files_read: BTreeSet::new(),
             tokens: 0,
             remade: BTreeSet::new(),
+            dropped_sums: BTreeSet::new(),
             marks: Vec::new(),
         };
         cluster.start(None);

@@ -410,7 +410,9 @@ impl Cluster {
         for part in store.stack(version).iter().flat_map(Layer::blobs) {
             match self.open(part.hash) {
                 Ok(sums) => reads.extend(sums.reads()),
-                Err(_) if store.can_remake(submission.id) => {}
+                Err(_)
+                    if store.can_remake(submission.id)
+                        && self.dropped_sums.contains(&part.blob) => {}
                 Err(_) => return Err("its sums, or those under them, are gone".into()),
             }
         }

@@ -6,7 +6,8 @@ use crate::jobs::{Work, Worker, version};
 use sluice_catalog::Change;
 use sluice_catalog::blobs::{BlobChange, Fate, Maker};
 use sluice_catalog::cohort::{
-    Batch, BatchId, Index, IndexChore, MemberKey, Source, Store, StoreChange, StoreId, chore_among,
+    Batch, BatchId, Index, IndexChore, Layer, MemberKey, Source, Store, StoreChange, StoreId,
+    chore_among,
 };
 use sluice_model::{Place, Refused};
 use sluice_protocol::{BasePart, IndexOrder, JobId, MemberId, Members};
@@ -159,6 +160,8 @@ impl Cluster {
             Chore::Abandon(members) => return self.commit(StoreChange::Abandon(members).of(id)),
             Chore::DropSums(job) => {
                 self.marks.push("a version does without its sums");
+                let stack = store.stack(&store.versions()[&job]);
+                self.dropped_sums.extend(stack.iter().flat_map(Layer::blobs).map(|part| part.blob));
                 let (blobs, under) = Default::default();
                 return self.commit(StoreChange::Sums { job, blobs, under }.of(id));
             }
