@@ -660,13 +660,19 @@ impl Leader {
                 blocks.iter().map(|b| count(&mut replicas.holders(b.blob).iter().copied())).min()
             }
         };
-        // An output cannot be fetched without its options.
-        let options = match &entry.origin {
-            Origin::Job { program, .. } => program.attachment(Attachment::OPTIONS),
-            _ => None,
-        };
-        let options = options.and_then(|it| self.cluster.meta().datasets.get(&it.dataset));
         let version = self.cluster.meta().version_named(&dataset.name);
+        // An output cannot be fetched without its options, nor a version's sums be made again without the reference.
+        let attached = match &entry.origin {
+            Origin::Job { program, .. } if version.is_some_and(|(_, it)| !it.has_sums()) => {
+                Vec::from_iter(program.attached_datasets())
+            }
+            Origin::Job { program, .. } => {
+                Vec::from_iter(program.attachment(Attachment::OPTIONS).map(|it| &*it.dataset))
+            }
+            _ => Vec::new(),
+        };
+        let attached =
+            attached.into_iter().filter_map(|name| self.cluster.meta().datasets.get(name));
         let version = version.map(|(store, version)| survey.version(&self.cluster, store, version));
         let (version, fewest_in_store) = version.unzip();
         let (own, asked) = match version {
@@ -683,7 +689,7 @@ impl Leader {
             .collect::<Option<Vec<_>>>()
             .filter(|_| totals.blocks == 0 && self.cluster.meta().stand_ins.is_empty());
         let one_by_one = if by_holders.is_some() { &[] } else { own };
-        let needed = one_by_one.iter().chain(options.iter().flat_map(|it| &it.dataset.files));
+        let needed = one_by_one.iter().chain(attached.flat_map(|it| &it.dataset.files));
         let unsettled = entry.unsettled_present_files();
         let (copies, lacks_second_rack) = needed
             .filter_map(fewest)

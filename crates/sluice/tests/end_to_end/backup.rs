@@ -100,7 +100,7 @@ fn a_backup_brings_back_all_that_it_knew_and_destroys_nothing_newer() {
     assert_eq!(sandbox.set_aside(), 0);
 }
 
-fn copies(sandbox: &Sandbox, name: &str) -> Value {
+pub fn copies(sandbox: &Sandbox, name: &str) -> Value {
     let listing = sandbox.ok("data ls");
     let mut datasets = listing["datasets"].as_array().unwrap().iter();
     datasets.find(|dataset| dataset["name"] == name).unwrap()["copies"].clone()

@@ -1,6 +1,6 @@
 //! The sums that versions share, and the index of calls, which a store makes and drops by itself.
 
-use crate::backup::wipe_and_restore;
+use crate::backup::{copies, wipe_and_restore};
 use crate::sandbox::{Sandbox, until};
 use crate::store_homes::{files_with, store, until_at_rest};
 use rand::{Rng, SeedableRng, rngs::StdRng};
@@ -207,6 +207,26 @@ fn a_backup_brings_back_a_version_whose_sums_were_dropped_after_it() {
     study.sandbox.shell("rm -r wide.fa* cohort");
     wipe_and_restore(&study.sandbox, "early");
     study.reads_back(&night);
+}
+
+#[test]
+fn a_version_without_its_sums_has_no_more_copies_than_its_reference() {
+    let mut study = Study::new(1);
+    let (job, _) = study.night_that_drops_its_sums(|_| ());
+    let sandbox = &study.sandbox;
+    sandbox.signal("worker", Signal::KILL);
+    until("the workers have left", || sandbox.workers_up() == 0);
+    let mut references = sandbox.blobs();
+    let packed_bytes = LENGTH as u64 / 4;
+    references.retain(|blob| {
+        (packed_bytes..packed_bytes * 9 / 8).contains(&blob.metadata().unwrap().len())
+    });
+    assert_eq!(references.len(), 3, "the sums went before the reference had its third copy");
+    references.iter().for_each(|blob| fs::remove_file(blob).unwrap());
+    sandbox.restart();
+    until("only the version without sums is short of copies", || {
+        copies(sandbox, &format!("job-{job}")) == 0 && copies(sandbox, "job-1") == 3
+    });
 }
 
 #[test]

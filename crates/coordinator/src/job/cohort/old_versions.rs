@@ -74,7 +74,8 @@ impl OldVersions {
             let is_lost = || {
                 stack.iter().flat_map(Layer::blobs).any(|part| cluster.is_surely_lost(part.blob))
             };
-            if (!has_room && !is_read || may_have_lost && is_lost())
+            let is_spare = !has_room && !is_read && has_safe_files(cluster, store, job, version);
+            if (is_spare || may_have_lost && is_lost())
                 && can_be_remade(cluster, store, job, version)
             {
                 // So it is after the restore of a backup whose head has since done without its sums.
@@ -140,6 +141,20 @@ impl OldVersions {
             cluster.refuse_sums(job, why);
         }
     }
+}
+
+/// Whether the reference and the job's other files have as many copies as the sums are to have, so that a version is no
+/// easier to lose without those.
+fn has_safe_files(cluster: &Cluster, store: &Store, job: JobId, version: &Version) -> bool {
+    let wanted = cluster.wanted_copies(version.summaries[LEDGER as usize].blob);
+    let is_safe = |name| {
+        cluster.meta().attached(name).is_some_and(|(_, blocks)| {
+            blocks.iter().all(|block| {
+                cluster.has_copies(block.blob, wanted.min(cluster.wanted_copies(block.blob)))
+            })
+        })
+    };
+    program_of(cluster, store, job).is_some_and(|program| program.attached_datasets().all(is_safe))
 }
 
 fn can_be_remade(cluster: &Cluster, store: &Store, job: JobId, version: &Version) -> bool {
