@@ -79,7 +79,8 @@ pub enum Command {
     },
     /// Let a worker or a rack be down for a time without having its data copied elsewhere
     ///
-    /// That holds for each blob only while it has two copies in two racks on the workers that are up.
+    /// That holds for each blob only while it has two copies in two racks on the workers that are up,
+    /// and not where three copies were asked for.
     #[command(
         after_help = "Examples:\n  sluice admin maintenance worker-3 --for 30min\n  sluice admin \
                       maintenance r2 --for 2h"

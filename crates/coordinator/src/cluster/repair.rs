@@ -9,7 +9,7 @@ use crate::cluster::Cluster;
 use crate::tuning::*;
 use rustc_hash::FxHashSet;
 use sluice_catalog::{Change, Entry, StandIn, output_name};
-use sluice_protocol::{BlobId, Copies, End, JobId, Purpose, Time};
+use sluice_protocol::{BlobId, End, JobId, Purpose, Time};
 use sluice_slots::{Flow, NodeId};
 
 #[derive(Default)]
@@ -224,11 +224,11 @@ impl Cluster {
                     && self.first_arrival().is_some_and(|first| worker.since < Some(first)))
     }
 
-    /// Whether a worker is under maintenance, and these holders still have two copies without it.
-    pub(super) fn is_excused(&self, worker: NodeId, holders: &[NodeId]) -> bool {
+    /// Whether a worker is under maintenance, and these holders still have the copies that a commit `needs` without it.
+    pub(super) fn is_excused(&self, worker: NodeId, holders: &[NodeId], needs: u8) -> bool {
         self.now < self.workers[worker].maintenance_until
             && self.workers[worker].stores()
-            && self.spread_of_staying(holders).copies() >= Copies::MIN.into()
+            && self.spread_of_staying(holders).copies() >= needs.into()
     }
 
     /// The room that third copies leave free on a worker.
@@ -254,7 +254,11 @@ impl Cluster {
             let (holders, now) = (self.replicas.holders(blob), self.now);
             let is_expected = |holder: &NodeId| {
                 self.is_expected(*holder)
-                    || self.is_excused(*holder, &self.holders_of_content(blob))
+                    || self.is_excused(
+                        *holder,
+                        &self.holders_of_content(blob),
+                        self.needed_copies(blob),
+                    )
             };
             let wanted = self.wanted_copies(blob);
             let expected = || self.spread(holders.iter().copied().filter(is_expected)).copies();

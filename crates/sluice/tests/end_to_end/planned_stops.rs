@@ -1,7 +1,8 @@
 //! Stops and losses that are meant to cost little: maintenance, compute-only workers, and files that are deleted by hand.
 
+use crate::backup::wipe_and_restore;
 use crate::sandbox::{Sandbox, VARIANTS, until};
-use crate::store_homes::{night, store, until_at_rest, write_sample};
+use crate::store_homes::{add, files_with, found, night, store, until_at_rest, write_sample};
 use sluice::local_cluster::Signal;
 
 fn adopt_shared(sandbox: &Sandbox, samples: &[&str]) {
@@ -27,7 +28,7 @@ fn a_question_about_deleted_blobs_says_so_and_the_next_night_makes_them_again() 
     adopt_shared(&sandbox, &["Ada", "Bea"]);
     night(&sandbox);
     until_at_rest(&sandbox, 3);
-    sandbox.shell("rm cluster/worker-?/blobs/*");
+    sandbox.shell("rm -f cluster/worker-?/blobs/*");
     sandbox.fails("fetch 1 --no-samples -o asked", "of the cohort store is lost");
     night(&sandbox).reads_back(&sandbox);
 }
@@ -52,6 +53,7 @@ fn maintenance_is_shown_until_it_is_ended_and_needs_a_known_name() {
 fn a_compute_only_worker_holds_no_range_and_leaves_without_an_operator() {
     let sandbox = Sandbox::with_cluster("--workers 4 --threads 1 --schedulers 1");
     sandbox.signal("worker-4", Signal::KILL);
+    until("it is down", || sandbox.workers_up() == 3);
     sandbox.shell("sluice admin forget worker-4 && sluice admin roster-size 3");
     sandbox.shell("sed -i '1i compute-only = true' cluster/worker-4.toml");
     sandbox.restart();
@@ -66,4 +68,44 @@ fn a_compute_only_worker_holds_no_range_and_leaves_without_an_operator() {
     // No roll call waits for it.
     sandbox.ok(&format!("data adopt again {}", sandbox.path("cohort").display()));
     sandbox.ok(&format!("run {VARIANTS} -o again data:again"));
+}
+
+#[test]
+fn a_night_that_needs_three_copies_does_not_wait_for_the_end_of_a_maintenance() {
+    let sandbox = Sandbox::with_cluster("--workers 4 --threads 1 --schedulers 1");
+    sandbox.ok("admin store-copies 3");
+    found(&sandbox, &["Ada", "Bea"]);
+    night(&sandbox);
+    until_at_rest(&sandbox, 3);
+    sandbox.ok("admin maintenance worker-1 --for 1h");
+    sandbox.signal("worker-1", Signal::KILL);
+    add(&sandbox, "Cleo");
+    let job = sandbox.ok(&format!("submit {VARIANTS} data:cohort"))["job"].as_u64().unwrap();
+    until("the night has ended", || sandbox.status(job).state.is_final());
+    sandbox.ok(&format!("wait {job}"));
+    assert_eq!(store(&sandbox).copies, 3);
+}
+
+#[test]
+fn a_sample_is_erased_during_a_maintenance_that_outlasts_a_restore() {
+    let sandbox = Sandbox::with_cluster("--workers 4 --threads 1");
+    found(&sandbox, &["Ada", "Beatrice"]);
+    night(&sandbox);
+    until_at_rest(&sandbox, 3);
+    sandbox.ok("admin maintenance worker-1 --for 1h");
+    sandbox.ok("admin backup saved");
+    wipe_and_restore(&sandbox, "saved");
+    until("all are back", || sandbox.workers_up() == 4);
+    assert!(sandbox.nodes().workers[0].maintenance_s.is_some());
+
+    sandbox.signal("worker-1", Signal::KILL);
+    assert!(!files_with(&sandbox, "[234]", "Beatrice").is_empty());
+    sandbox.ok("data withdraw cohort Beatrice --outputs");
+    sandbox.ok(&format!("run {VARIANTS} -o during data:cohort"));
+    until("the others have erased her", || files_with(&sandbox, "[234]", "Beatrice").is_empty());
+    sandbox.restart();
+    until("all have", || files_with(&sandbox, "?", "Beatrice").is_empty());
+    until_at_rest(&sandbox, 3);
+    sandbox.ok(&format!("run {VARIANTS} --cluster= -o alone cohort/Ada.sam"));
+    assert!(sandbox.vcf("during") == sandbox.vcf("alone"));
 }

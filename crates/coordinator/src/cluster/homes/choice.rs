@@ -108,8 +108,9 @@ impl Cluster {
         let (old, holdings) = (&self.homes[id].homes, &self.replicas.holdings);
         let others = holdings.holders(id).filter(|holder| !old.contains(holder));
         let mut known = Vec::from_iter(old.iter().copied().chain(others));
+        let needed = self.store_copies().confirmed_at();
         known.retain(|&worker| {
-            let is_excused = old.contains(&worker) && self.is_excused(worker, old);
+            let is_excused = old.contains(&worker) && self.is_excused(worker, old, needed);
             (self.is_expected(worker) || is_excused)
                 && (!self.workers[worker].up || self.can_complete(id, worker))
         });
@@ -118,7 +119,7 @@ impl Cluster {
         while homes.len() < count {
             let start = self.rng.random();
             let spread = self.spread(homes.iter().copied());
-            let is_needed = homes.len() < self.store_copies().confirmed_at().into();
+            let is_needed = homes.len() < needed.into();
             let find = |helps: &dyn Fn(NodeId) -> bool| {
                 let suits = |worker| {
                     helps(worker)
