@@ -101,6 +101,20 @@ fn a_night_on_a_store_names_a_file_whose_holders_are_away_and_fails_once_they_ar
 }
 
 #[test]
+fn a_job_that_waits_for_a_holder_and_reads_its_file_does_not_name_it() {
+    let sandbox = crate::first_night::cluster_without(&[]);
+    write_reads(&sandbox, "root-1/plain/b.sam", "", &[(1200, "C", "")]);
+    sandbox.ok("data adopt reads plain");
+    sandbox.signal("worker-1", sluice::local_cluster::Signal::KILL);
+    crate::sandbox::until("it has left", || sandbox.workers_up() == 2);
+    sandbox.ok(&format!("submit {VARIANTS} data:reads"));
+    crate::sandbox::until("it waits", || sandbox.shell("sluice status 1 2>&1").contains("b.sam"));
+    sandbox.restart();
+    sandbox.ok("wait 1");
+    assert_eq!(sandbox.status(1).report.unchecked_files, [""; 0]);
+}
+
+#[test]
 fn so_does_a_job_that_reads_a_stand_in() {
     let has_stand_in = "sluice data add reads --adopt linked b.sam --copies 2 &&
         until sluice data ls --json | grep -q '\"stand_ins\":1'; do sleep 0.2; done";

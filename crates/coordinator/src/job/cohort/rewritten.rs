@@ -185,6 +185,16 @@ impl RewriteCheck {
             };
             names.extend(files.into_iter().filter(is_unchecked).map(|file| &file.name));
         }
+        // Without a store, the job waits for the holders of these, and checks what it reads.
+        if stamps.is_none() && !names.is_empty() {
+            let is_named = |file: &DataFile| {
+                names.contains(&file.name)
+                    && meta.stand_ins.of(file).is_none()
+                    && linked_copies(vec![file]).next().is_none()
+            };
+            let read = Vec::from_iter(files_to_read(cluster, job, is_named));
+            read.into_iter().for_each(|file| _ = names.remove(&file.name));
+        }
         let mut listed =
             Vec::from_iter(names.iter().take(MAX_REPORTED).map(|name| name.to_string()));
         if names.len() > MAX_REPORTED {
@@ -216,7 +226,6 @@ impl RewriteCheck {
     /// A file does not count if a stand-in, kept runs or a base may serve in its place, since its holders may be gone for good.
     fn find_unseen_link(&self, cluster: &Cluster, job: JobId) -> Option<String> {
         let (meta, workers) = (cluster.meta(), cluster.workers());
-        let is_any_up = |holders: &[NodeId]| holders.iter().any(|holder| workers[*holder].up);
         let is_out_of_reach = |file: &&DataFile| {
             let mut holders = workers.holders_of(file).map(|(holder, _)| holder);
             !self.with_seen_links.contains(&file.name)
@@ -226,26 +235,8 @@ impl RewriteCheck {
         let linked = linked_copies(adopted_input(meta, job)).map(|(file, ..)| file);
         let unseen = BTreeSet::from_iter(linked.filter(is_out_of_reach).map(|file| &file.name));
         unseen.first()?;
-        let spec = &meta.jobs[&job].spec;
-        if spec.reuse == Reuse::All
-            && !meta.possible_bases(spec, &super::night::file_keys(cluster, job, spec)).is_empty()
-        {
-            return None;
-        }
-        let mut files =
-            meta.input_of(job, spec).into_iter().flatten().zip(cluster.keeping_of(job, spec));
-        let (file, _) = files.find(|(file, keeping)| {
-            let has_runs = || {
-                keeping.iter().any(|keeping| {
-                    let mut keys = keeping.keys(file).into_iter();
-                    cluster.has_runs_for(spec, file, keeping)
-                        || keys.any(|key| is_any_up(cluster.kept().holders(&key.spare())))
-                })
-            };
-            unseen.contains(&file.name)
-                && is_out_of_reach(file)
-                && (spec.reuse == Reuse::None || !has_runs())
-        })?;
+        let is_unseen = |file: &DataFile| unseen.contains(&file.name) && is_out_of_reach(&file);
+        let file = files_to_read(cluster, job, is_unseen).next()?;
         let holders = crate::data::list(file.adopted_copies().map(|(holder, _)| holder));
         Some(format!("{} on {holders}", file.name))
     }
@@ -388,6 +379,31 @@ pub fn has_files_to_check(meta: &MetaState, job: JobId) -> bool {
     let files = meta.input_of(job, &meta.jobs[&job].spec).unwrap_or_default();
     files.iter().any(|file| meta.stand_ins.of(file).is_some())
         || linked_copies(adopted_input(meta, job)).next().is_some()
+}
+
+/// Those of a job's files that are sought, and for which no base and no kept runs may serve.
+fn files_to_read(
+    cluster: &Cluster,
+    job: JobId,
+    is_sought: impl Fn(&DataFile) -> bool,
+) -> impl Iterator<Item = &DataFile> {
+    let (meta, workers) = (cluster.meta(), cluster.workers());
+    let spec = &meta.jobs[&job].spec;
+    let may_have_base = spec.reuse == Reuse::All
+        && !meta.possible_bases(spec, &super::night::file_keys(cluster, job, spec)).is_empty();
+    let files = meta.input_of(job, spec).into_iter().flatten().take_while(move |_| !may_have_base);
+    let files = files.zip(cluster.keeping_of(job, spec)).filter(move |(file, keeping)| {
+        let is_any_up = |holders: &[NodeId]| holders.iter().any(|holder| workers[*holder].up);
+        let has_runs = || {
+            keeping.iter().any(|keeping| {
+                let mut keys = keeping.keys(file).into_iter();
+                cluster.has_runs_for(spec, file, keeping)
+                    || keys.any(|key| is_any_up(cluster.kept().holders(&key.spare())))
+            })
+        };
+        is_sought(file) && (spec.reuse == Reuse::None || !has_runs())
+    });
+    files.map(|(file, _)| file)
 }
 
 /// The files of a job's data sets.
