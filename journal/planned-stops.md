@@ -23,6 +23,12 @@ first, and saved no reading in the benchmark, where the fault comes before any f
 
 **A worker that restarts** leaves the hashes of what it has mapped to its next process, for a minute. Its files wait 4 s for it.
 
+**Deleted files on shared storage** are sought every 10 s. At first each search on a mount that hung took a further thread, for good: three workers had 18 after 200 s. A worker now has one search in each list at a time, and they stay at 9.
+
+**Archived files kept the leader busy.** Its review of files that are short of copies hashed each copy's key about five times, and paused by the number of files, which left no pause with four copies of each.
+It now hashes each once, and pauses by the number of copies. With 20,000 deleted files on four workers, a development build on a busy machine took 7.5 s of CPU in 40 s in place of 26.1, and was held up once in place of 38 times.
+The rest still grows with the number of such files, whose holders are asked again every few seconds.
+
 ## What was measured
 
 `sluice-lab bench failures` had missed that cost: its clock began after `data add`, and the night was over before the fault. It now times both commands.

@@ -25,6 +25,7 @@ use sluice_protocol::{
     Time,
 };
 use sluice_slots::{Flow, NodeId};
+use smallvec::SmallVec;
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
@@ -70,9 +71,10 @@ impl StandInUpkeep {
 /// What a review has found.
 #[derive(Default)]
 struct Survey<'a> {
-    /// How many files and lists of holders it has looked at.
+    /// How many copies and lists of holders it has looked at.
     steps: u32,
-    short: Vec<&'a DataFile>,
+    /// Each with whether any of its own copies counts.
+    short: Vec<(&'a DataFile, bool)>,
     files: FxHashMap<BlobId, Vec<DataFile>>,
     /// The contents whose stand-ins must stay, and whether their workers have yet to see enough copies.
     needed: FxHashMap<ContentHash, bool>,
@@ -224,7 +226,7 @@ impl Cluster {
         let whole = whole.map(|own| StandIn::id_of(own.hash)).collect();
         let (mut short_since, mut due, mut unhashed) =
             (FxHashMap::default(), BTreeSet::new(), Vec::new());
-        for file in short {
+        for (file, has_copy) in short {
             file.hash.inspect(|hash| _ = needed.remove(hash));
             let since = self.stand_ins.short_since.get(&file.identity()).copied().unwrap_or(now);
             short_since.insert(file.identity(), since);
@@ -233,7 +235,7 @@ impl Cluster {
                 .chain(self.stand_in_holders(file).iter().copied())
                 .any(|id| !self.workers[id].up && self.is_expected(id));
             let is_due = now - since >= STAND_IN_GRACE && !is_any_coming;
-            let mut holders = self.workers.holders_of(file);
+            let mut holders = self.workers.holders_of(file).take_while(|_| has_copy);
             let counted = holders.find(|(worker, copy)| self.counts_copy(*worker, file, copy));
             let exists =
                 file.hash.is_some_and(|hash| !self.meta.stand_ins.with_hash(hash).is_empty());
@@ -312,14 +314,18 @@ impl Cluster {
     }
 
     fn survey_file<'a>(&self, file: &'a DataFile, survey: &mut Survey<'a>) {
-        survey.steps += 1;
+        survey.steps += file.distinct_copies().count() as u32;
         // It may have been made while the file had other holders, or another path.
         let has_any = file.hash.is_some_and(|hash| !self.meta.stand_ins.with_hash(hash).is_empty());
-        let is_short_by = |test| match file.on_shared_storage {
-            true => has_any && self.adopters(file, test).next().is_none(),
-            false => self.are_too_few(self.adopters(file, test), file.wanted_copies()),
+        // A test may take a hash, so each copy has it only once.
+        let passing = |test| SmallVec::<[NodeId; 4]>::from_iter(self.adopters(file, test));
+        let is_short_with = |holders: &[NodeId]| match file.on_shared_storage {
+            true => has_any && holders.is_empty(),
+            false => self.are_too_few(holders.iter().copied(), file.wanted_copies()),
         };
-        survey.short.extend(is_short_by(Cluster::counts_copy).then_some(file));
+        let is_short_by = |test| is_short_with(&passing(test));
+        let counting = passing(Cluster::counts_copy);
+        survey.short.extend(is_short_with(&counting).then_some((file, !counting.is_empty())));
         let Some(hash) = file.hash else { return };
         for &StandIn { blob, .. } in self.meta.stand_ins.with_hash(hash) {
             let files = survey.files.entry(blob).or_default();

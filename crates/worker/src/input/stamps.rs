@@ -13,7 +13,7 @@ use sluice_protocol::{
     Alteration, KeptCopy, KeptList, ListedCopy, MAX_SUSPECTS, Stamp, StampCheck, StampsChecked,
 };
 use sluice_storage::{ObjectInfo, REQUESTS_AT_ONCE, is_s3, side_by_side};
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::path::{Path, PathBuf};
 use std::sync::{Arc, Mutex};
 use std::time::{Duration, Instant};
@@ -28,6 +28,25 @@ type SharedList = Arc<Mutex<KeptList>>;
 
 /// By their numbers, each with when it was last asked for.
 static LISTS: Mutex<BTreeMap<u64, (SharedList, Instant)>> = Mutex::new(BTreeMap::new());
+
+/// The numbers of the lists in which deleted files are being sought.
+static SOUGHT: Mutex<BTreeSet<u64>> = Mutex::new(BTreeSet::new());
+
+/// The only such search in its list. The leader asks again and again, and a mount that hangs would take a thread each time.
+struct Search(u64);
+
+impl Search {
+    fn begin(list: u64) -> Option<Search> {
+        let is_first = lock(&SOUGHT).insert(list);
+        is_first.then(|| Search(list))
+    }
+}
+
+impl Drop for Search {
+    fn drop(&mut self) {
+        lock(&SOUGHT).remove(&self.0);
+    }
+}
 
 enum Sight {
     Unchanged,
@@ -51,6 +70,10 @@ pub fn check(
         list.entries().to_vec()
     };
     let mut suspects = Vec::new();
+    let search = seeks_deleted.then(|| Search::begin(list));
+    if let Some(None) = search {
+        return StampsChecked::Looked { suspects, has_blind_spots: true };
+    }
     let mut has_blind_spots = false;
     let mut folders_in_use = BTreeMap::new();
     let (on_s3, files): (Vec<&Arc<KeptCopy>>, Vec<_>) =
