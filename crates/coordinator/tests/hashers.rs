@@ -257,3 +257,81 @@ fn a_lazy_adoption_that_wants_two_copies_counts_no_mount_as_the_second() {
         assert_eq!(file.adopted_copies().count(), copies, "{disks:?}");
     }
 }
+
+#[test]
+fn an_adoption_does_without_a_compute_only_worker_whatever_befalls_it() {
+    #[derive(Clone, Copy, Debug)]
+    enum Fault {
+        Refuses,
+        LacksMount,
+        Hangs,
+        Leaves,
+    }
+    // So many workers share the hashing out, though all must answer.
+    let sessions = || (1..=10).map(SessionId);
+    let file = |number: u64| {
+        let name = format!("words{number}");
+        let file = PlainFile { path: format!("/shared/{name}"), ..PlainFile::default() };
+        FoundFile { file, name: name.clone(), ..found(ContentHash::of(name.as_bytes())) }
+    };
+    let spot = SessionId(1);
+    let faults = [Fault::Refuses, Fault::LacksMount, Fault::Hangs, Fault::Leaves];
+    for (fault, while_hashing) in faults.into_iter().flat_map(|it| [(it, false), (it, true)]) {
+        let mut leader = rig::leader(Default::default());
+        let mut events = VecDeque::from_iter(sessions().map(|session| {
+            let name = format!("w{}", session.0);
+            let inventory = Inventory { is_compute_only: session == spot, ..Inventory::default() };
+            Event::Opened(session, hello(&name, &name, Some(inventory)), Role::Worker)
+        }));
+        events.push_back(Event::Opened(OPERATOR, hello("root", "desk", None), Role::Operator));
+        let (mut has_struck, mut replies) = (false, Vec::new());
+        for second in 0..60 {
+            let now = Time(0) + Duration::from_secs(second);
+            let heartbeat = || ToLeader::Heartbeat { clock: now, free_bytes: 0 };
+            let all = sessions().chain([OPERATOR]);
+            events.extend(all.map(|from| Event::Received(from, heartbeat())));
+            events.push_back(Event::Tick);
+            if second == 4 {
+                let request = Request::EditRoster(sluice_protocol::RosterEdit::Size(9));
+                events.push_back(Event::Received(OPERATOR, ToLeader::Request(0, request)));
+            } else if second == 5 {
+                let (name, token, folder) = ("text".into(), "once".into(), "/shared".into());
+                let request =
+                    Request::Adopt { name, token, folder, options: Default::default(), edit: None };
+                events.push_back(Event::Received(OPERATOR, ToLeader::Request(1, request)));
+            }
+            while let Some(event) = events.pop_front() {
+                for command in happen(&mut leader, now, event) {
+                    let (worker, number, options) = match command {
+                        Command::Send(worker, FromLeader::List(number, _, options, ..)) => {
+                            (worker, number, options)
+                        }
+                        Command::Send(OPERATOR, FromLeader::Reply(_, reply)) => {
+                            replies.push(reply);
+                            continue;
+                        }
+                        _ => continue,
+                    };
+                    let says = |message| Event::Received(worker, message);
+                    let listed = |files| says(ToLeader::Listed(number, files));
+                    if worker != spot || options.is_lazy == while_hashing {
+                        events.push_back(listed(Ok((0..10).map(file).collect())));
+                        continue;
+                    }
+                    has_struck = true;
+                    events.extend(match fault {
+                        Fault::Refuses => vec![listed(Err("it is outside the roots".into()))],
+                        Fault::LacksMount => vec![
+                            says(ToLeader::Unmounted((number, "it is not mounted".into()))),
+                            listed(Ok(Vec::new())),
+                        ],
+                        Fault::Hangs => Vec::new(),
+                        Fault::Leaves => vec![Event::Closed(worker)],
+                    });
+                }
+            }
+        }
+        let is_done = matches!(replies[..], [Ok(_), Ok(_)]);
+        assert!(has_struck && is_done, "{fault:?}, while hashing {while_hashing}: {replies:?}");
+    }
+}

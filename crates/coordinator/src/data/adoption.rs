@@ -128,6 +128,12 @@ impl Adoption {
         self.answered.insert(worker);
         self.progress.entry(worker).and_modify(|it| it.bytes = it.total_bytes);
         let name = &cluster.workers()[worker].name;
+        if cluster.workers()[worker].is_compute_only {
+            let lacks_mount = self.unmounted.remove(name).is_some();
+            if (lacks_mount || files.is_err()) && self.strike_off(worker) {
+                return;
+            }
+        }
         match files {
             Ok(files)
                 if let Some(hashing) =
@@ -150,6 +156,15 @@ impl Adoption {
             }
             Err(error) => self.error = Some(Refusal::failed(format!("{name}: {error}"))),
         }
+    }
+
+    /// Forgets the copies that a worker has found, if others have found each of those files. Says whether it has.
+    fn strike_off(&mut self, worker: NodeId) -> bool {
+        let is_spare = self.found.values().all(|copies| copies.iter().any(|(id, _)| *id != worker));
+        if is_spare {
+            self.found.values_mut().for_each(|copies| copies.retain(|(id, _)| *id != worker));
+        }
+        is_spare
     }
 
     pub fn unmounted(&mut self, cluster: &Cluster, worker: NodeId, number: u64, why: &str) {
@@ -187,21 +202,26 @@ impl Adoption {
             return self.moved.clear();
         }
         for worker in Vec::from_iter(self.awaited.keys().copied()) {
-            let (now, only) = (cluster.now(), &self.options.only);
+            let now = cluster.now();
             if now - *self.moved.entry(worker).or_insert(now) < HASHING_IS_STUCK_AFTER {
                 continue;
             }
             self.moved.insert(worker, now);
+            if cluster.workers()[worker].is_compute_only && self.strike_off(worker) {
+                self.awaited.remove(&worker);
+                self.answered.insert(worker);
+                continue;
+            }
             let name = cluster.workers()[worker].name.clone();
             let has_other = |copies: &Vec<(NodeId, _)>| {
                 copies.iter().any(|(id, _)| *id != worker && !self.awaited.contains_key(id))
             };
             if !self.needs_roll_call()
                 && !self.found.is_empty()
-                && only.iter().all(|file| self.found.contains_key(file))
+                && self.options.only.iter().all(|file| self.found.contains_key(file))
                 && self.found.values().all(has_other)
+                && self.strike_off(worker)
             {
-                self.found.values_mut().for_each(|copies| copies.retain(|(id, _)| *id != worker));
                 self.awaited.remove(&worker);
                 self.unmounted.insert(name, "its disk does not answer".into());
             } else {
@@ -297,9 +317,10 @@ impl Adoption {
         if self.is_repeat && earlier.is_none() {
             return Some(Err(Refusal::conflict("the data set was removed meanwhile")));
         }
-        if !needs_all {
-            self.awaited.retain(|id, since| cluster.workers()[*id].since == *since);
-        }
+        self.awaited.retain(|id, since| {
+            let worker = &cluster.workers()[*id];
+            worker.since == *since || needs_all && !worker.is_compute_only
+        });
         if let Some((worker, _)) =
             self.awaited.iter().find(|(id, since)| cluster.workers()[**id].since != **since)
         {
