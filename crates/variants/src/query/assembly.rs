@@ -108,9 +108,13 @@ fn ask_holders(
     let named = Vec::from_iter(places.iter().map(named));
     let regions = named.iter().map(region).collect();
     let query = Query { question: Question::Letters(named), regions, ..Query::default() };
-    let reach =
-        if let StoredRecords::In(_) = holders.records() { Reach::Records } else { Reach::Rows };
-    for path in holders.ask(reach, query.selection())? {
+    // The question itself may need no store, so it must not fail with one that is down, or has moved on meanwhile.
+    let has_store = matches!(holders.records(), StoredRecords::In(_));
+    let answers = match has_store.then(|| holders.ask(Reach::Records, query.selection())) {
+        Some(Ok(answers)) => answers,
+        _ => holders.ask(Reach::Rows, query.selection())?,
+    };
+    for path in answers {
         letters.extend(read_packed::<Vec<(Place, u8)>>(&path)?);
     }
     Ok(letters)

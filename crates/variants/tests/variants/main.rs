@@ -1,5 +1,6 @@
 //! The `variants` job from files to files, judged by samtools, bcftools and its own invariants.
 
+mod allele_files;
 mod awkward;
 mod bad_input;
 mod base;
