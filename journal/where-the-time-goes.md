@@ -46,3 +46,7 @@ in `FileReads::absorb`. No benchmark on one host has that many large files, and 
 idle workers read others' input, and then up to 75 MB/s. The plan had said after five seconds that they would need 117. The remedy is to [move their work from the start](shares.md).
 
 **Through the store, the machines mostly waited.** Rounds of 967 files followed each other. A round's files were neighbours by name, so only 266 machines had any. Then four to seven holders finished alone for 12 s, and the copies took 4 s.
+
+## After it
+
+**The question** is whether that night now ends, what is left of its tail, and where a second night's time goes. It needs the same machines and the same input.
