@@ -50,3 +50,32 @@ idle workers read others' input, and then up to 75 MB/s. The plan had said after
 ## After it
 
 **The question** is whether that night now ends, what is left of its tail, and where a second night's time goes. It needs the same machines and the same input.
+
+These are single runs of e812a1fc, on other machines of the same kind with the same five missing. **The network was worse:** eight to ten machines could not reach many of the others, and four were lost during the two runs.
+The processors were slower too, and some lacked AVX-512. So the columns cannot be set beside those above, but for their shape. 9f91f8c7 was not run again.
+
+| | Whole VCF, 393 workers | Changes from a new store, 385 workers |
+|---|---|---|
+| Delivered, s | 172 | not after 270, when we stopped it |
+| The limit, s | 68.6 | about 70 |
+| Mapping ended on half, 90% and all of the machines, s | 73, 80, 140 | not recorded; the job's account has 48 s of maps |
+| The first and the last wave were reduced, s | 114, 157 | |
+| Committed, s | 157 | 235 |
+| Up to the 90%: running tasks | 80% | not recorded |
+| the worker itself | 3% | |
+| the tunnel, and time that the host took | 6% | |
+| waiting for the disk | 0.1% | |
+| idle | 11% | |
+| Their ports' use | 1.6% | |
+| Cells that were checked, and wrong | 1,004,192 and 0 | not checked |
+
+**The night ends now, in 2.5 times its limit.** After the last map it needs 28 s, where 9f91f8c7 had needed 42. The delivery takes 12 s of that, where it took 25.
+
+**The tail is still there, and the slots stand in the way.** For the first 35 s the lagging holders sent 40 to 85 MB/s, as intended. Then they sent nothing for 50 s, and about 10 MB/s after that.
+The job's trace shows all 48 slots taken from 31 s until about 110 s, and a remote read takes only an idle slot. The whole shuffle has 4 GB, which is 0.7 s of the switch. It went in 764,000 transfers of 5 kB, so a slot was held for round trips, late first packets and cut routes, and hardly for bytes.
+We did not separate those three. We had guessed that one idle worker was keeping the busy ones from helping; the trace shows that none was idle.
+
+Two things follow, and neither is built. A read from a lagging holder should go before the shuffle of a wave that cannot close without it. And the plan should count what a transfer costs a slot on the network that it has.
+
+**Through the store, the first count is bound by the switch.** Its account has 184 of the 235 s waiting for shuffles, reduces and second copies after the maps. We estimate the pileups at 140 GB, from the planner's sample, which need 47 s of the switch in two copies.
+A second night could not be timed: `data add` of a whole folder was refused, rightly, since two workers had just been lost.
