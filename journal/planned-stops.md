@@ -11,7 +11,7 @@ Most stops are known beforehand: an upgrade, a rack's maintenance, a spot machin
 **Maintenance** is a time in the log, by worker. It only suspends repairs: an excused worker never counts as a copy that can be read. It ends by itself, since an operator who forgets it would otherwise run on two copies for good.
 At first it also held back the third copy of a store whose commits wait for three, so a night waited until the maintenance was over. A blob now keeps what its commit needs.
 
-**Compute-only workers** are in the log too, so that a new leader gives one no range while it is away. They map files on shared storage and nothing else. Letting them reduce would have put a night's only copy of a blob on a machine that is expected to vanish.
+**Compute-only workers** are in the log too, so that a new leader gives one no range while it is away. They only map. Letting them reduce would have put a night's only copy of a blob on a machine that is expected to vanish.
 
 **A lossy leader** hands over. It reads how many segments the kernel has sent again on its sessions. If most sessions lose much, the fault is likelier to be its own than that of all its peers. This is in the server, outside the simulator.
 
