@@ -77,5 +77,5 @@ We did not separate those three. We had guessed that one idle worker was keeping
 
 Two things follow, and neither is built. A read from a lagging holder should go before the shuffle of a wave that cannot close without it. And the plan should count what a transfer costs a slot on the network that it has.
 
-**Through the store, the first count is bound by the switch.** Its account has 184 of the 235 s waiting for shuffles, reduces and second copies after the maps. We estimate the pileups at 140 GB, from the planner's sample, which need 47 s of the switch in two copies.
+**Through the store, the first count is bound by the switch.** Its account has 187 of the 235 s waiting for shuffles, reduces and second copies after the maps. We estimate the pileups at 140 GB, from the planner's sample, which need 47 s of the switch in two copies.
 A second night could not be timed: `data add` of a whole folder was refused, rightly, since two workers had just been lost.
