@@ -45,3 +45,31 @@ With both wrong lists fixed, the nights and the mornings held for 60 s each, wit
 No client can see whether an answer came from the index, or from a second holder, or which worker had hashed a shared file. The counts show only that the occasions arose.
 No sweep broke, and no part that was written ahead had to be made again. Filters met only jobs with genotypes, and no named alleles. Files of alleles, pgen, kinship, `--de-novo`, `--background`, S3, a cohort
 in a folder and a loss of power were left out. None of the new `--also` is in `make test`, and the whole years were not repeated after the fixes.
+
+## The second check
+
+This one put old versions without sums, mates in a store, exports and imports, bad files, SIGTERM, maintenance and compute-only workers into the load, as A27, C18, C19, F1, F2, L24 and L25.
+The programs were those of e812a1fc, optimized except in the first three runs and one of the new loads. The machine's load was 100 to 370. The seeds were 1 and 5101 to 5123.
+
+| Run | What it met | Verdict |
+|---|---|---|
+| The nights five times and the mornings four times, as in `make test` | the strict erasure of the registry, in each | held |
+| The runs `faults`, `owners` and `rules` of `make test` | | held |
+| The registry alone, without faults, closed after 1 to 18 scenes of the two seeds that `make test` gives it | 1,741 acts, 36 erasures | a withdrawn sample's reads came back, from the 17th scene of one seed on |
+| The mornings with all new loads but `old-versions` | 240 faults, 96 commits, 9 exports and imports read, 4 nights that set files aside, 28 stops, 6 spans of maintenance | 8 adoptions failed |
+| Two mornings with all new loads but `compute-only` | 254 faults, 83 commits, 13 versions dropped their sums and 6 got them again, 5 exports and imports read, 31 stops | no wrong count; one look-up failed; the first run raised two false alarms |
+| The years | 5 of the 12 chapters were begun before time ran out | no verdict on the whole |
+
+| What was found | Cause | State |
+|---|---|---|
+| A sheet gave a late file to a withdrawn sample. A copy of it under another name was let in, and counted under its header's name. So it was at a1fe2248 too. | The record of a copy went by the header again, except for lanes that a withdrawal had taken. | Open |
+| A compute-only worker whose root was not shared failed the adoption of files on other workers' disks. | Its refusal to list counted like a holder's. | Fixed, but the run was not repeated |
+| A look-up in a version without sums failed after 2 s, while a rack was killed just after a change of leader. | Making the sums again is given up after a few tries, even if they only lacked a worker. | Open |
+| After a restore, stores showed 0 copies for three minutes, while every output had three. A purge ended it. | It seems that a store counts lost batches which it keeps only for a newer backup. | The years now wait for the versions' copies before the purge, as the manual says, and for the stores' after it. |
+| After a restore, each act of the registry waited three minutes. | It waited for the holders of outputs that it had removed since the backup. | Fixed in the check |
+| Blobs outlasted the erasure of everyone. | They were the packed reference, which a store with large sums now keeps. | The check lets that blob stay, and still searches it for names. |
+
+The years now confirm the withdrawal of a person whose file a sheet has rightly joined, and the judge allows for a restore that loses only a delivery's confirmation.
+
+**Not tried:** the power cuts, the lasting faults, the slow disks and the paused reader; the fixes above on real processes; mates in different files or with indels; exports to S3, with sheets, or with withdrawals in the folder;
+an import into a data set that has files; the new loads together with a restore; and whether maintenance really spares a repair.
