@@ -95,12 +95,12 @@ class Years:
     def outputs(self) -> list[str]:
         return [dataset["name"] for dataset in datasets(self.lab) if dataset["name"].startswith("job-")]
 
-    def short_of_copies(self) -> list[str]:
+    def short_of_copies(self, of_stores: bool = True) -> list[str]:
         """New outputs keep coming, so only the pinned ones need their third copies. Adopted files are sought on the disks."""
         pinned, lacks = {f"job-{job}" for cohort in self.cohorts for job in cohort.pinned}, []
         for dataset in datasets(self.lab):
             wanted = dataset["wanted_copies"] if dataset["name"] in pinned else 2
-            if (copies := min(part["copies"] for part in [dataset, *dataset["stores"]])) < wanted:
+            if (copies := min(part["copies"] for part in [dataset, *dataset["stores"] * of_stores])) < wanted:
                 lacks.append(f"{dataset['name']} has {copies} of {wanted} copies")
         starts = {worker: file_starts(self.lab.node_folder(worker)) for worker in self.lab.workers}
         for cohort in self.cohorts:
@@ -110,12 +110,12 @@ class Years:
                     lacks.append(f"{file} of {cohort.name} lies only in {sorted(racks)}")
         return lacks
 
-    def make_whole(self) -> None:
+    def make_whole(self, with_stores: bool = True) -> None:
         self.lab.wait_until(lambda: self.lab.all_up("workers"))
         for cohort in self.cohorts:
             cohort.avoided = set()
             cohort.put_back()
-        self.lab.await_recovery("the return of all workers", self.short_of_copies)
+        self.lab.await_recovery("the return of all workers", partial(self.short_of_copies, with_stores))
 
     def lose_two(self, first_loss: Callable[["Years", str], None]) -> None:
         """Both holders of an adopted file are lost in turn. Then every output and every file is read."""
@@ -242,8 +242,10 @@ class Years:
             registry.close()
 
     def purge(self) -> None:
-        self.make_whole()
+        """Until then a store counts the batches that it keeps only for a newer backup, and those may be lost."""
+        self.make_whole(with_stores=False)
         self.lab.insist("admin", "purge")
+        self.lab.await_recovery("a purge", self.short_of_copies)
 
     def age_a_backup(self) -> Backup:
         """It is taken under load. Edits, merges, a move of ranges and an erasure follow."""
