@@ -216,6 +216,13 @@ fn nothing_is_counted_of_a_file_that_is_set_aside() {
 }
 
 #[test]
+fn a_stale_mount_fails_no_job_though_another_worker_has_found_a_bad_file() {
+    for seed in [37, 720_005, 720_021, 720_212, 720_231] {
+        run_with_faults(Variation::BadFiles, seed);
+    }
+}
+
+#[test]
 fn every_promise_holds_when_several_threads_map_a_split() {
     let rare = [
         "a slice was told its start",

@@ -250,13 +250,31 @@ impl MapStage {
             && untried.iter().all(is_failing)
     }
 
+    /// A second worker's complaint about shared storage is final. But if it is of no file, and the first worker's are of
+    /// files, then those are bad and so is its own mount, as if they had come in the other order.
+    fn complaints_to_uphold(&self, file: u32, worker: NodeId, reason: &str) -> Vec<(u32, String)> {
+        let is_of_file =
+            |file: u32, reason: &str| BadFiles::is_fault_of(&self.locality.file(file).name, reason);
+        let earlier = self.readers.complaints_by_file.iter().map(|(it, why)| (*it, why.clone()));
+        let earlier = earlier.filter(|(it, _)| self.locality.is_disputed_besides(*it, worker));
+        let earlier = Vec::from_iter(earlier);
+        let is_its_mount = matches!(self.locality.file(file).location, Location::Shared(_))
+            && !is_of_file(file, reason)
+            && !earlier.is_empty()
+            && earlier.iter().all(|(it, why)| is_of_file(*it, why));
+        if is_its_mount { earlier } else { vec![(file, reason.to_owned())] }
+    }
+
     pub(super) fn bad_input(&mut self, cx: &mut Context, file: u32, worker: NodeId, reason: &str) {
         if self.input.is_set_aside(file) {
             return;
         } else if !self.locality.distrust(file, worker, cx.cluster.workers().len())
             || self.is_confirmed(cx, file, reason)
         {
-            return self.condemn(cx, file, reason);
+            for (file, reason) in self.complaints_to_uphold(file, worker, reason) {
+                self.condemn(cx, file, &reason);
+            }
+            return;
         }
         self.readers.complaint = Some(reason.to_owned());
         self.readers.complaints_by_file.insert(file, reason.to_owned());
