@@ -133,7 +133,9 @@ impl World {
 impl Checker {
     fn files_by_label(&self, job: JobId) -> BTreeMap<String, BTreeSet<&String>> {
         let mut files = BTreeMap::<_, BTreeSet<_>>::new();
-        for (_, name) in self.file_names.range((job, 0)..=(job, u32::MAX)) {
+        // No job has counted anything of a bad file, which the check of its output shows.
+        let all = self.file_names.range((job, 0)..=(job, u32::MAX));
+        for (_, name) in all.filter(|((_, file), _)| !self.bad_files.contains_key(file)) {
             labels_in(name)
                 .into_iter()
                 .for_each(|it| _ = files.entry(it).or_default().insert(name));
