@@ -159,6 +159,7 @@ impl MapStage {
                         (self.remove(cx, id), AttemptId(cx.cluster.fresh_id()));
                     cx.cluster.send(attempt.worker, FromLeader::Abandon(cx.job.id, id));
                     let needs = std::mem::take(&mut attempt.needs);
+                    attempt.was_sent_input = false;
                     self.insert(cx, again, Attempt { worker, threads, ..attempt });
                     self.supply(cx, again, needs);
                 }
