@@ -20,6 +20,11 @@ pub struct EarlyDelivery<'a> {
     written_parts: usize,
 }
 
+/// The count of the parts follows only with the job's next report.
+pub(super) fn note_end_of_round() {
+    tracing::info!("a round has ended, and its parts are written ahead");
+}
+
 impl<'a> EarlyDelivery<'a> {
     /// It does nothing unless the workers are to write the whole output. Where a shard ends depends on the parts
     /// that follow it, so shards wait for the commit.

@@ -74,6 +74,7 @@ impl Writes {
                 Ok(())
             };
             let results = client.export_watched(&output, header, steps, &note).await?;
+            super::ahead::note_end_of_round();
             results.into_iter().map(as_written).collect()
         });
         self.under_way.push((round.id(), keys));
