@@ -36,12 +36,16 @@ Each addition unpacked and packed a file's whole sum, so 11,600 files in 16 wave
 
 A description of a map output now has only sums, in a report as in a hello. With `--allow-duplicates` nothing more is ever asked for. A file's portions are added up in one pass, and all of the comparison runs on other threads of the scheduler.
 
+A first test compared the bytes that a late loss has mapped again, with samples and without, and failed with 15.3 against 8.6 GB. None of that was for the samples' sake: the figure depends on how many waves were open.
+Changes of the ports' rate by up to 0.04% moved it between 8 and 21 GB, and in 12 such pairs the means were 13.3 and 12.7 GB. The test now counts the samples that are drawn, and fails if they are asked for only when the maps end.
+
 On 100 workers with 500 files, the samples are still 16.8 MB of the 34 MB of control traffic. That is twice the least, since most files have two mappers and several waves.
 
 ## At full size
 
 One run of `congested-400` on a quiet machine had mapped everything by 56.2 s, and was delivered before its next line of progress was due, at about 71 s. It had 178 MB of control traffic where there had been 230, 117 MB metered,
 74,584 transfers and a peak of 40. **It gave no exact time, no CPU seconds and no check of the answer,** since it was stopped 150 s after the delivery, while it was saving its logs. Smaller runs gave the right answer.
+With 40 workers that step took 12 s, all of it for the page of `sluice report --html`, whose table of the samples has to cross the lab's ports of 0.6 Mbit/s. The lab now saves the page last, with its limits lifted.
 
 ## What stands in the way of 40 MB and 12 s
 

@@ -97,9 +97,20 @@ impl Client<'_> {
 
     /// Saves the job's report, with its trace, as a page and as JSON.
     pub fn save_report(self, job: JobId, folder: &Path) -> Result<()> {
+        self.save_trace(job, folder).and_then(|()| self.save_page(job, folder))
+    }
+
+    /// Saves only the JSON, which the leader gives by itself.
+    pub fn save_trace(self, job: JobId, folder: &Path) -> Result<()> {
+        let report = self.output(self.lab.sluice()?.args(["report", &job.to_string()]))?;
+        Ok(std::fs::write(folder.join("report.json"), report)?)
+    }
+
+    /// Saves only the page, for which the holder of each part is asked about the samples.
+    pub fn save_page(self, job: JobId, folder: &Path) -> Result<()> {
         let mut command = self.lab.sluice()?;
         command.args(["report", &job.to_string(), "--html"]).arg(folder.join("report.html"));
-        Ok(std::fs::write(folder.join("report.json"), self.output(&mut command)?)?)
+        self.output(&mut command).map(drop)
     }
 
     /// Waits for a job's end. Fails unless it commits.

@@ -18,6 +18,7 @@ use sluice_slots::LeaseTerms;
 use std::collections::BTreeMap;
 use std::fs;
 use std::path::{Path, PathBuf};
+use std::sync::Mutex;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::{Duration, Instant, SystemTime};
 use tempfile::TempDir;
@@ -50,6 +51,9 @@ pub struct Trial<'a> {
     inputs: Vec<String>,
     folder: TempDir,
     limits_lifted: AtomicBool,
+    /// The jobs whose pages are to be saved at the end, each with its folder. A page has the table of the samples,
+    /// whose pieces would need minutes on slow ports, and would be metered.
+    pages_due: Mutex<Vec<(JobId, PathBuf)>>,
 }
 
 /// What was seen of a timed job.
@@ -167,6 +171,7 @@ impl<'a> Trial<'a> {
             inputs,
             folder,
             limits_lifted: AtomicBool::new(false),
+            pages_due: Mutex::default(),
         };
         trial.lab.start_schedulers()?;
         if options.name == Name::FirstNight {
@@ -307,7 +312,8 @@ impl<'a> Trial<'a> {
             fs::create_dir_all(&logs)?;
             fs::write(logs.join("meter.json"), serde_json::to_vec(&outcome.reading)?)?;
             fs::write(logs.join("transfers.json"), serde_json::to_vec(&outcome.transfers)?)?;
-            self.client().save_report(outcome.job.status.job, &logs)?;
+            self.client().save_trace(outcome.job.status.job, &logs)?;
+            self.pages_due.lock().expect("no holder panics").push((outcome.job.status.job, logs));
         }
         Ok(())
     }
@@ -474,6 +480,12 @@ impl Drop for Trial<'_> {
     fn drop(&mut self) {
         if let Ok(Some(logs)) = self.logs() {
             self.lab.save_logs(&logs);
+        }
+        for (job, folder) in self.pages_due.lock().iter().flat_map(|due| due.iter()) {
+            let saved = self.lift_limits().and_then(|()| self.client().save_page(*job, folder));
+            if let Err(error) = saved {
+                eprintln!("the page of job {job} was not saved: {error:#}");
+            }
         }
     }
 }
