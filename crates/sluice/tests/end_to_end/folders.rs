@@ -415,3 +415,20 @@ fn a_change_writes_only_its_own_rows_of_the_register_and_a_withdrawal_leaves_non
         assert_eq!(files_with(&sandbox, name), [""; 0]);
     }
 }
+
+/// This is expected to fail: see the known issues.
+#[test]
+#[should_panic = "the earlier name stays"]
+fn a_withdrawal_erases_the_name_that_a_sample_had_before_a_relabel() {
+    let sandbox = Sandbox::new();
+    five_people(&sandbox, "study", "");
+    write_sam(&sandbox, "lane.sam", &[("Wilhelmina", 600)]);
+    sandbox.write("sheet.csv", "sample,file\nAnn,ann.sam\nPseudonym,lane.sam\n");
+    sandbox.shell(
+        "sluice cohort add study ann.sam lane.sam; sluice cohort update study
+         sluice cohort relabel study --sample-sheet sheet.csv; sluice cohort update study
+         sluice cohort withdraw study Pseudonym; sluice cohort update study; sluice cohort sweep study",
+    );
+    assert_eq!(files_with(&sandbox, "Pseudonym"), [""; 0]);
+    assert!(files_with(&sandbox, "Wilhelmina").is_empty(), "the earlier name stays");
+}
