@@ -58,11 +58,11 @@ The programs were those of e812a1fc, optimized except in the first three runs an
 | The registry alone, without faults, closed after 1 to 18 scenes of the two seeds that `make test` gives it | 1,741 acts, 36 erasures | a withdrawn sample's reads came back, from the 17th scene of one seed on |
 | The mornings with all new loads but `old-versions` | 240 faults, 96 commits, 9 exports and imports read, 4 nights that set files aside, 28 stops, 6 spans of maintenance | 8 adoptions failed |
 | Two mornings with all new loads but `compute-only` | 254 faults, 83 commits, 13 versions dropped their sums and 6 got them again, 5 exports and imports read, 31 stops | no wrong count; one look-up failed; the first run raised two false alarms |
-| The years | 5 of the 12 chapters were begun before time ran out | no verdict on the whole |
+| The years, stopped in the fifth of 12 chapters | 115 faults, 464 nights, 1,941 look-ups, 2 restores, a mix-up | the promises about nights and the registry held so far; the packets were not judged |
 
 | What was found | Cause | State |
 |---|---|---|
-| A sheet gave a late file to a withdrawn sample. A copy of it under another name was let in, and counted under its header's name. So it was at a1fe2248 too. | The record of a copy went by the header again, except for lanes that a withdrawal had taken. | Open |
+| A sheet gave a late file to a withdrawn sample. A copy of it under another name was let in, and counted under its header's name. So it was at a1fe2248 too. | The record of a copy went by the header again, except for lanes that a withdrawal had taken. | Fixed: such a copy stays out, and that of a shared file lacks those reads. Only a unit test has run it. |
 | A compute-only worker whose root was not shared failed the adoption of files on other workers' disks. | Its refusal to list counted like a holder's. | Fixed, but the run was not repeated |
 | A look-up in a version without sums failed after 2 s, while a rack was killed just after a change of leader. | Making the sums again is given up after a few tries, even if they only lacked a worker. | Open |
 | After a restore, stores showed 0 copies for three minutes, while every output had three. A purge ended it. | It seems that a store counts lost batches which it keeps only for a newer backup. | The years now wait for the versions' copies before the purge, as the manual says, and for the stores' after it. |

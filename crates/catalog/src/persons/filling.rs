@@ -87,6 +87,8 @@ impl Persons {
         }
         match self.known(file) {
             Known::Own(place) if self.record(place).is_present => Some(self.record(place).marks()),
+            // The original stays only until a withdrawal has read it for reads without a group.
+            Known::CopyOf(place) if self.is_all_given_to_the_withdrawn(self.record(place)) => None,
             Known::Own(place) | Known::CopyOf(place) => {
                 let record = self.record(place);
                 (!record.is_barred()).then(|| record.marks())
@@ -96,6 +98,16 @@ impl Persons {
                 (!earlier.any(|place| self.record(place).is_barred())).then(Box::default)
             }
         }
+    }
+
+    /// Whether a sheet has given a lane to a withdrawn person whose name its header lacks.
+    fn is_given_to_the_withdrawn(&self, lane: &Lane) -> bool {
+        lane.is_settled() && lane.holder != lane.declared && self.is_withheld(lane)
+    }
+
+    fn is_all_given_to_the_withdrawn(&self, record: &FileRecord) -> bool {
+        let is_given = |lane: &Lane| !lane.is_withdrawn && self.is_given_to_the_withdrawn(lane);
+        record.certain().any(is_given) && record.certain().all(|lane| self.is_withheld(lane))
     }
 
     /// The records of a file's content, and those of a withdrawal that knew it only by an untouched copy.
@@ -192,15 +204,17 @@ impl<'a> Editor<'a> {
     /// Makes the record of a second file with some content. Its reads are withdrawn if the first one's are.
     fn copy_record(&mut self, original: Place) -> Place {
         let mut copy = FileRecord { is_present: false, ..self.table.record(original).clone() };
+        for lane in copy.lanes.iter_mut().filter(|lane| !lane.is_withdrawn && lane.is_settled()) {
+            if !self.table.is_given_to_the_withdrawn(lane) {
+                lane.basis = Basis::Header;
+                lane.holder = lane.declared;
+            }
+        }
         let place = self.new_record();
         self.change(place, |record, numbering| {
             for lane in &mut copy.lanes {
                 lane.id = numbering.lane();
                 lane.within.clear();
-                if !lane.is_withdrawn && lane.is_settled() {
-                    lane.basis = Basis::Header;
-                    lane.holder = lane.declared;
-                }
             }
             *record = copy;
         });

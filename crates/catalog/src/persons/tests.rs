@@ -67,6 +67,26 @@ fn content_that_comes_back_gets_its_old_lanes_under_any_name_and_a_copy_gets_new
 }
 
 #[test]
+fn a_copy_of_a_late_file_has_no_reads_that_a_sheet_gave_to_a_withdrawn_person() {
+    let mut cohort = Cohort::default();
+    let bea = file("bea", "second", &["Bea"]);
+    cohort.set(vec![file("ann", "first", &["Ann"]), bea.clone()]);
+    cohort.withdraw("Ann");
+    let (late, pair) = (file("late", "third", &["X"]), file("pair", "fourth", &["Y", "Cy"]));
+    cohort.set(vec![bea.clone(), late.clone(), pair.clone()]);
+    let lines = [["late", "0", "Ann"], ["pair", "0", "Ann"], ["pair", "1", "Cy"]];
+    cohort.record(&sheet(lines.into_iter().chain([["bea", "0", "Bea"]])));
+    assert_eq!(cohort.table.admit(&file("again", "third", &["X"])), None);
+    assert!(cohort.table.admit(&late).is_some());
+
+    let copy = file("copy", "fourth", &["Y", "Cy"]);
+    assert!(cohort.table.admit(&copy).is_some());
+    cohort.set(vec![bea, late, pair, copy.clone()]);
+    let holders = BTreeSet::from_iter(cohort.table.holders_in(&copy).flat_map(|(_, name)| name));
+    assert_eq!(holders, BTreeSet::from(["Ann", "Cy"].map(name_hash)));
+}
+
+#[test]
 fn a_job_that_read_a_file_before_its_groups_were_known_has_read_each_of_them() {
     let mut cohort = Cohort::default();
     let known = file("pair", "first", &["Ann", "Bea"]);
