@@ -199,7 +199,7 @@ fn reads_may_be_in_gzip_or_come_through_a_pipe() {
         format!("cat reads/Ann.sam | {run} - <(cat reads/Bea.sam)"),
         format!("gzip -k reads/Ann.sam && {run} reads/Ann.sam.gz reads/Bea.sam"),
     ];
-    if has_tool("samtools") {
+    if has_tool("samtools --version") {
         commands.push(format!("samtools view -b reads/Ann.sam | {run} /dev/stdin reads/Bea.sam"));
         commands.push(format!("samtools view -h -O sam.gz -o ann.sam.gz reads/Ann.sam && {run} ann.sam.gz reads/Bea.sam"));
     }

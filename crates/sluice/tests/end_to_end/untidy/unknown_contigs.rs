@@ -23,7 +23,7 @@ fn they_fail_a_job_unless_they_are_skipped_or_lie_outside_its_regions() {
     let sandbox = Sandbox::new();
     write_files(&sandbox);
     let mut folders = vec!["reads"];
-    if has_tool("samtools") {
+    if has_tool("samtools --version") {
         write_reference(&sandbox, "all.fa", &["c", "virus", "decoy"]);
         let convert = "samtools view -T all.fa -o $kind/$name.$kind reads/$name.sam";
         sandbox.shell(&format!("for kind in bam cram; do mkdir $kind; for name in ann bea cleo; do {convert}; done; done"));
