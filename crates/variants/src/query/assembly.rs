@@ -2,7 +2,7 @@
 //! "nobody has these".
 //!
 //! The first letter of `REF` is compared for a [`Sample`] of the whole file. The holders have the reference's letters at
-//! their rows, and in a cohort store wherever any read lies. The client's own copy is opened only if those are too few.
+//! their rows, and in a store's version wherever any read lies. The client's own copy is opened only if those are too few.
 
 use super::allele_file::{Entry, letter_of};
 use super::client::options_of;
@@ -108,13 +108,12 @@ fn ask_holders(
     let named = Vec::from_iter(places.iter().map(named));
     let regions = named.iter().map(region).collect();
     let query = Query { question: Question::Letters(named), regions, ..Query::default() };
-    // The question itself may need no store, so it must not fail with one that is down, or has moved on meanwhile.
-    let has_store = matches!(holders.records(), StoredRecords::In(_));
-    let answers = match has_store.then(|| holders.ask(Reach::Records, query.selection())) {
-        Some(Ok(answers)) => answers,
-        _ => holders.ask(Reach::Rows, query.selection())?,
-    };
-    for path in answers {
+    // Only a version shares a store with itself. An ordinary output's question must not fail with a store that is down,
+    // or has moved on meanwhile.
+    let is_in_store =
+        matches!(holders.records(), StoredRecords::In(_)) && holders.also_hold(holders.job())?;
+    let reach = if is_in_store { Reach::Records } else { Reach::Rows };
+    for path in holders.ask(reach, query.selection())? {
         letters.extend(read_packed::<Vec<(Place, u8)>>(&path)?);
     }
     Ok(letters)

@@ -1,8 +1,8 @@
-//! The check of a file of alleles asks a cohort store for letters, but an ordinary output is answered without one.
+//! The check of a file of alleles asks a version's store for letters, but never that of an ordinary output.
 
 use crate::bench::bench;
 use crate::store::{all_of, count_plainly, whole};
-use sluice_mapreduce::{Failure, Holders, JobFactory, JobId, LocalHolders, Reach, Result};
+use sluice_mapreduce::{Holders, JobFactory, JobId, LocalHolders, Reach, Result};
 use sluice_mapreduce::{Selection, StoredRecords};
 use sluice_protocol::{Dataset, Parts};
 use sluice_variants::Variants;
@@ -29,10 +29,8 @@ impl Holders for Abandoned<'_> {
     }
 
     fn ask(&mut self, reach: Reach, selection: Selection) -> Result<Vec<PathBuf>> {
-        match reach {
-            Reach::Records => Err(Failure::Input("no cohort store has what this asks".into())),
-            _ => self.0.ask(reach, selection),
-        }
+        assert!(reach == Reach::Rows, "a call that fails ends the whole look-up");
+        self.0.ask(reach, selection)
     }
 
     fn also_hold(&mut self, other: JobId) -> Result<bool> {
