@@ -7,7 +7,7 @@ use sluice_catalog::StandIn;
 use sluice_coordinator::{Change, Command, Event, Leader, SessionId};
 use sluice_protocol::{
     ContentHash, CopyState, DataFile, Dataset, Finding, FromLeader, Inventory, Location, PlainFile,
-    Question, Role, Time, ToLeader,
+    Question, Role, StampsChecked, Time, ToLeader,
 };
 use std::collections::VecDeque;
 use std::time::Duration;
@@ -53,6 +53,10 @@ impl Scenario {
         let find = |question: &Question| match question {
             Question::Soundness(copy) if copy.drain.is_some() => Finding::Soundness(when_read),
             Question::Soundness(_) => Finding::Soundness(at_a_look),
+            Question::StampCheck(check) if check.seeks_deleted => {
+                let (suspects, has_blind_spots) = (Vec::new(), false);
+                Finding::StampCheck(StampsChecked::Looked { suspects, has_blind_spots })
+            }
             other => panic!("a worker is asked {other:?}"),
         };
         for _ in 0..600 {

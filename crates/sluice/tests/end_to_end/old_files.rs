@@ -33,7 +33,8 @@ fn night(sandbox: &Sandbox) -> serde_json::Value {
     sandbox.ok(&format!("run {VARIANTS} --deliver changes --overwrite -o night data:reads"))
 }
 
-/// The names of the calls on old files that the cluster makes during `work`.
+/// The names of the calls on old files that the cluster makes during `work`. The search for deleted files goes by the
+/// clock, and is left out. It asks only for their types.
 fn calls_on_old_files(sandbox: &Sandbox, work: impl FnOnce()) -> Vec<String> {
     let before = fs::read(sandbox.path("trace")).unwrap().len();
     work();
@@ -42,7 +43,9 @@ fn calls_on_old_files(sandbox: &Sandbox, work: impl FnOnce()) -> Vec<String> {
     let name = |line: &str| {
         line.split([' ', '(']).filter(|word| !word.is_empty()).nth(1).map(String::from)
     };
-    trace.lines().filter(|line| line.contains("old-file-")).filter_map(name).collect()
+    let is_search = |line: &str| line.contains("AT_STATX_FORCE_SYNC, STATX_TYPE,");
+    let calls = trace.lines().filter(|line| line.contains("old-file-") && !is_search(line));
+    calls.filter_map(name).collect()
 }
 
 #[test]
@@ -63,7 +66,8 @@ fn a_night_makes_one_call_for_each_old_file_and_still_notices_a_rewritten_one() 
         });
         assert_eq!(calls, one_each);
         // Otherwise NFS would answer from its cache.
-        let uncached = sandbox.shell("grep -c 'old-file-.*AT_STATX_FORCE_SYNC' trace || true");
+        let uncached =
+            sandbox.shell("grep -c 'old-file-.*AT_STATX_FORCE_SYNC, STATX_MTIME' trace || true");
         assert!(uncached.trim().parse::<u32>().unwrap() >= size, "only {uncached} ask the storage");
 
         // A file with another stamp is hashed, but only once.

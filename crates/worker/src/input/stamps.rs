@@ -115,8 +115,13 @@ fn find(number: u64) -> SharedList {
 
 fn seek(entry: &KeptCopy, worker: &Worker, folders_in_use: &mut BTreeMap<PathBuf, bool>) -> Sight {
     let listed = &entry.listed.copy.listed;
-    match State::at(Path::new(&listed.path)) {
-        Ok(_) => Sight::Unchanged,
+    // It needs no times, and so a trace tells this call from a night's.
+    let found = match statx(CWD, &listed.path, AtFlags::STATX_FORCE_SYNC, StatxFlags::TYPE) {
+        Err(Errno::NOSYS) => std::fs::metadata(&listed.path).map(drop),
+        found => found.map(drop).map_err(std::io::Error::from),
+    };
+    match found {
+        Ok(()) => Sight::Unchanged,
         Err(why) if is_deleted(worker, listed, &why, folders_in_use) => {
             Sight::Changed(Alteration::Deleted)
         }
