@@ -172,8 +172,10 @@ impl MapStage {
             !self.same_reads.can_be_told(*id) && !cx.job.absentees.contains(*maker)
         };
         let is_deterministic = cx.job.spec.staged.is_some_and(|staging| staging.is_deterministic);
+        // In one stage the map output itself is shuffled, so no replacement can take its place.
+        let is_staged = cx.job.plan.as_ref().is_some_and(|plan| plan.is_staged());
         for (id, _) in Vec::from_iter(self.abridged(cx.job).filter(is_lost)) {
-            if is_deterministic { self.recompute(id) } else { self.invalidate(id) }
+            if is_deterministic && is_staged { self.recompute(id) } else { self.invalidate(id) }
         }
     }
 
