@@ -21,3 +21,18 @@ The large night is three times as fast. **The first count takes two thirds longe
 
 Each file's record in the ledger has grown by its sketch and its anchors, and all records pass through one port, which fits the first count. The simulator showed no change for `congested-400`, so it lacks some real cost, which [was found later](hashed-reads-and-samples.md).
 A whole run of that benchmark, with its preparation, now takes about 170 s where it took 87 s.
+
+## `congested-400` again
+
+Commit 74d63867 was timed in the same way, with seed 615243. Every answer was right. [The regression](hashed-reads-and-samples.md) is gone, and nothing has been gained.
+
+| | 9f91f8c7 | 74d63867 |
+|---|---|---|
+| Seconds until delivered; Tm is 49.95 | 64.6, 63.4, 63.9 | 63.5, 63.5, 63.4 |
+| Control MB | 173, 307, 412 | 176, 175, 176 |
+| The leader's CPU seconds | 37.0, 36.5, 39.6 | 39.7, 36.8, 38.3 |
+| All nodes' CPU seconds | 493, 476, 496 | 611, 552, 592 |
+| The peak, of 48 slots | 48, 41, 42 | 41, 42, 41 |
+| The adoption before it, seconds | 1.4, 0.8, 1.1 | 71.9, 71.7, 71.3 |
+
+The adoption now hashes every copy at the speed of the lab's slowed disks, which it did not before. So the first night on new files takes twice as long in all, unless it is adopted lazily.

@@ -51,3 +51,8 @@ With 40 workers that step took 12 s, all of it for the page of `sluice report --
 
 The samples alone have 32 MB at least. Besides them, `congested-400` makes 55,000 to 75,000 transfers of about 700 bytes of control traffic each. In a profile of its schedulers, 30% of the time was the kernel's, 19% the runtime's, 13% went to zstd and TLS,
 and 8% to the named functions of the state machine. So only fewer messages would help. [Sweeps](sweeps.md) give those, but cost this job 4% of its time.
+
+## A leader that never answered again
+
+CI's check under faults once found the leader silent for 190 s, from 0.3 s after it had lost a rack. By our reading, a job of one stage had finished its maps, and that rack had yet to tell its sampled reads.
+Their map outputs were marked to be replaced, which only a plan in stages can do. So the stage found them lost again and again. They are now given up and mapped afresh. Some dozens of repeats of the check's first seconds did not meet that moment.
