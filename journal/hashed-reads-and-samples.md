@@ -55,4 +55,5 @@ and 8% to the named functions of the state machine. So only fewer messages would
 ## A leader that never answered again
 
 CI's check under faults once found the leader silent for 190 s, from 0.3 s after it had lost a rack. By our reading, a job of one stage had finished its maps, and that rack had yet to tell its sampled reads.
-Their map outputs were marked to be replaced, which only a plan in stages can do. So the stage found them lost again and again. They are now given up and mapped afresh. Some dozens of repeats of the check's first seconds did not meet that moment.
+Their map outputs were marked to be replaced, which only a plan in stages can do. So the stage found them lost again and again. They are now given up and mapped afresh. Some dozens of repeats of the check's first seconds did not meet that moment, nor had the randomized simulation.
+A scenario that kills a worker at each of a hundred steps does, and hangs without the fix.
