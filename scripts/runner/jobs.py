@@ -79,6 +79,7 @@ def groups(host_cores: int) -> dict[str, list[Job]]:
                 for run in subprocess.check_output(["checker/test.sh", "--list"], text=True).split()
             ),
             Job("runner", "python3 -B -m unittest scripts.runner.test_schedule"),
+            Job("links", "python3 -B -m unittest scripts.test_check_links && scripts/check_links.py"),
         ],
         "deploy": [
             Job(str(script.with_suffix("")), f"{WITH_PROGRAMS} {script}", cores=2, needs=("build", "setup/deploy"))
