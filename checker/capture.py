@@ -1,4 +1,4 @@
-"""Counts transfers in a packet capture, by the definition in docs/internals/lab.md and not by the meter."""
+"""Counts transfers in a packet capture, by the definition in crates/lab/README.md and not by the meter."""
 
 import struct
 from bisect import bisect_left, bisect_right

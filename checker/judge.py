@@ -15,7 +15,7 @@ ERROR_KINDS = {
     3: ["busy", "unreachable"],
     4: ["unknown_outcome"],
 }
-# docs/operate/schedulers.md: without a quorum, "within about 2 s nobody leads".
+# PROMISES.md, L2: without a quorum, nobody leads after about 2 s.
 STEP_DOWN_S = 2.5
 # Several times what the slowest call takes without a fault, queue and all.
 STALL_S = 90

@@ -8,7 +8,7 @@ for 6 new ones, and counted a withdrawn person again. New workers fetched 382 MB
 ## The design
 
 The crate `folder` is a second home for [the same format](next-store-format.md). It calls the cluster's tasks, table of persons, policies for merging and stacking, and look-ups.
-[The architecture](../ARCHITECTURE.md#the-same-record-in-a-folder) has the commit and the rule for garbage. These were the further choices.
+[The architecture](../ARCHITECTURE.md#in-a-folder) has the commit and the rule for garbage. These were the further choices.
 
 | Question | Choice | What lost, and why |
 |---|---|---|

@@ -44,7 +44,7 @@ Two more steps of an ordinary night went over all files, and now go by the index
 length as a doomed one. The review of stand-ins runs whenever some worker is missing, which in a large cluster is always.
 Beside a data set of 100,000 files, a tiny `data get --overwrite` took 1,359 ms before and 48 ms after (medians of 15, on the busy machine). The change to the review was not timed.
 
-The review of a version, on one worker, still reads a record for each member. That is probably most of the night above, but I did not profile it. [The limits](../docs/reference/limits.md#large-data-sets) list what else grows.
+The review of a version, on one worker, still reads a record for each member. That is probably most of the night above, but I did not profile it. [`file_index.rs`](../crates/catalog/src/files/file_index.rs) lists what else grows.
 
 ## Hashing on shared storage
 

@@ -8,7 +8,7 @@ It showed 1.02 times the bound and could not show anything else. Its bound also 
 that a build chose to send, so sending less would have earned nothing.
 
 The `congested` benchmarks fix the ports' rate, and are judged against Tm, the time that mapping
-alone needs. [The lab's guide](../docs/internals/lab.md#benchmarks) defines them.
+alone needs. [The lab's guide](../crates/lab/README.md#benchmarks) defines them.
 
 ## Where we start
 

@@ -44,7 +44,7 @@ took 90.4 s in [one run](congested-benchmarks.md) of seed 1, with one stage (`b7
 
 ## Faults, single copies and 400 workers
 
-These [variations of `congested`](../docs/internals/lab.md#benchmarks) ran at `c91d3ba`, with encryption. Every run
+These [variations of `congested`](../crates/lab/README.md#benchmarks) ran at `c91d3ba`, with encryption. Every run
 that started gave the right answer and kept its peak within the slots.
 
 **Two labs ran side by side, on 16 cores each, and the host was overloaded.** The other half was

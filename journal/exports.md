@@ -6,7 +6,7 @@ A cluster's pileups had no backup. If it was destroyed, every read file had to c
 
 ## Exports
 
-An export is an ordinary [cohort in a folder](cohort-in-a-folder.md), so it answers questions and takes withdrawals while no cluster exists. [The guide](../docs/operate/exports.md) has the commands.
+An export is an ordinary [cohort in a folder](cohort-in-a-folder.md), so it answers questions and takes withdrawals while no cluster exists. [The guide](../docs/operate/backup.md#export-and-import) has the commands.
 
 | Question | Choice | What lost, and why |
 |---|---|---|

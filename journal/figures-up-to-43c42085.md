@@ -22,7 +22,7 @@ with encryption, and start from input that already lies on the workers.
 These were measured before a first night waited for its copies to be compared, and before reads of adopted files were checked. A first
 night [now takes 56 s](what-the-fixes-cost.md) and misses its target. The second is as fast as it was.
 
-These are runs of [the lab](../docs/internals/lab.md#benchmarks) on a quiet 32-core machine, with encryption and `congested`'s data.
+These are runs of [the lab](../crates/lab/README.md#benchmarks) on a quiet 32-core machine, with encryption and `congested`'s data.
 
 | | seconds until delivery | the worst run | target |
 |---|---|---|---|
@@ -57,7 +57,7 @@ quiet 32-core machine, with seeds 5101 to 5103. The later engine chose more part
 
 ## When the switch is the limit
 
-These runs are from [the lab](../docs/internals/lab.md), which runs every node as a real process behind an emulated
+These runs are from [the lab](../crates/lab/README.md), which runs every node as a real process behind an emulated
 switch **on one host**. Its ports carry a few megabits a second or less, so that 10 GB load the switch
 as a much larger job loads a real one. It does not show the delays of a real network.
 

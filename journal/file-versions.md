@@ -13,7 +13,7 @@ that cancelled a sound job, a source that was counted beside its upload if the c
 1. A file is read in one version: against its hash, or only while its stamp stands.
 2. `variants` and `kmers` refuse equal content. Every job refuses one file that is given twice.
 
-[File versions](../docs/internals/file-versions.md) says how. The first rule breaks a promise, that a `chmod` during a first night costs only time.
+[`file_version.rs`](../crates/protocol/src/file_version.rs) says how. The first rule breaks a promise, that a `chmod` during a first night costs only time.
 We had [shown](bugs/copy-rewritten-while-its-worker-restarts.md) that nothing tells it from a write, and had then accepted both. Now both are refused, unless an
 untouched copy vouches for the content. A file that was adopted with `--trust-copies` is lost to its data set in the same way.
 

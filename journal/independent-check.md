@@ -5,7 +5,7 @@ both share would pass.
 
 **The method.** The promises below were listed from the design and the documents, without reading the engine. A separate recorder
 (Python, since lost and [written anew](#the-check-written-anew)) ran 7 to 15 clients that used only the command line, in labs of 3 to 40 workers with 3 or 5
-schedulers and 1 to 10 slots. It dealt every fault that [the lab](../docs/internals/lab.md#faults) has but `read-rate`, several at once, and
+schedulers and 1 to 10 slots. It dealt every fault that [the lab](../crates/lab/README.md#faults) has but `read-rate`, several at once, and
 killed or interrupted clients too. A separate judge saw only the record, the workers' file names and the packet headers. Right
 answers came from `samtools mpileup`, `jellyfish` and coreutils. The machine was busy throughout.
 
@@ -140,7 +140,7 @@ four of eight workers destroyed, were both reported.
   new address, and sent workers and clients to the old one. They now name the address that it gave (`f76d3fc`).
 - **Nothing can be sent from a disk that takes over 1.5 s for 256 kB.** A sender reads its first chunk before it connects, and the leader's patience is
   fixed. One disk of 100 kB/s was worked around. With all of them so slow, a job waits, blames the network in the log, and ends once they are faster.
-  This was [since fixed for 256 kB](#the-slow-disks-restored) (`d9284e1`); the same holds of 32 kB, and is among [the limits](../docs/reference/limits.md#data). Three probes and one recorded run had slowed every disk, or a third of them, to 150 kB/s or less, only
+  This was [since fixed for 256 kB](#the-slow-disks-restored) (`d9284e1`); the same holds of 32 kB, and was among the limits then. Three probes and one recorded run had slowed every disk, or a third of them, to 150 kB/s or less, only
   to make maps last, and ran out of time. They were then changed to map at 400 kB/s, or to lift the limit once their faults were dealt, as were the other runs that had such disks. A failed fault test must not be eased, so they are restored below. A probe of its own keeps the slow case in view.
 - A `data put` that was killed, and repeated with its token after the file had changed, is not refused. It stores the new file, whole.
 - The probe of overtaking was rewritten twice. Its first limit of 3 s was not a promise, and was missed on those slow disks. Its second took `--split-size` for the size
@@ -153,7 +153,7 @@ four of eight workers destroyed, were both reported.
 On `d9284e1`, on a busy machine. **No wrong answer, no loss and no peak above the slots, but one statement of the documents is false,** and
 the check was stopped there.
 
-**A small job of another kind can wait for a large one's splits.** [Sharing](../docs/operate/operating.md#sharing) says that a job with under a sixteenth as
+**A small job of another kind can wait for a large one's splits.** [The promise L13](../checker/PROMISES.md#availability) says that a job with under a sixteenth as
 much left to map does not. A `sort` of 60 kB beside a `kmers` of eight gzipped files of 6.8 MB waited for them in three tries of three: 17 to 18 s, and 0.5 s
 alone. It did not wait if a `kmers` had run before, or if it was one itself. What is left is compared in seconds, and a kind that has not been timed is
 taken to map as fast as the calibration.
@@ -201,7 +201,7 @@ The recounted peak equalled the meter's in every run, and the slots in all but o
   three of three (16 to 18 s), and so did both broken engines. It also passed once with neither kind timed.
 - **The wait now grows with the small job.** It lasts until the large one's threads have spent sixteen times the small one's work. A `sort` of 1.2 MB mapped nothing for 10 s.
   One of 2.4 MB, a 22nd of the large job, **waited for its first splits** in three tries of three: 16 s, against 0.7 s once `kmers` had been timed.
-  That follows from the estimate as [Sharing](../docs/operate/operating.md#sharing) now words it.
+  That follows from the estimate as [L13](../checker/PROMISES.md#availability) now words it.
 - **The same probe with a small `kmers` failed,** four tries of four, and three of three on `d9284e1`. Its input had to be made anew, and gives 426 kB of output. Traced once, the job was mapped in
   0.4 s and committed at 10 s: only maps overtake, and the output is read from a disk that the large job keeps busy. With an input as large but of fewer distinct k-mers, added to test that explanation, it passed three of three.
   For the same reason, it seems, sorts of 1.2 and 2.4 MB that were mapped in 2 s committed only at 26 and 41 s (4 and 9 s alone), and one of 300 kB missed the probe's mark in one try of two.

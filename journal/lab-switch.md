@@ -5,7 +5,7 @@ box, without root. The results must also not depend on how fast the box is.
 
 **Choice.** Each node gets a network stack of its own (a Linux *namespace*), with a virtual cable to one router. The kernel limits the
 rate at three places: where a node sends, at one *core* that all packets share, and at the port to the receiver. Each has a short queue
-that drops packets when it is full. A core that carries K times a port's rate has K slots. [The lab's page](../docs/internals/lab.md#the-switch) has a drawing. Three details were settled by reasoning and then checked, not compared with alternatives:
+that drops packets when it is full. A core that carries K times a port's rate has K slots. [The lab's page](../crates/lab/README.md#the-switch) has a drawing. Three details were settled by reasoning and then checked, not compared with alternatives:
 
 - Packets enter the core on their way *out* of the router, after the firewall that cuts nodes off from each other. So a node that is
   cut off neither loads the core nor shows at the meter, which counts transfers.

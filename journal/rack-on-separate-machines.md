@@ -26,7 +26,7 @@ Each machine also wrote the time to a file without a sync, and every loss of pow
 
 It ran `801e12f9`. **No answer was wrong, and no version was lost.** All 12 nights committed. Their 12 folders of changes, 13 whole VCFs and 4,183 answers were right.
 **But 655 further look-ups failed,** with status 3, and the slowest took 155 s. For 161 of them there was no leader, since we left one scheduler off for 47 s after all had lost their power.
-The others [wait for it then](../docs/operate/schedulers.md). The other 494 were refused for 30 s because their analyst had 16 under way.
+The others [wait for it then](../docs/operate/maintenance.md#restarts). The other 494 were refused for 30 s because their analyst had 16 under way.
 
 | What happened | The night's commit, s | Look-ups begun | Their median, s | 95% | Slowest | Failed |
 |---|---|---|---|---|---|---|

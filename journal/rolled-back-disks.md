@@ -19,7 +19,7 @@ leader it has our acknowledgement, gets a third after we have looked, and commit
 member must not be the latest leader, and a candidate may count a vote for only 2 s, which the starting member waits out.
 This was found by reasoning; the rule has unit tests, but no test stages that race.
 
-**Price.** With three schedulers and one down, a second that restarts waits, even if its disk is fine. docs/schedulers.md says
+**Price.** With three schedulers and one down, a second that restarts waits, even if its disk is fine. The manual says
 what to do.
 
 **Five by default.** An independent check lost one of three schedulers for good and restarted another. There was never a leader again,

@@ -18,7 +18,7 @@ while the loan is staged, before it has a slot. A fetch has at most 32 blocks, s
 client in properly would have meant a copy of Spark's reader.
 
 **The sender stays stock.** That keeps the plugin thin and lets it work with the external shuffle service, and it is why the
-bound is [not unconditional](../docs/operate/spark.md#what-does-not). The one time that the meter was read after a paused receiver
+bound is [not unconditional](../docs/operate/spark.md). The one time that the meter was read after a paused receiver
 woke, it showed no overrun; the code allows one, so the test does not assert it.
 
 ## Figures

@@ -18,4 +18,4 @@ number calls the old one. If that answers, the new one is told to stop; if not, 
 **A wrong guess.** We expected a displaced process to learn its fate at its next call. The test showed a follower that never
 made one: the leader ignored its answers, but went on calling it. Now the caller tells it too.
 
-[What remains](../docs/operate/schedulers.md#two-with-one-id) needs a partition besides the mistake, and [cannot be prevented](bugs/two-quorums-after-presume-lost.md).
+[What remains](../docs/reference/guarantees.md#machines) needs a partition besides the mistake, and [cannot be prevented](bugs/two-quorums-after-presume-lost.md).

@@ -26,7 +26,7 @@ of a log entry computes another state than its peers, and a worker that skips a 
 variant cannot be skipped at all. So we would have needed a negotiated version anyway, and with one the tags add nothing.
 
 **Choice.** As in Kafka's protocol, the two ends agree on a version and each new field says in which version it came. The log moves to a new
-version only when all schedulers speak it, as etcd's cluster version does. [docs/versions.md](../docs/internals/versions.md) has the rules.
+version only when all schedulers speak it, as etcd's cluster version does. [`encoding.rs`](../crates/protocol/src/encoding.rs) has the rules.
 
 **Costs.** A caller now waits for the other end's greeting before its first message, which is one more round trip for each session and
 none for a transfer. The version reaches a field through a thread-local variable, because serde cannot pass context down. Forgetting

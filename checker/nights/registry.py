@@ -195,7 +195,7 @@ class Registry:
         )
 
     def go_back(self) -> None:
-        """Repeats what the schedulers have lost, as docs/operate/operating.md tells an owner to."""
+        """Repeats what the schedulers have lost, as docs/operate/backup.md tells an owner to."""
         listed = self.note(Act(self.name, "go-back", self.lab.now())).outputs
         for job in self.ledger.jobs(State.KEPT):
             self.fetch(job)

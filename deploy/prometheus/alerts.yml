@@ -1,4 +1,4 @@
-# Alerts for one Sluice cluster, whose schedulers are all scraped as docs/reference/http-api.md says.
+# Alerts for one Sluice cluster, whose schedulers are all scraped as docs/operate/monitor.md says.
 groups:
   - name: sluice
     rules:

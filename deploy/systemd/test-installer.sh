@@ -1,5 +1,5 @@
 #!/bin/bash
-# Sets up three machines as docs/operate/operating.md says, and runs a job on them. A machine is a network namespace with an
+# Sets up three machines as docs/operate/deploy.md says, and runs a job on them. A machine is a network namespace with an
 # overlay of this machine's root, in which a stand-in for systemctl runs each unit's command as the unit's user.
 set -euo pipefail
 if ((EUID != 0)); then

@@ -23,4 +23,4 @@ A second reader found that this had no bound. Analysts are paced by the length o
 would never be missed. At most 12 s of a silence are now excused. `a_dead_worker_is_missed_even_if_messages_are_decoded_without_a_break` shows it on the leader alone.
 
 With real processes, eight analysts kept sending requests of 450,000 inputs to a leader that shared two cores with busy loops, on a loaded machine. A paused worker was missed after about 11 s, and after about 20 s
-when the leader was starved further. But the sessions of the living workers also broke now and then, and were opened again, so such analysts still [cost time](../../docs/reference/limits.md#one-analyst).
+when the leader was starved further. But the sessions of the living workers also broke now and then, and were opened again, so such analysts still [cost time](../../docs/reference/limits.md).

@@ -4,7 +4,7 @@
 
 **Cause.** The leader did not know of the setting. It gave that worker a task, and the refusal counted as the job's own failure.
 
-**Fix.** Such a worker announces revision 0 of `stream`, which no job has. So the [rule for other revisions](../../docs/internals/versions.md#job-code-has-revisions) keeps the job's
+**Fix.** Such a worker announces revision 0 of `stream`, which no job has. So the [rule for other revisions](../../crates/mapreduce/src/api.rs) keeps the job's
 tasks from it, while it still sends input and holds copies. A job fails at once only if the leader has seen every worker, and all refuse. Otherwise it waits for
 one that may run it, says so, and fails after `--input-timeout`.
 

@@ -1,6 +1,6 @@
 # A paused backup could replace a newer one
 
-**How it showed.** It was found by reading the calls that [destroy files](../../docs/internals/deletion.md). One `admin backup` compares its backup with the file and is paused. A second writes a newer backup there. The first goes on, and replaces it.
+**How it showed.** It was found by reading the calls that destroy files. One `admin backup` compares its backup with the file and is paused. A second writes a newer backup there. The first goes on, and replaces it.
 
 **Cause.** The comparison and the replacement were two steps.
 

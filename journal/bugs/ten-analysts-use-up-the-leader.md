@@ -1,6 +1,6 @@
 # Ten analysts can use up the leader's time
 
-**How it showed.** It follows from [the limits](../../docs/reference/limits.md#one-analyst). In a test in virtual time, ten analysts whose requests take half a second each leave the leader less than a tenth of a minute.
+**How it showed.** It follows from [the limits](../../docs/reference/limits.md). In a test in virtual time, ten analysts whose requests take half a second each leave the leader less than a tenth of a minute.
 
 **Cause.** Each analyst has a token bucket for a tenth of the leader's time, and nothing bounds their sum.
 

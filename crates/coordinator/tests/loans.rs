@@ -232,7 +232,7 @@ fn a_user_who_makes_up_machines_does_not_keep_others_from_naming_theirs() {
     assert!(scenario.denied.is_empty());
 }
 
-/// Programs in other languages depend on these bytes: see `docs/internals/loans.md`.
+/// Programs in other languages depend on these bytes: see `protocol/src/loan.rs`.
 #[test]
 fn the_messages_are_encoded_as_documented() {
     let (id, time, why) = (TransferId(9), Time(300), || "x".to_string());

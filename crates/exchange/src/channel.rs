@@ -34,7 +34,7 @@ use tokio::net::TcpStream;
 const PROTOCOL: &str = "Noise_NNpsk0_25519_AESGCM_SHA256";
 
 /// The last byte is the version of what crosses the data port. It is not negotiated, and it changes
-/// apart from the version of messages: see `docs/internals/versions.md`.
+/// apart from the version of messages.
 const GREETING: [u8; 4] = *b"SLD\x04";
 const ASKING_GREETING: [u8; 4] = *b"SLA\x04";
 const PROLOGUE_BYTES: usize = GREETING.len() + size_of::<TransferId>();

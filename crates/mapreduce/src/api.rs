@@ -24,7 +24,8 @@ pub trait JobFactory: clap::Args + Serialize + DeserializeOwned + 'static {
     /// One line for `--help`.
     const ABOUT: &'static str;
     /// Raise this in any release that changes the job's results, or the bytes that its tasks pass
-    /// to each other. Workers with different revisions never share a job.
+    /// to each other. Workers with different revisions never share a job. A client of any revision
+    /// may fetch an output, so a new one must still read the parts of the old.
     const REVISION: u32 = 1;
     /// The extensions of the files that the job takes from a folder. If empty, it takes all files.
     const EXTENSIONS: &'static [&'static str] = &[];

@@ -5,6 +5,18 @@
 //! that results is converted to the live one once, when the first new entry is applied or a backup is restored.
 //!
 //! What an old release did not record becomes an explicit unknown here, and the live code refuses what depends on it.
+//!
+//! The leader converts its own copy before it writes anything, so if that fails, the old release can still read the
+//! log. Blobs and delivered outputs are never rewritten, so their readers go on knowing the old forms.
+//!
+//! # Changing a stored type
+//!
+//! While version 8 is unreleased, change the live type, and say here what an old catalog gets for it. `make golden`
+//! names each field that is still missing. Never give a default for what the old release did not know. A hash that is
+//! stored, such as a job's fingerprint, must not change, so take it of named fields and not of the live type.
+//!
+//! After the release, a marker lets a stored type gain a field. A change to the rules of `MetaState::apply` needs a new
+//! variant of `Change`, so that old entries keep their meaning, or else a full stop and another frozen copy.
 
 mod blobs;
 mod conversion;

@@ -3,6 +3,18 @@
 //! The model is that of divisible-load theory. Input can be divided anywhere; a [`Mapper`] starts
 //! at some time and then maps at a steady speed; map output crosses a [`Switch`] that carries so
 //! many transfers at once. Times are seconds and sizes are bytes, both as `f64`.
+//!
+//! A job is planned in four decisions. None of them changes its output.
+//!
+//! 1. **Who maps what.** If one worker ends before another, moving input between them ends the job sooner. So in the
+//!    best plan all end together, at a time that we call *Tm*. Two workers of 400 and 200 MB/s, the second of which
+//!    starts after 300 s, map 840 GB when 0.4 Tm + 0.2 (Tm - 300) = 840, so Tm is 1,500 s. No plan ends before that.
+//! 2. **When to send.** Workers send map output while they go on mapping, in exactly as many transfers as there are
+//!    slots. If the switch keeps up, the shuffle is then hidden behind the maps.
+//! 3. **One stage or two.** If it cannot keep up, the job must send less. `variants` can first agree on the alleles,
+//!    and then send only the counts at those. That does not always pay, so workers try both on a few kilobytes.
+//! 4. **Waves.** The alleles at a position are known only once every sample is mapped there. So sorted input is mapped
+//!    from the start of the genome on, and each *wave* of it goes through both stages while later ones are mapped.
 
 mod account;
 mod balance;

@@ -1,4 +1,4 @@
-//! Who may use what, and the record of who did. See `docs/guide/access.md`.
+//! Who may use what, and the record of who did. See `docs/operate/access.md`.
 
 use crate::{JobId, Role};
 use serde::{Deserialize, Serialize};

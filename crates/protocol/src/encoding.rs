@@ -24,7 +24,22 @@
 //! ```
 //!
 //! So no node is ever sent something that it does not understand, and none has to guess whether it
-//! may ignore it. `docs/internals/versions.md` has the rules for changing a message.
+//! may ignore it.
+//!
+//! The Raft log stays in its version until every scheduler speaks a newer one. Until then any of them can go back to
+//! the old release. The data port and the formats on disk have versions of their own, which are not negotiated: a
+//! release that changes one must go on reading the old one.
+//!
+//! # Changing a message
+//!
+//! `golden/` pins the bytes of every variant that is sent or stored. While the newest version is unreleased, change
+//! the type and run `make golden`. A stored type also needs its conversion, in `sluice-migrations`.
+//!
+//! After a release, raise the newest of [`Versions::SUPPORTED`], and give what is new a marker from [`since`]. A
+//! value that cannot be encoded ends the connection, or the leader's term, so check the version first and refuse the
+//! request. To rename a field or a variant, keep its old name with `#[serde(rename)]`. To remove one or change its
+//! type, add its successor, and wait until the oldest version has passed it. Never move what a
+//! [borrower](crate::Borrow) uses.
 
 use crate::weighed::Weighed;
 use serde::Serialize;

@@ -2,7 +2,11 @@
 //!
 //! Sluice reads files that it does not own, and anyone may change those. So a file is always read in
 //! one [`FileVersion`]: either every read is checked against the hash of its content, or the file is
-//! valid only while its [`Stamp`] stands. `docs/internals/file-versions.md` has the whole story.
+//! valid only while its [`Stamp`] stands.
+//!
+//! A `chmod` or a new hard link moves a stamp too. A file with a hash is then hashed again and used. Without one,
+//! nothing tells that from a write, so the file is refused. Uploaded and adopted files have hashes, except during a
+//! lazy adoption. Files that are given by their paths get one only where the client finds that their stamps will not do.
 
 use crate::{ContentHash, FileId, JobId, PlainFile, Source, Term};
 use serde::{Deserialize, Serialize};

@@ -3,6 +3,10 @@
 //! A cohort may have a million files, and the leader has one thread. So an edit finds its files by name, and a
 //! submission is judged by sums. Both follow from the list, and neither is stored: each is made when it is first
 //! needed, follows every edit, and is dropped by any other change to the files.
+//!
+//! Some steps still go over all files: a drop or a replacement, a scheduler's start, a withdrawal, a relabel, and a job
+//! that has a sample sheet, chooses samples or runs without the store. So does each job of a data set that has equal
+//! or gzipped files, some without a hash, or some that a withdrawn sample shares.
 
 use crate::bounds::limits::{plan_size, weight};
 use crate::files::copy_lists::CopyLists;

@@ -4,6 +4,9 @@
 //! all nodes and of the client, and goes on until last night's output is removed and the store has nothing
 //! left to merge, erase or copy. Afterwards look-ups and exports are timed in turn on this store, and on one
 //! that was made of the same files at once.
+//!
+//! `late_over_early` compares nights 300 to 365 with nights 10 to 75. `look_up_over_fresh_look_up` and
+//! `export_over_fresh_export` compare the two stores. Each has a twin in CPU time.
 
 use super::client::Client;
 use super::cost::Cost;

@@ -1,4 +1,8 @@
 //! Counting CRAM on one core, against the time that samtools takes only to decode it.
+//!
+//! `cpu_over_samtools` is the worst kind against `samtools view -q 255 --input-fmt-option decode_md=0`, which decodes
+//! every field and writes nothing. `KIND_view_count_s` is `samtools view -c`, and `KIND_bcftools_s` is `bcftools
+//! mpileup`.
 
 use super::kinds::{self, DECODE, Kind, SAMTOOLS, Writer};
 use super::one_machine::Runner;

@@ -1,5 +1,8 @@
 //! The shuffle alone: every worker sends a little to every other, so that the hand-over of slots
 //! decides.
+//!
+//! After a failover, `resumed_s` is the time until 10,000 more transfers have crossed, and `longest_step_s` the most
+//! that the new leader took over one event.
 
 use super::options::Name;
 use super::trial::{Trial, Watch};

@@ -3,6 +3,9 @@
 //! The lab's switch is far too slow for this, so the cluster runs on plain loopback. `sluice probe`
 //! measures the sockets and the ciphers alone. An upload then adds the disks and the hashes, and is read
 //! back to check the bytes.
+//!
+//! The probe gives `one_way_gbit_s` and `each_way_gbit_s`, and what both ends spend as `cpu_s_per_gb` and
+//! `session_cpu_s_per_gb`.
 
 use super::{Figures, Options};
 use crate::program;

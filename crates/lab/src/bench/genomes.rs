@@ -2,6 +2,9 @@
 //!
 //! Small files and small genomes hide what a real genome costs, and inflate what it does not. Each kind is counted on one
 //! core, beside samtools and mosdepth. The first kind also makes a night on a small cluster.
+//!
+//! `KIND_cpu_s` is that one core's time. `KIND_speedup` and `KIND_peak_bytes_per_core` are of a run on up to 16 cores.
+//! `night_cpu_s` is what the cluster spends when the second person joins the first.
 
 use super::client::Client;
 use super::cost::Cost;

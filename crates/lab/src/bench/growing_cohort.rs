@@ -4,6 +4,9 @@
 //! set until the changes are delivered. Its CPU time is that of all nodes and of the client. It goes on
 //! until last night's output is removed and the cluster has come to rest, and so includes the merging
 //! and the erasure. A program that cannot deliver changes runs the night without a delivery.
+//!
+//! The figures are `small_s` and `large_s`, and `small_cpu_s` and `large_cpu_s`, less what the cluster uses at rest.
+//! `export_cpu_s` is for the large cohort's whole VCF.
 
 use super::client::{Client, knows};
 use super::cost::Cost;

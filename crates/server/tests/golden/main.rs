@@ -117,7 +117,7 @@ fn every_supported_version_is_encoded_as_its_golden_file_says() {
         let (path, advice) = if released.exists() {
             (
                 released,
-                "it is released, so put the change in a new version: see docs/internals/versions.md",
+                "it is released, so put the change in a new version: see protocol/src/encoding.rs",
             )
         } else {
             assert_eq!(version, newest, "golden/released/{name} is missing");

@@ -1,7 +1,7 @@
 //! Slots for shared storage that lies behind the switch.
 //!
 //! The kernel or the S3 client moves these bytes, so the worker borrows a slot as another engine
-//! would (see `docs/internals/loans.md`): one for each read or write of a few megabytes. No access begins
+//! would (see `protocol/src/loan.rs`): one for each read or write of a few megabytes. No access begins
 //! without a live grant. One whose lease runs out is cut off, and goes on under another.
 
 use crate::lock;

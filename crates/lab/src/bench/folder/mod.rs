@@ -2,6 +2,9 @@
 //!
 //! The night is that of `growing-cohort`, and runs from the `add` until the changes are delivered. Each night and each
 //! question begins with an empty cache, as on a new machine.
+//!
+//! `gene_s` and `s3_gene_s` are the medians of five questions about rare carriers. S3 is SeaweedFS on loopback, with 80
+//! MB/s a connection.
 
 mod distant_s3;
 

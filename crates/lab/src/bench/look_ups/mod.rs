@@ -6,6 +6,9 @@
 //!
 //! There are three rounds: an ordinary one, one beside an analyst who keeps asking for all frequencies, and one
 //! at twice the rate in which the busiest worker is killed. Then the [`questions`] are put to bcftools.
+//!
+//! The n-th question comes 1/n as often as the first. `p95_with_greed_s` is measured beside an analyst who keeps asking
+//! for all frequencies, and `p99_with_loss_s` at twice the rate with the busiest worker killed.
 
 pub mod genes;
 mod questions;

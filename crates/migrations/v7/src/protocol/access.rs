@@ -1,4 +1,4 @@
-//! Who may use what, and the record of who did. See `docs/guide/access.md`.
+//! Who may use what, and the record of who did. See `docs/operate/access.md`.
 
 use crate::protocol::{JobId, Role};
 use serde::{Deserialize, Serialize};

@@ -1,4 +1,4 @@
-//! Loans: slots for an engine that moves its bytes by its own means. See `docs/internals/loans.md`.
+//! Loans: slots for an engine that moves its bytes by its own means.
 
 use crate::protocol::TransferId;
 use serde::{Deserialize, Serialize};

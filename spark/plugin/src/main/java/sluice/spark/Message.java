@@ -9,7 +9,7 @@ import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 
-/** A frame of docs/internals/loans.md: a length, and then numbers and strings. */
+/** A frame of crates/protocol/src/loan.rs: a length, and then numbers and strings. */
 final class Message {
   private static final int MAX_BYTES = 1 << 16;
 

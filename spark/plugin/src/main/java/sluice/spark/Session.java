@@ -9,7 +9,7 @@ import java.io.OutputStream;
 import java.net.InetSocketAddress;
 import java.net.Socket;
 
-/** One connection to the leader, in the words of docs/internals/loans.md. Any thread may speak; one listens. */
+/** One connection to the leader, in the words of crates/protocol/src/loan.rs. Any thread may speak; one listens. */
 final class Session implements AutoCloseable {
   private static final int CONNECT_TIMEOUT_MS = 1000;
   private static final int SILENCE_MS = 3000;
