@@ -1,9 +1,9 @@
-//! `sluice-lab cohort`: made-up reads to try things on.
+//! `sluice-lab cohort` and `sluice-lab example`: made-up reads to try things on.
 
 use anyhow::{Result, ensure};
-use sluice_cohort::{Assay, Cohort, Human, Platform, Population, Shape};
+use sluice_cohort::{Assay, Cohort, Human, Platform, Population, Shape, write_example};
 use sluice_protocol::units::{parse_bytes, show_bytes};
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 
 /// Writes a reference, BAM files of people sequenced near 30×, and the counts that `variants` must
 /// give.
@@ -116,8 +116,7 @@ fn parse_share(text: &str) -> Result<f64, &'static str> {
 impl Generate {
     pub fn run(self) -> Result<()> {
         let Self { output, size, samples, only, variation, human, genome_size, seed } = self;
-        let occupied = output.read_dir().is_ok_and(|mut entries| entries.next().is_some());
-        ensure!(!occupied, "{} is not empty: remove it, or name another folder", output.display());
+        ensure_empty(&output)?;
         ensure!(
             only.iter().all(|number| (1..=samples).contains(number)),
             "--only takes numbers from 1 to {samples}"
@@ -143,4 +142,28 @@ impl Generate {
         );
         Ok(())
     }
+}
+
+/// Writes the small study that the manual uses: a reference, BAM files, genes, a pedigree and
+/// traits. planted.tsv lists what there is to find in it.
+#[derive(Debug, clap::Args)]
+pub struct Example {
+    /// A new or empty folder.
+    #[arg(short, long, value_name = "DIR")]
+    output: PathBuf,
+}
+
+impl Example {
+    pub fn run(self) -> Result<()> {
+        ensure_empty(&self.output)?;
+        let samples = write_example(&self.output)?;
+        eprintln!("wrote a study of {samples} samples in {}", self.output.display());
+        Ok(())
+    }
+}
+
+fn ensure_empty(folder: &Path) -> Result<()> {
+    let occupied = folder.read_dir().is_ok_and(|mut entries| entries.next().is_some());
+    ensure!(!occupied, "{} is not empty: remove it, or name another folder", folder.display());
+    Ok(())
 }

@@ -1,4 +1,5 @@
-//! The commands that run a lab by hand, and the two that need none: `cohort` and `simulate`.
+//! The commands that run a lab by hand, and those that need none: `cohort`, `example` and
+//! `simulate`.
 
 pub(crate) mod cohort;
 mod fault;
@@ -94,6 +95,7 @@ pub enum Command {
         trunk_port: u16,
     },
     Cohort(cohort::Generate),
+    Example(cohort::Example),
     Simulate(simulate::Simulate),
     #[command(hide = true)]
     Supervise {
@@ -139,6 +141,7 @@ impl Command {
                 supervisor::join(&Layout::create(&dir)?, SocketAddrV4::new(switch, trunk_port))?
             }
             Command::Cohort(cohort) => cohort.run()?,
+            Command::Example(example) => example.run()?,
             Command::Simulate(simulate) => simulate.run()?,
             Command::Supervise { dir } => supervisor::supervise(Layout::find(&dir))?,
         }
