@@ -1,4 +1,4 @@
-"""Derives the table that `variants` must write from `samtools mpileup`, by docs/guide/counting.md."""
+"""Derives the table that `variants` must write from `samtools mpileup`, by docs/reference/counting.md."""
 
 import re
 import subprocess

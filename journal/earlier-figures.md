@@ -36,7 +36,7 @@ the output's second copy.
 gives both sums. Messages to and from the schedulers are in neither.
 
 **Delivery does not cross the switch.** The workers write the output folder to shared storage, which
-in this benchmark is [not behind the switch](../docs/guide/delivery.md#storage-behind-the-switch). The old engine
+in this benchmark is [not behind the switch](../docs/operate/network.md#storage-behind-the-switch). The old engine
 sent the output through one port, and had delivered it after 115.8 s in one run of seed 1.
 
 For comparison, our `dynamic` rival hands out blocks and pulls map output as Hadoop and Spark do. It

@@ -27,7 +27,7 @@ These are single runs of `dae95ccb` on the same kind of machine, with seed 73019
 | `big-machines`: 4 GB of shared storage on 100 workers of 64 threads. Tm is 20 s. | 22.5, from 23.5 | 1.12 | 1.06, **missed** | 3.8, from 16; the target of 3 is **missed** | 10, from 29 |
 | `second-night` | 3.2 | | no slower, **missed** | 2.1 | 6 |
 
-At `83f6d4b2`, `mixed-ports` took 1.17 times as long as with equal ports, against a target of 1.3. `congested` now sends 64 MB through the switch in place of 43, since [spare copies](../docs/guide/reuse.md#spare-copies) use its idle slots.
+At `83f6d4b2`, `mixed-ports` took 1.17 times as long as with equal ports, against a target of 1.3. `congested` now sends 64 MB through the switch in place of 43, since [spare copies](spare-runs.md) use its idle slots.
 
 ## A night on a growing cohort
 
@@ -92,4 +92,4 @@ These are variants of `congested`, with one run for each seed on a quiet 32-core
 | `congested-loss-late`: a fast worker that also reduces is destroyed when 98% is mapped; seeds 54021 and 54022 | 29.1, 29.6 | 1.072, 1.097 × the undisturbed 27.1 and 27.0 s | 1.05, **missed** |
 | `rack-loss`: one of five racks is destroyed when 95% is mapped; seeds 54021 to 54023 | 37.6, 35.7, 33.7 | 1.37, 1.29, 1.27 × the undisturbed 27.4, 27.7 and 26.5 s | 1.2, **missed** |
 | `--control-through-switch`: the schedulers' messages share the switch with the data; seed 301 | 27.0 | 1.08 × Tm | |
-| `--storage-behind-switch`: the delivery [takes slots](../docs/guide/delivery.md#storage-behind-the-switch), though the lab does not slow its bytes; seed 301 | 26.9 | 1.08 × Tm | |
+| `--storage-behind-switch`: the delivery [takes slots](../docs/operate/network.md#storage-behind-the-switch), though the lab does not slow its bytes; seed 301 | 26.9 | 1.08 × Tm | |

@@ -107,7 +107,7 @@ one run each of `congested` without that, on seed 301. No worker was dropped in 
 | | seconds until delivered | ÷ Tm |
 |---|---|---|
 | the schedulers' messages share the switch with the data | 27.0 | 1.08 |
-| the delivery [takes slots](../docs/guide/delivery.md#storage-behind-the-switch), though the lab does not slow its bytes | 26.9 | 1.08 |
+| the delivery [takes slots](../docs/operate/network.md#storage-behind-the-switch), though the lab does not slow its bytes | 26.9 | 1.08 |
 
 ## A worker lost late
 

@@ -45,7 +45,9 @@ This is the one choice that we made after seeing a result on another genome: 150
 
 ## The result
 
-These are indels on genomes and seeds that the fit did not see. [The counting rules](../docs/guide/counting.md#genotypes) have the conditions and the SNVs.
+These are indels on genomes and seeds that the fit did not see. [The counting rules](../docs/reference/counting.md#genotypes) have the SNVs at 150 bases.
+Each line is four simulated diploid samples of 600,000 bases, aligned by bwa, with about 3,000 genotypes of each kind. The last four lines are *S. aureus* too. In the last three, 98.7%, 98.4% and 99.1% of our SNVs were right, and 99.3%, 99.0% and 99.5% of bcftools'.
+`bcftools call` on our output got 87.2% to 96.9% of the indels right, which is fewer than our own calls in every line.
 
 | | right: before | now | bcftools | `1/1` called `0/1`: before | now | bcftools | wrong with `GQ` ≥ 20: before | now | bcftools |
 |---|---|---|---|---|---|---|---|---|---|

@@ -4,7 +4,7 @@
 and plink2 read every genotype as missing. Three kinds of data also came out badly: short fragments
 had too much depth, introns had the depth of the reads that skip them, and a cohort at 1× had few
 rows. Each remedy is an option, and none may make the answer depend on the plan. The rules are in
-[docs/counting.md](../docs/guide/counting.md).
+[docs/counting.md](../docs/reference/counting.md).
 
 ## Overlapping mates
 

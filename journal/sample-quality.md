@@ -1,6 +1,6 @@
 # Finding bad samples
 
-**The problem.** One thin, contaminated, swapped or duplicated sample spoils a cohort's counts, and finding her took a download of the whole VCF and other tools. [The guide](../docs/guide/samples.md#finding-a-bad-sample) has the columns and flags.
+**The problem.** One thin, contaminated, swapped or duplicated sample spoils a cohort's counts, and finding her took a download of the whole VCF and other tools. [The reference](../docs/reference/questions.md#sample-statistics) has the columns and flags.
 
 **The roofline.** Reading every cell grows with the genome. A sample's faults show at some thousands of common SNVs, so the cells that are needed are the samples times those, after one pass over the rows' sums.
 All pairs of 100,000 samples would be five billion comparisons. Coverage is another matter: it is exact, and reads each pileup of its regions once.

@@ -1,4 +1,4 @@
-"""Pairs of overlapping reads, and what counts of them by "Counting overlapping mates once" in docs/guide/counting.md."""
+"""Pairs of overlapping reads, and what counts of them by "Overlapping mates" in docs/reference/counting.md."""
 
 from random import Random
 

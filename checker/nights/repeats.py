@@ -1,4 +1,4 @@
-"""The genotypes and carriers of an indel that is asked for by name, by "Any allele" in docs/guide/questions.md."""
+"""The genotypes and carriers of an indel that is asked for by name, by docs/reference/questions.md."""
 
 import math
 from dataclasses import dataclass

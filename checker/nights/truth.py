@@ -215,7 +215,7 @@ def quality(allele: Allele, cell: tuple[int, ...]) -> int:
 
 
 def likelihoods(allele: Allele, cell: tuple[int, ...]) -> dict[str, float]:
-    """Their natural logarithms, by the model in docs/guide/counting.md."""
+    """Their natural logarithms, by the model in docs/reference/counting.md."""
     depth, reads, growth = cell[0], cell[2] + cell[4], len(allele[3]) - len(allele[2])
     loss = min(0.8, 0.04 + max(0.04 * growth, -0.015 * growth)) if growth else 0.01
     errors = 0.1 if growth else 0.3

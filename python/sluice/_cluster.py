@@ -163,7 +163,7 @@ class Cluster:
         return [file["name"] for file in self._ask(["data", "ls"], [name])["files"]]
 
     def samples(self, name: str) -> pyarrow.Table:
-        """A data set's samples, each with her `files`, the `outputs` that hold her, and whether she is `withdrawn`.
+        """A data set's samples, each with its `files`, the `outputs` that hold it, and whether it is `withdrawn`.
 
         Outputs and files whose samples cannot be listed are named in warnings.
         """

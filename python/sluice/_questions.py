@@ -195,7 +195,7 @@ class Questions(ABC):
         exclude_samples: Some = None,
         skip_unknown: bool = False,
     ) -> pyarrow.Table:
-        """A row for each sample, whose `flags` and `findings` say if she is thin, contaminated, swapped or duplicated.
+        """A row for each sample, whose `flags` and `findings` say if it is thin, contaminated, swapped or duplicated.
 
         `sexes` is a file of the sexes to check, if not those that the job was given.
         """

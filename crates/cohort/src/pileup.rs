@@ -1,4 +1,4 @@
-//! The expected answer: the default rules of `docs/guide/counting.md`, applied base by base to each read
+//! The expected answer: the default rules of `docs/reference/counting.md`, applied base by base to each read
 //! as it is made. It is meant to be too plain to be wrong, and never sees a BAM file.
 
 use crate::genome::Genome;

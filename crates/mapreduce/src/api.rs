@@ -3,6 +3,10 @@
 //!
 //! Keys and values are bytes. Keys are sorted bytewise, and partitions are ranges of keys, so the
 //! parts of any job, read in order, are sorted.
+//!
+//! On a cluster each task runs in an *executor*: a child process of the worker, which runs one task at a
+//! time, so tasks share no state but files. If it crashes, or asks for more memory than 1 GiB plus four
+//! times the worker's `--memory`, the task is tried again.
 
 use crate::{
     Base, Cache, Cautions, ContentHash, Failure, FileKind, FileReads, KeyRange, Legend, OnDemand,

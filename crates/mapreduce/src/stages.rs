@@ -14,6 +14,14 @@
 //! A job that has stages must still have [`Job::reduce`], which makes the same part in one round.
 //! The planner chooses between the two, and may change its mind for any wave of partitions.
 //!
+//! To choose, it tries both on about 16 kB of a job's first runs, and throws the results away. So these
+//! functions must have no side effects, and must make do with the labels of one split. A trial that fails
+//! is only left out.
+//!
+//! [`PartitionContext::exclusive`] tells the first stage's map where it probably has all of a label's
+//! records. A job that sends less there must mark what it sends. If its reduce finds the mark beside another
+//! worker's record, it returns [`Failure::NotExclusive`], and the maps are repeated without the hint.
+//!
 //! A job with a [`Staged::series`] may be given an earlier job's output as its [`Base`].
 
 use crate::merge::{Source, merge, merge_with};

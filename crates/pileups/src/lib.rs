@@ -1,5 +1,5 @@
 //! The map of the job `variants`: from aligned reads to what each sample's reads show in each window of
-//! the genome, which is its *pileup*. The rules are in `docs/guide/counting.md`.
+//! the genome, which is its *pileup*. The rules are in `docs/reference/counting.md`.
 //!
 //! ```text
 //! bgzf ─► input ─reads─► count ─► pileup

@@ -4,7 +4,7 @@
 //! and publishes the result once every task has succeeded. The leader only chooses a holder for
 //! each task. Any task may run several times, even on two workers at once, because it always writes
 //! the same bytes to the same place. What one worker has written to a file, the leader has another
-//! read back before it tells the client. See `docs/guide/delivery.md`.
+//! read back before it tells the client. See `docs/guide/outputs.md`.
 
 use crate::{BasePart, BlobId, ContentHash, Members, Reach, Selection, SelectionPlan};
 use serde::{Deserialize, Serialize};

@@ -245,7 +245,7 @@ pub enum Command {
         /// List the files and the cohort stores of this data set instead
         #[arg(value_parser = bare_name)]
         name: Option<String>,
-        /// List its samples, each with her files and the outputs that hold her
+        /// List its samples, each with its files and the outputs that hold it
         #[arg(long, requires = "name")]
         samples: bool,
     },

@@ -1,4 +1,4 @@
-//! The example does what docs/guide/jobs.md says, and is as short as it says.
+//! The example does what docs/guide/programs.md says, and stays short.
 
 use std::process::Command;
 

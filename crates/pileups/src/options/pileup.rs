@@ -40,7 +40,7 @@ pub struct PileupOptions {
     /// Skip reads whose mapping quality is lower
     // Drops reads that may lie in the wrong copy of a repeat; the gain was not measured. It is 0,
     // as in `samtools mpileup`, whose numbers the job gives. Raise it against wrong calls in
-    // repeats. No journal entry treats it; docs/guide/counting.md does.
+    // repeats. No journal entry treats it.
     #[arg(long, value_name = "Q", default_value_t = 0)]
     pub min_mapq: u8,
 

@@ -1,5 +1,5 @@
-//! What the documents tell a user to do is done here: the tutorial, the Python client, the
-//! Snakemake example.
+//! What the documents tell a user to do is done here: the README, the tutorial, the recipes, the
+//! Python client and the examples.
 
 use crate::sandbox::Sandbox;
 use sluice_testing::skip;
@@ -26,15 +26,66 @@ fn prepared_sandbox() -> Option<Sandbox> {
     Some(sandbox)
 }
 
-fn commands_of(document: &str) -> String {
-    let text = fs::read_to_string(format!("{REPOSITORY}/docs/{document}")).unwrap();
-    text.split("```sh\n").skip(1).map(|rest| rest.split_once("```").unwrap().0).collect()
+/// What a page's script prints after each block.
+const END_OF_BLOCK: &str = "-- end of block --\n";
+
+/// Runs the `sh` and `python` blocks of a text in one shell, and returns all that they print. A
+/// `text` block must show what the block before it prints, apart from the width of its columns.
+fn follow(sandbox: &Sandbox, text: &str) -> String {
+    let mut script = String::new();
+    let mut shown: Vec<Option<&str>> = Vec::new();
+    for block in text.split("```").skip(1).step_by(2) {
+        match block.split_once('\n').unwrap() {
+            ("sh", commands) => script += commands,
+            ("python", code) => {
+                script += &format!("PYTHONPATH=$REPOSITORY/python python - <<'END'\n{code}END\n");
+            }
+            ("text", output) => {
+                *shown.last_mut().expect("no command comes before the output") = Some(output);
+                continue;
+            }
+            (language, _) => panic!("cannot run a block of {language:?}"),
+        }
+        script += &format!("printf %s '{END_OF_BLOCK}'\n");
+        shown.push(None);
+    }
+    let printed = sandbox.shell(&script);
+    let outputs: Vec<_> = printed.split_terminator(END_OF_BLOCK).collect();
+    assert_eq!(outputs.len(), shown.len(), "{printed}");
+    for (output, shown) in outputs.iter().zip(shown) {
+        if let Some(shown) = shown {
+            assert_eq!(cells(output), cells(shown), "the page should show:\n{output}");
+        }
+    }
+    outputs.concat()
+}
+
+fn cells(table: &str) -> Vec<Vec<&str>> {
+    table.lines().map(|line| line.split_whitespace().collect()).collect()
+}
+
+fn page(path: &str) -> String {
+    fs::read_to_string(format!("{REPOSITORY}/{path}")).unwrap()
+}
+
+#[test]
+#[should_panic(expected = "the page should show")]
+fn a_page_that_shows_the_wrong_output_fails() {
+    follow(&Sandbox::new(), "```sh\necho 1\n```\n```sh\necho 2\n```\n```text\n1\n```");
+}
+
+#[test]
+fn the_readmes_commands_give_what_it_shows() {
+    let Some(sandbox) = prepared_sandbox() else { return };
+    let readme = page("README.md");
+    let (_, once_installed) = readme.split_once("In an empty folder").unwrap();
+    assert!(follow(&sandbox, once_installed).contains("GENE1"));
 }
 
 #[test]
 fn the_tutorials_commands_work() {
     let Some(sandbox) = prepared_sandbox() else { return };
-    let printed = sandbox.shell(&commands_of("start/tutorial.md"));
+    let printed = follow(&sandbox, &page("docs/start/tutorial.md"));
 
     let said = |who| printed.lines().find_map(|line| line.strip_prefix(who)).expect(who);
     assert_eq!(said("depth by samtools:"), said("depth by sluice:"));
@@ -46,26 +97,72 @@ fn the_tutorials_commands_work() {
 #[test]
 fn the_commands_of_the_guide_to_samples_work() {
     let Some(sandbox) = prepared_sandbox() else { return };
-    sandbox.up("--threads 1 --schedulers 1");
-    sandbox.shell("sluice-lab cohort -o cohort --size 6MB --samples 6");
-    let printed = sandbox.shell(&commands_of("guide/samples.md"));
-    assert!(printed.contains("held S002, and is removed"), "{printed}");
+    let printed = follow(&sandbox, &page("docs/guide/samples.md"));
+    assert!(printed.contains("held father, and is removed"), "{printed}");
+    let changes = sandbox.shell("tail -qn +3 tuesday/changes.tsv wednesday/changes.tsv");
+    assert_eq!(changes, "child\tchanged\nmother\tchanged\nfather\twithdrawn\n");
 }
 
 #[test]
 fn the_questions_of_the_guide_are_answered() {
     let Some(sandbox) = prepared_sandbox() else { return };
-    let guide = fs::read_to_string(format!("{REPOSITORY}/docs/guide/questions.md")).unwrap();
-    let commands =
-        guide.split("```").skip(1).step_by(2).map(|block| match block.split_once('\n').unwrap() {
-            ("python", code) => {
-                format!("PYTHONPATH=$REPOSITORY/python python - <<'END'\n{code}END\n")
-            }
-            (_, lines) => lines.into(),
-        });
-    let printed = sandbox.shell(&commands.collect::<String>());
-    let rows = sandbox.shell("bcftools view -H night-2/sites.vcf.gz").lines().count();
-    assert!(printed.contains(&format!("\n{rows} alleles in job 2\n")), "{printed}");
+    follow(&sandbox, &page("docs/guide/questions.md"));
+    assert_eq!(sandbox.shell("bcftools query --list-samples piece.vcf"), "S001\nS002\n");
+}
+
+/// Each recipe must print what it shows, and that must have what `sluice-lab example` has planted
+/// for it.
+mod recipes {
+    use super::{follow, page, prepared_sandbox};
+
+    fn finds(recipe: &str, findings: &[&str]) {
+        let Some(sandbox) = prepared_sandbox() else { return };
+        let printed = follow(&sandbox, &page(&format!("docs/recipes/{recipe}.md")));
+        let printed = printed.replace('\t', " ");
+        for finding in findings {
+            assert!(printed.contains(finding), "{finding:?} is not in:\n{printed}");
+        }
+    }
+
+    #[test]
+    fn nightly_cohort() {
+        finds("nightly-cohort", &["change\nS005 added\nFILE\nS006.bam\n", "S005 S006\n"]);
+    }
+
+    #[test]
+    fn rare_carriers() {
+        finds("rare-carriers", &["chr1 14600 "]);
+    }
+
+    #[test]
+    fn association_export() {
+        finds("association-export", &["chr2:40000:"]);
+    }
+
+    #[test]
+    fn new_mutations() {
+        finds("new-mutations", &["S004 S006 unrelated parent-child contradicted", "chr1 14600 "]);
+    }
+
+    #[test]
+    fn mosaics() {
+        finds("mosaics", &["chr1 10400 ", "chr2 20700 "]);
+    }
+
+    #[test]
+    fn sample_checks() {
+        finds("sample-checks", &["duplicated", "contaminated", "thin", "swapped", "S001 S003 "]);
+    }
+
+    #[test]
+    fn panel_coverage() {
+        finds("panel-coverage", &["\nchr10 8"]);
+    }
+
+    #[test]
+    fn withdrawal() {
+        finds("withdrawal", &["S002 withdrawn\n", "no file of the cohort", "S001 S003 S004\n"]);
+    }
 }
 
 #[test]
@@ -108,9 +205,11 @@ fn the_snakemake_example_runs_its_job_on_the_cluster_once() {
 #[test]
 fn the_commands_of_the_guide_to_cohorts_work() {
     let Some(sandbox) = prepared_sandbox() else { return };
-    let printed = sandbox.shell(&commands_of("guide/cohorts.md"));
-    assert!(printed.contains("sample\tchange\nS007\tadded\nS008\tadded\nCHROM\t"), "{printed}");
-    assert!(printed.contains("0 added, 0 changed, 1 withdrawn"), "{printed}");
+    follow(&sandbox, &page("docs/guide/cohorts.md"));
+    sandbox.shell(
+        "sluice run variants --reference example/reference.fa --genotypes -o plain example/S00[1-6].bam",
+    );
+    assert_eq!(sandbox.vcf("whole"), sandbox.vcf("plain"));
 }
 
 #[test]

@@ -1,4 +1,4 @@
-//! The section "Genotypes" of `docs/guide/counting.md` as a program, for diploid samples.
+//! The section "Genotypes" of `docs/reference/counting.md` as a program, for diploid samples.
 
 use crate::rules::{self, Allele, Cell, Contig, Options, Table, Threshold};
 use crate::sam::SamFile;

@@ -1,4 +1,4 @@
-//! The input that `docs/guide/counting.md` says is refused because it can be meant in two ways. Like the
+//! The input that `docs/guide/untidy-input.md` says is refused because it can be meant in two ways. Like the
 //! [rules](crate::rules), this is plain and slow on purpose.
 
 use crate::rules::{self, Contig, Options};

@@ -1,4 +1,4 @@
-//! `docs/guide/counting.md` as a program: the table that `variants` must write for some SAM files.
+//! `docs/reference/counting.md` as a program: the table that `variants` must write for some SAM files.
 //!
 //! This is the specification, so it is plain and slow on purpose. It looks at one entry of one read
 //! at a time, holds everything in memory, and uses nothing but the standard library. Positions

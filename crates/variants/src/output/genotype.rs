@@ -1,4 +1,4 @@
-//! Calls a genotype from one sample's counts for one allele, by the model of `docs/guide/counting.md`.
+//! Calls a genotype from one sample's counts for one allele, by the model of `docs/reference/counting.md`.
 //!
 //! A read that carries an indel near its end is aligned without it, and so counts against it. How
 //! many reads are lost that way depends on the indel's length, which we know, and on the repeats

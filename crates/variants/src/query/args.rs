@@ -142,7 +142,7 @@ pub struct FetchOptions {
     #[arg(conflicts_with_all = ["alleles", "frequencies", "groups", "sums"])]
     kinship: bool,
 
-    /// Each sample's statistics, which tell if she is thin, contaminated, swapped or duplicated
+    /// Each sample's statistics, which tell if it is thin, contaminated, swapped or duplicated
     #[arg(long, group = "question", conflicts_with_all = ABOUT_ROWS)]
     sample_stats: bool,
 

@@ -25,7 +25,7 @@ const GROUP: &[&str] = &["group", "population", "pop"];
 pub struct Groups {
     /// What follows `AC` in the name of each one's field.
     suffixes: Vec<String>,
-    /// Each sample that is listed, and her groups.
+    /// Each sample that is listed, and its groups.
     samples: Vec<(String, Vec<u32>)>,
     /// The comments that are rows if a sample has this name, each with the number of its line.
     doubtful: BTreeMap<String, u64>,
@@ -246,7 +246,7 @@ fn read_rows(path: &Path, titles: &[&str]) -> Result<UsersTable<SampleLine>> {
             Ok(Some((sample.into(), vec![String::new()])))
         }
         TableRow::Plain(&[sample, group]) => Ok(Some((sample.into(), vec![group.into()]))),
-        _ => Err("expected a sample and her group; name any further column as FILE:TITLE".into()),
+        _ => Err("expected a sample and its group; name any further column as FILE:TITLE".into()),
     })?;
     let found = Vec::from_iter(table.titles.iter().map(|title| title_letters(title)));
     match titles.iter().find(|title| !found.contains(&title_letters(title))) {

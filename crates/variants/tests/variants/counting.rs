@@ -1,4 +1,4 @@
-//! The rules of `docs/guide/counting.md`.
+//! The rules of `docs/reference/counting.md`.
 
 use crate::awkward::Awkward;
 use crate::bench::{SMALL_HEADER, assert_same_lines, bench, blocks, sam_lines, small_sam};

@@ -61,7 +61,7 @@ fn genotypes_follow_the_written_model_and_change_no_count() {
     assert!(depths.first() < Some(&100) && depths.last() > Some(&200), "{depths:?}");
 }
 
-/// The model of docs/guide/counting.md, for an allele that is `longer` than the reference. It draws the
+/// The model of docs/reference/counting.md, for an allele that is `longer` than the reference. It draws the
 /// reads one by one from Pólya's urn, which is the beta-binomial distribution.
 fn written_costs(longer: f64, depth: u32, reads: u32) -> [f64; 3] {
     let x =
@@ -311,7 +311,7 @@ fn calls_on_reads_aligned_by_bwa_agree_with_the_truth_and_their_quality_is_hones
 // This measures the genotypes at more depths and read lengths. It is off since it takes minutes.
 // Run it with `--ignored` after a change to the model. See journal/genotypes.md.
 #[test]
-#[ignore = "prints the figures of docs/guide/counting.md, and takes minutes"]
+#[ignore = "prints the figures of docs/reference/counting.md, and takes minutes"]
 fn agreement_at_several_depths_and_read_lengths() {
     let cases = [
         ("V.Cholerae/references/O395", 30, 150),

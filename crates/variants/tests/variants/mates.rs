@@ -280,8 +280,11 @@ fn a_mate_without_a_name_is_refused() {
     bench.run(ONCE, &["s.bam"]).unwrap();
 }
 
-/// The differences that `docs/guide/counting.md` lists. Each pair has mates at 1 and 3 of `ACGTACGT`, and
-/// its second half begins at 4.
+/// samtools chooses between mates by quality, and we by position, as `docs/reference/counting.md` says. So it may
+/// count another strand where they agree, and the better base where they differ. Where the base that we
+/// choose is below `--min-baseq`, it counts the other mate's and we count nothing.
+///
+/// Each pair has mates at 1 and 3 of `ACGTACGT`, and its second half begins at 4.
 #[test]
 fn samtools_differs_where_the_documents_say() {
     let bench = bench!();

@@ -3,6 +3,20 @@
 //! `errexit` and `pipefail` cannot do that: they end a subshell whose status nobody reads, and turn a
 //! condition round. So bash gets traps, which either do nothing or end the whole try. `sh` has no such
 //! traps. It is therefore covered by a script that gives the user's scripts to bash, set up to match it.
+//!
+//! | A script has | Verdict |
+//! |---|---|
+//! | a failure that `if`, `while`, `until`, `!` or `\|\|` tests, or one after `set +e` | passes |
+//! | a death by a broken pipe, as in `sort \| head` | passes |
+//! | a `grep` that finds nothing, or `((n++))` from 0 | fails, unless it ends a substitution among arguments |
+//! | `tool && next`, where `tool` fails | fails, unless that is a test's "no", or a caller tests the list |
+//! | `tool \| sort \|\| other`, where `tool` fails | fails without `pipefail`, since only `sort` is tested |
+//! | `if tool`, where there is no such program | fails, unless its standard error goes to `/dev/null` |
+//! | `tool &` with no `wait` | fails if `tool` fails before the command has ended |
+//! | `trap -p`, or a trap for `DEBUG` or `RETURN` | fails, since these traps do the watching |
+//! | syntax that only bash knows, or a kept complaint of the shell, in a script for dash | fails, since bash would differ |
+//!
+//! The system's own scripts, and programs in other languages, are judged only by their status.
 
 use sluice_mapreduce::{Result, TempFolder, disk};
 use std::fs::{self, Permissions};

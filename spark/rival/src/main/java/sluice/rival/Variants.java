@@ -20,7 +20,7 @@ import scala.jdk.javaapi.CollectionConverters;
 import scala.reflect.ClassTag;
 
 /**
- * The counts of docs/guide/counting.md, with the default options, as one would get them from Spark with care.
+ * The counts of docs/reference/counting.md, with the default options, as one would get them from Spark with care.
  *
  * <p>Tasks read only files on their own machine, and combine reads into one {@link Pile} for each window and
  * sample before anything is shuffled. Reducers take ranges of windows and write a BGZF part each; the parts in
