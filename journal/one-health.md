@@ -11,5 +11,16 @@ A missing third copy was as red as a lost file. It is now no problem at all, sin
 
 **Cost.** `sluice nodes` makes two more requests, unless it is given `--json`. A job's page asks for the data sets every five seconds.
 
-**Left.** A new leader still lacks the figures of the earlier term. The page now says so, and no longer claims that all work was kept or that input was not read.
-No test has a browser present a certificate to a scheduler's web port.
+## The earlier leader's figures
+
+A new leader has no history of a job, so after a failover the mapped input seemed to fall from 459 to 12 MB with no fault to explain it.
+
+| option | why, or why not |
+|---|---|
+| The leader logs each running job's figures. | Every job would write to the Raft log every few seconds, only for a picture. Not built. |
+| The page keeps what earlier leaders have told it. | Chosen. It draws their progress and lists their faults, and says how far the last one had come. It costs the cluster nothing. |
+
+**Left.** A page that is opened after the failover, a saved report and `sluice report` still have only the new leader's term, and say so.
+
+**Tests.** One browser test now presents a certificate to a follower's web port, and another follows a delivery to S3 that is first refused. Neither found a bug.
+Headless Chromium has no dialog for choosing a certificate, so the test sets the profile's `auto_select_certificate`.

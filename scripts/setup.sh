@@ -17,6 +17,7 @@ to_test=(
     ip:iproute2 tc:iproute2 nft:nftables ethtool:ethtool tcpdump:tcpdump unshare:util-linux
     javac:openjdk-17-jdk-headless mvn:maven
     bwrap:bubblewrap jq:jq strace:strace curl:curl chromium:chromium chromedriver:chromium-driver
+    certutil:libnss3-tools openssl:openssl
 )
 to_package=(objdump:binutils dpkg-deb:dpkg git:git)
 to_deploy=(curl:curl ip:iproute2 unshare:util-linux slurmctld:slurmctld slurmd:slurmd sbatch:slurm-client munged:munge systemd-analyze:systemd pgrep:procps)

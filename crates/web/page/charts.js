@@ -10,7 +10,7 @@ function momentAt(plot, { moments }, x) {
 function drawProgress(view, endS) {
   const { status: { report }, trace } = view;
   const plot = new Plot('progress', { endS });
-  const curve = (part) => trace.moments.map((moment) => [moment.at_s, part(moment) || 0]);
+  const curve = (part, { moments } = trace) => moments.map((moment) => [moment.at_s, part(moment) || 0]);
   const mapped = (moment) => moment.mapped_bytes / report.input_bytes;
   const shuffled = (moment) => moment.delivered_bytes / shuffleBytes(view.status);
   const safe = (moment) => moment.copied / report.partitions;
@@ -21,6 +21,10 @@ function drawProgress(view, endS) {
   if (firstSafe >= 0) plot.line('reduce', curve(safe).slice(Math.max(firstSafe - 1, 0)));
   plot.line('send', curve(shuffled));
   plot.line('map', curve(mapped));
+  if (view.earlier?.moments.length) {
+    plot.line('send', curve(shuffled, view.earlier), { lineWidth: 1 });
+    plot.line('map', curve(mapped, view.earlier), { lineWidth: 1 });
+  }
   if (trace.plan) {
     plot.line('ink', trace.plan.mapped.map(([atS, size]) => [atS, size / report.input_bytes]), { ...PLANNED, lineWidth: 1 });
     const { commit_s: commitS } = trace.plan;

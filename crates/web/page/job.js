@@ -38,7 +38,7 @@ function showJob(view) {
   const isStaged = status.report.stages.length > 1;
   $('waves-card').hidden = $('stages-card').hidden = !isStaged;
   if (isStaged) [drawWaves, showStages].forEach((draw) => draw(view, endS));
-  showFaults(trace, status.report);
+  showFaults(trace, status.report, view.earlier);
 }
 
 function when({ state, message, submitted_unix_ms: submittedMs, report }) {
@@ -106,19 +106,24 @@ function showStages({ status: { names, report: { stages, waves, partitions } } }
   )));
 }
 
-function gapInTrace({ status, trace }) {
+function gapInTrace({ status, trace, earlier }) {
   if (trace?.inherited) {
-    return `A new leader took this job over at ${seconds(trace.since_s)}. It kept what the workers still had, and did the rest again. The charts and the counts of transfers begin there.`;
+    const last = earlier?.moments.at(-1);
+    const before = last ? ` The earlier leader had mapped ${bytes(last.mapped_bytes)} and shuffled ${bytes(last.delivered_bytes)} at ${seconds(last.at_s)}, when this page last heard from it.` : '';
+    return `A new leader took this job over at ${seconds(trace.since_s)}. It kept what the workers still had, and did the rest again. Its charts and its counts of transfers begin there.${before}`;
   }
   return trace || !isOver(status) ? '' : 'The leader has no charts of this job: it never ran, or it ended under an earlier leader or long ago.';
 }
 
-function showFaults({ faults, fault_count: all, inherited, since_s: sinceS }, { remapped_bytes: remapped }) {
+function showFaults({ faults, fault_count: all, inherited, since_s: sinceS }, { remapped_bytes: remapped }, earlier) {
   $('fault-count').textContent = all > faults.length ? `the first ${faults.length} of ${all}` : all || '';
   const row = (time, who, what) => make('div', make('time', time), make('span', make('b', who), ` ${what}`));
+  const faultRow = (fault) => row(seconds(fault.at_s), fault.worker, fault.what);
+  const unknown = earlier?.moments.length ? 'some earlier faults may be missing' : 'earlier faults are not known';
   const rows = [
-    ...(inherited ? [row(seconds(sinceS), 'The leader', 'changed; earlier faults are not known')] : []),
-    ...faults.map((fault) => row(seconds(fault.at_s), fault.worker, fault.what)),
+    ...(earlier?.faults ?? []).map(faultRow),
+    ...(inherited ? [row(seconds(sinceS), 'The leader', `changed; ${unknown}`)] : []),
+    ...faults.map(faultRow),
     ...(remapped ? [row('in all', bytes(remapped), 'of input had to be mapped again')] : []),
   ];
   fill('faults', rows.length ? rows : [make('span', 'None.')]);

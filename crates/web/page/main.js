@@ -30,6 +30,15 @@ function withKeptTrace(view, kept) {
   return !view.trace && isSame && isOver(view.status) ? { ...view, trace: kept.trace, time: kept.time } : view;
 }
 
+// A new leader has no history of the job, so the page keeps what earlier leaders have told it.
+function withEarlierTerms(view, kept) {
+  if (!['job', 'submitted_unix_ms'].every((key) => view.status[key] === kept?.status[key])) return view;
+  const sinceS = view.trace?.since_s ?? Infinity;
+  const seen = (key) => [...(kept.earlier?.[key] ?? []), ...(kept.trace?.[key] ?? [])].filter(({ at_s: atS }) => atS < sinceS);
+  const isNewTerm = view.trace?.inherited ?? true;
+  return isNewTerm ? { ...view, earlier: { moments: seen('moments'), faults: seen('faults') } } : view;
+}
+
 async function load(isCurrent) {
   const { jobs, left_out: leftOut } = await ask(`jobs?ended=${ENDED_JOBS}`);
   const job = chosenJob(jobs);
@@ -44,7 +53,7 @@ async function load(isCurrent) {
     (!job || isSlowDue) && ask('problems'),
   ]);
   if (!isCurrent()) return;
-  const view = answer?.status ? withKeptTrace(answer, page.view) : null;
+  const view = answer?.status ? withEarlierTerms(withKeptTrace(answer, page.view), page.view) : null;
   Object.assign(page, { job, jobs, leftOut, view, heardAt: Date.now() }, health, nodes && { slowAt: performance.now() });
   [$('job').hidden, $('cluster').hidden] = [!view, !!job];
   $('cancel').hidden = !view?.status.may_cancel;

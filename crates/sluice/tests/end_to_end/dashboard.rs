@@ -2,6 +2,7 @@
 
 mod agreement;
 mod problems;
+mod web_port;
 
 use crate::sandbox::{Running, Sandbox, until};
 use serde_json::{Value, json};
@@ -10,7 +11,7 @@ use std::fs;
 use std::process::{Child, Command, Stdio};
 
 /// Chromium, driven over WebDriver.
-struct Browser {
+pub(crate) struct Browser {
     driver: Child,
     session: String,
 }
@@ -21,7 +22,7 @@ fn curl(arguments: &[&str]) -> String {
 }
 
 /// Starts `sluice dashboard`, and gives its link.
-fn start_dashboard(sandbox: &Sandbox, options: &str) -> (Running, String) {
+pub(crate) fn start_dashboard(sandbox: &Sandbox, options: &str) -> (Running, String) {
     let mut dashboard = sandbox.start(&format!("dashboard {options}"));
     dashboard.until_it_says("Ctrl-C");
     let link = dashboard.said().lines().find(|line| line.starts_with("http://")).unwrap().into();
@@ -29,10 +30,16 @@ fn start_dashboard(sandbox: &Sandbox, options: &str) -> (Running, String) {
 }
 
 impl Browser {
-    fn start(sandbox: &Sandbox) -> Browser {
+    pub fn start(sandbox: &Sandbox) -> Browser {
+        Browser::start_with(sandbox, "EXCLUDE 127.0.0.1", json!({}))
+    }
+
+    /// The one `host_rule` says what it may reach. Its certificates are those of the sandbox, which is its home.
+    fn start_with(sandbox: &Sandbox, host_rule: &str, mut preferences: Value) -> Browser {
         let log = sandbox.path("driver.log");
         let mut driver = Command::new("chromedriver");
         driver.arg("--port=0").stdout(fs::File::create(&log).unwrap()).stderr(Stdio::null());
+        driver.env("HOME", sandbox.path("")).env_remove("XDG_DATA_HOME");
         let driver =
             driver.spawn().expect("this test needs chromedriver; scripts/setup.sh installs it");
         let mut browser = Browser { driver, session: String::new() };
@@ -43,13 +50,14 @@ impl Browser {
             port.map(|(port, _)| browser.session = format!("http://127.0.0.1:{port}/session"))
                 .is_some()
         });
+        let host_rules = format!("--host-resolver-rules={host_rule}, MAP * ~NOTFOUND");
         let mut flags = vec![
             "--headless",
             "--no-sandbox",
             "--window-size=1440,1000",
             // It may contact nothing but our server.
             "--no-proxy-server",
-            "--host-resolver-rules=MAP * ~NOTFOUND, EXCLUDE 127.0.0.1",
+            &host_rules,
             "--disable-background-networking",
             "--disable-component-update",
             "--disable-sync",
@@ -57,8 +65,8 @@ impl Browser {
             "--no-first-run",
         ];
         flags.retain(|flag| *flag != "--no-sandbox" || rustix::process::geteuid().is_root());
-        let downloads = json!({ "download.default_directory": sandbox.path("") });
-        let options = json!({ "args": flags, "prefs": downloads });
+        preferences["download.default_directory"] = json!(sandbox.path(""));
+        let options = json!({ "args": flags, "prefs": preferences });
         let started = browser.post(
             "",
             json!({ "capabilities": { "alwaysMatch": { "goog:chromeOptions": options } } }),
@@ -75,20 +83,20 @@ impl Browser {
         value
     }
 
-    fn open(&self, url: &str) {
+    pub fn open(&self, url: &str) {
         self.post("/url", json!({ "url": url }));
     }
 
-    fn evaluate(&self, expression: &str) -> Value {
+    pub fn evaluate(&self, expression: &str) -> Value {
         self.post("/execute/sync", json!({ "script": format!("return {expression}"), "args": [] }))
     }
 
-    fn text(&self) -> String {
+    pub fn text(&self) -> String {
         self.evaluate("document.body.innerText").as_str().unwrap().into()
     }
 
     #[track_caller]
-    fn until_it_shows(&self, words: &str) {
+    pub fn until_it_shows(&self, words: &str) {
         until(&format!("the page shows `{words}`"), || self.text().contains(words));
     }
 
@@ -101,7 +109,7 @@ impl Browser {
     }
 
     /// What the console holds, but for requests that found no leader.
-    fn errors(&self) -> Vec<Value> {
+    pub fn errors(&self) -> Vec<Value> {
         let mut entries =
             self.post("/se/log", json!({ "type": "browser" })).as_array().unwrap().clone();
         entries.retain(|entry| {
@@ -166,6 +174,9 @@ fn the_page_follows_a_job_through_a_change_of_leader_and_the_report_stands_alone
     sandbox.restart();
     browser.until_it_shows("A new leader took this job over");
     browser.until_it_shows("committed");
+    assert!(browser.text().contains("The earlier leader had mapped"), "{}", browser.text());
+    let has_all_input = "(moment) => moment.mapped_bytes === page.view.status.report.input_bytes";
+    assert_eq!(browser.evaluate(&format!("page.view.earlier.moments.some({has_all_input})")), true);
 
     // Most schedulers were down at once, so the numbers of the jobs have jumped.
     let job = &sandbox.ok(&format!(

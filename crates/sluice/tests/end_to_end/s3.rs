@@ -2,6 +2,7 @@
 
 mod adopted;
 mod cohorts;
+mod dashboard;
 
 use crate::sandbox::{Running, Sandbox, VARIANTS, has_tool, until};
 use sluice::local_cluster::Signal;
