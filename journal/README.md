@@ -155,7 +155,7 @@ These ten, in this order, explain most of the design. They use today's names and
 - [Trying the operator's commands](trying-the-operators-commands.md), [the manual on untidy folders](trying-untidy-folders.md), and [a week of nights and an upgrade](trying-a-week-of-nights.md)
 - [Backup, restore and a third copy](backup.md)
 - [Upgrades, packages and the pinned toolchain](upgrades-and-packages.md)
-- [A manual that teaches](the-manual.md), and recipes with something to find
+- [A manual that teaches](the-manual.md), and recipes with something to find; [the operator's half](the-operators-manual.md), and the check of links
 - [Where the tests' time went](time-of-the-tests.md), and [CI in a quarter of an hour](ci-in-a-quarter-of-an-hour.md)
 - [Modules that can take the next changes](modules.md)
 

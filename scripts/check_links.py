@@ -75,14 +75,17 @@ def broken_mentions(root: Path, file: Path, text: str) -> Iterator[tuple[int, st
             yield found.start(), f"{found[0]} {why}"
 
 
+def is_text(file: Path) -> bool:
+    with file.open("rb") as opened:
+        return b"\0" not in opened.read(4096)
+
+
 def text_files(root: Path) -> Iterator[tuple[Path, str]]:
     for folder, subfolders, names in os.walk(root):
         subfolders[:] = sorted(set(subfolders) - BUILT_FOLDERS)
         for file in (Path(folder, name) for name in sorted(names)):
-            if file.is_file():
-                content = file.read_bytes()
-                if b"\0" not in content:
-                    yield file, content.decode(errors="replace")
+            if file.is_file() and is_text(file):
+                yield file, file.read_text(errors="replace")
 
 
 def problems(root: Path) -> Iterator[str]:

@@ -70,8 +70,8 @@ pub enum Command {
     },
     /// Give a worker no new work, and copy its data elsewhere
     ///
-    /// It can be stopped without loss once `sluice nodes` shows it as drained. Adopted files are
-    /// not copied: the last holder of one stays draining until that data set is removed.
+    /// It can be stopped without loss once `sluice nodes` shows it as drained. The last holder of
+    /// an adopted file stays draining until you copy the file elsewhere and add it again, or drop it.
     #[command(after_help = "Example:\n  sluice admin drain worker-3")]
     Drain {
         /// The worker's name
