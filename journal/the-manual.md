@@ -13,8 +13,8 @@ if it loses data, leaves something unerased, or changes a count in silence. Any 
 |---|---|---|
 | README | 906 | 633 |
 | Start | 958 | 767 |
-| Guide | 26,701 | 4,706 |
-| Recipes | none | 1,357 |
+| Guide | 26,701 | 4,704 |
+| Recipes | none | 1,562 |
 | Reference of counting, formats and answers | 1,557 | 2,672 |
 
 Those are the words outside code blocks and link targets. The old guide included the counting rules, the formats and the page on access, which is now the operator's.
