@@ -38,7 +38,7 @@ It left only names of tests, of files that a log names, of the lab's options, of
 
 ## Trying the upgrade
 
-The changelog's steps were run on a cluster of version 7 with uploaded, adopted and trusted files, a sample sheet and a cohort store. The next run read only its new files, and its changes followed from the old job's.
+The changelog's steps were run on two clusters of version 7, with uploaded, adopted and trusted files, a sample sheet and a cohort store. The next run read only its new files, and its changes followed from the old job's.
 A withdrawal was refused until a job had run with the sheet, so that is now a numbered step and no longer a row in a table of refusals. The old changelog did not say that job numbers jump after this upgrade too.
 The new program also restored the old backup, and kept a withdrawal that was made after it.
 
@@ -47,5 +47,5 @@ The steps from versions 3 to 6 were not run again. The tests `old_disks` start f
 
 ## The check of links
 
-[`check_links.py`](../scripts/check_links.py) reads all Markdown files, and looks in every other text file for the names of pages. It takes 3 s of CPU. It found no broken link before the rewrite, and 26 that the
+[`check_links.py`](../scripts/check_links.py) reads all Markdown files, and looks in every other text file for the names of pages. It takes 3 s of CPU. It found no broken link before the rewrite, and 24 that the
 operator's half had broken outside the manual and the README. A general checker of links would not look into source, alerts and settings, and would be one more program to install.
