@@ -5,11 +5,12 @@
 //! with the last delivered version, and with every offered one.
 
 use crate::manifest::{Manifest, Version, VersionId};
-use crate::register::Register;
+use crate::register::{Register, Scope};
 use crate::{Cohort, Snapshot, log};
+use sluice_catalog::persons::NameHash;
 use sluice_mapreduce::{Failure, Result};
 use sluice_protocol::{Baseline, FormerMember, JobId, MemberId, Members, name_hash};
-use std::collections::{BTreeSet, HashMap};
+use std::collections::{BTreeMap, BTreeSet, HashMap};
 
 /// The version since which an update is to tell what has changed.
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -39,9 +40,14 @@ impl Cohort {
         let successors = snapshot.entries(gone.iter().map(|id| register.former[&id].file))?;
         let successors = successors.into_values().filter_map(|entry| entry.member);
         let by_digest = HashMap::from_iter(successors.map(|(id, member)| (member.digest, id)));
+        let mut labels = gone.iter().flat_map(|id| &register.former[&id].labels);
+        let present_names = match labels.all(|label| register.former_names.contains_key(label)) {
+            true => BTreeMap::new(),
+            false => snapshot.register(&Scope::whole())?.present_names(),
+        };
         let recall = |id: &VersionId| {
             let version = manifest.versions.get(id).ok_or_else(|| self.no_version(*id))?;
-            remembered(*id, version, manifest, register, &by_digest)
+            remembered(*id, version, manifest, register, &present_names, &by_digest)
                 .ok_or_else(|| self.forgotten(*id))
         };
         let offered = manifest.offered.iter().map(recall);
@@ -60,7 +66,7 @@ impl Cohort {
     fn forgotten(&self, id: VersionId) -> Failure {
         Failure::Input(format!(
             "a sweep has erased the name of a sample that was withdrawn since version {id}, and that the changes \
-             must name; repeat `sluice cohort withdraw {}` for those samples, or give --since none, \
+             must name; repeat `sluice cohort withdraw {}` for those samples, by the names that they had then, or give --since none, \
              and replace what you have by that output",
             self.url
         ))
@@ -97,12 +103,14 @@ fn remembered(
     version: &Version,
     manifest: &Manifest,
     register: &Register,
+    present_names: &BTreeMap<NameHash, String>,
     by_digest: &HashMap<u64, MemberId>,
 ) -> Option<Baseline> {
     let gone = version.members.difference(&manifest.current);
     let mut former = Vec::new();
     for member in gone.iter().map(|id| &register.former[&id]) {
-        let names = member.labels.iter().map(|label| register.former_names.get(label).cloned());
+        let spell = |label| register.former_names.get(label).or(present_names.get(label)).cloned();
+        let names = member.labels.iter().map(spell);
         let again = by_digest.get(&member.digest).copied();
         former.push(FormerMember {
             labels: Option::from_iter(names)?,
@@ -119,7 +127,7 @@ fn remembered(
 
 /// The present labels of some members whose remarks have changed after a revision.
 fn corrected(register: &Register, members: &Members, revision: u64) -> BTreeSet<String> {
-    let later = register.remarked.iter().filter(|(_, changed)| **changed > revision);
+    let later = register.remarks.iter().filter(|(_, remark)| remark.revision > revision);
     let later = BTreeSet::from_iter(later.map(|(name, _)| *name));
     if later.is_empty() {
         return BTreeSet::new();
@@ -133,14 +141,13 @@ fn corrected(register: &Register, members: &Members, revision: u64) -> BTreeSet<
     present.chain(former).filter(|name| later.contains(&name_hash(name))).cloned().collect()
 }
 
-/// Whether the next changes must name somebody who is withdrawn.
-pub fn has_untold_withdrawals(manifest: &Manifest, register: &Register) -> bool {
+/// The labels of withdrawn reads that the next changes must name.
+pub fn untold_labels(manifest: &Manifest, register: &Register) -> BTreeSet<NameHash> {
     let baselines = manifest.delivered.iter().flat_map(|id| manifest.offered.iter().chain([id]));
     let told =
         baselines.fold(Members::default(), |all, id| all.union(&manifest.versions[id].members));
     let told = told.intersection(&manifest.erased);
-    let is_withdrawn = |name| register.persons.withdrawn_names().contains(name);
-    told.iter().any(|id| {
-        register.former.get(&id).is_some_and(|member| member.labels.iter().any(is_withdrawn))
-    })
+    let labels = told.iter().filter_map(|id| register.former.get(&id));
+    &labels.flat_map(|member| member.labels.iter().copied()).collect()
+        & &register.withdrawn_labels()
 }

@@ -5,6 +5,7 @@
 
 use crate::Cohort;
 use crate::add::lines_for;
+use crate::changes::untold_labels;
 use crate::register::{Member, Register, Scope};
 use sluice_mapreduce::{Failure, Result, Sheet};
 use sluice_protocol::{DataFile, FilePart, Header, Members, Preview, Refusal, Withdraw, name_hash};
@@ -30,14 +31,11 @@ impl Register {
         assert!(preview.unread.is_empty(), "each file's member has told what it has");
         let has_column =
             |label: &String| self.files.values().any(|entry| entry.columns.contains(label));
-        preview.strangers.retain(|label| !self.remarks.contains_key(label) && !has_column(label));
+        preview.strangers.retain(|label| self.remark_on(label).is_none() && !has_column(label));
         self.persons.withdraw(&ruling, &mut self.numbering);
         self.barred.extend(preview.dropped_files.iter().map(|name| self.files[name].stamp));
         self.take_out(&preview.dropped_files);
-        for label in &request.labels {
-            self.remarks.remove(label);
-            self.remarked.remove(&name_hash(label));
-        }
+        self.remarks.retain(|name, _| !self.persons.withdrawn_names().contains(name));
         self.follow_persons(&files);
         Ok(preview)
     }
@@ -137,8 +135,17 @@ impl Cohort {
     /// Withdraws samples, all or none. From its commit on no version with any of them can be read, and no `add` counts
     /// them. The next update and sweep erase them.
     pub fn withdraw(&self, labels: &BTreeSet<String>, is_confirmed: bool) -> Result<Preview> {
-        let withdrawn = self.edit(&Scope::whole(), |register, _| {
-            let request = Withdraw { labels: labels.clone(), is_confirmed, ..Withdraw::default() };
+        let withdrawn = self.edit(&Scope::whole(), |register, manifest| {
+            // The changes may need the name that withdrawn reads had before a relabel. That withdraws nobody.
+            let mut earlier = &untold_labels(manifest, register) - register.persons.withdrawn_names();
+            if !earlier.is_empty() {
+                let present = register.present_names();
+                let held = register.persons.lanes_of(&earlier);
+                earlier.retain(|name| !present.contains_key(name) && !held.contains_key(name));
+            }
+            let meant = labels.iter().filter(|label| !earlier.contains(&name_hash(label)));
+            let request =
+                Withdraw { labels: meant.cloned().collect(), is_confirmed, ..Withdraw::default() };
             let preview = register.withdraw(request).map_err(|refusal| self.refused(refusal))?;
             if let Some(label) = preview.strangers.first() {
                 return Err(Failure::Input(format!(

@@ -1,7 +1,7 @@
 //! Deletes what the cohort no longer needs. Apart from a writer's own leftovers, nothing else deletes anything.
 
 use crate::Cohort;
-use crate::changes::has_untold_withdrawals;
+use crate::changes::untold_labels;
 use crate::log::{self, garbage_by};
 use crate::manifest::{Holder, Manifest, VersionId};
 use crate::place::{DATA, LOG};
@@ -64,14 +64,13 @@ impl Cohort {
             Ok(*next != before)
         })?;
         let untold = self.edit(&Scope::default(), |register, manifest| {
-            let withdrawn = register.persons.withdrawn_names();
-            let count = register.former_names.len();
-            register
-                .former_names
-                .retain(|name, _| manifest.is_erasing || !withdrawn.contains(name));
+            let gone = register.names_to_forget();
+            if manifest.is_erasing || gone.is_empty() {
+                return Ok(None);
+            }
+            register.former_names.retain(|name, _| !gone.contains(name));
             register.closes_tickets = true;
-            Ok((register.former_names.len() < count)
-                .then(|| has_untold_withdrawals(manifest, register)))
+            Ok(Some(!untold_labels(manifest, register).is_empty()))
         })?;
         swept.has_untold_withdrawals = untold == Some(true);
         let manifest = self.snapshot()?.manifest;
@@ -102,7 +101,7 @@ impl Cohort {
             let withdrawn = register.persons.withdrawn_names();
             let is_garbage = garbage_by(&snapshot.manifest);
             Ok(Some(
-                register.former_names.keys().any(|name| withdrawn.contains(name))
+                !register.names_to_forget().is_empty()
                     || !withdrawn.is_empty()
                         && self.place.list(DATA, usize::MAX)?.iter().any(|name| is_garbage(name)),
             ))

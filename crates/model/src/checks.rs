@@ -1,7 +1,7 @@
 //! The promises, and those of their checks that follow every step.
 
 use crate::home::{Home, Place};
-use crate::reads::{Dataset, Life, Reads};
+use crate::reads::{Dataset, Life, Person, Reads};
 use crate::truth::{Fate, Truth, Upload};
 use std::collections::BTreeMap;
 
@@ -105,6 +105,23 @@ pub(crate) fn lanes_to_erase(truth: &Truth) -> Reads {
         }
     }
     lanes
+}
+
+/// The names for which a catalog has no use, whether they were withdrawn or only given to reads that have left. It may have
+/// those in the header of a present file, and of a person who is counted. A job or an output may need any.
+pub(crate) fn names_to_erase(truth: &Truth) -> Vec<Person> {
+    let has_jobs =
+        [Fate::Running, Fate::Kept].iter().any(|fate| !truth.now.jobs_that_are(*fate).is_empty());
+    let is_of_use = |name: &Person| {
+        truth.now.cohorts.values().any(|cohort| {
+            let mut lanes = cohort.files.values().flat_map(|file| file.content.lanes(cohort.life));
+            lanes.any(|lane| {
+                lane.declared() == *name
+                    || cohort.holders[&lane] == *name && cohort.withdrawal_of(lane).is_none()
+            })
+        })
+    };
+    Person::WITHDRAWABLE.into_iter().filter(|name| !has_jobs && !is_of_use(name)).collect()
 }
 
 pub(crate) fn check_erasure(truth: &Truth, erased: &Reads, home: &impl Home) -> Result<(), Broken> {

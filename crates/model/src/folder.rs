@@ -7,7 +7,7 @@ use crate::checks::{Broken, Promise};
 use crate::cohort::{Cohort, Verdict};
 use crate::history::{Kind, Step};
 use crate::home::Refused;
-use crate::reads::{Content, Dataset, File, FileName, Life, Person, Reads, Sheet};
+use crate::reads::{Content, Dataset, File, FileName, Lane, Life, Person, Reads, Sheet};
 use crate::referee::{Marks, granted, pick};
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -42,7 +42,9 @@ pub trait Folder {
     fn relabel(&mut self, files: &BTreeMap<FileName, File>, sheet: &Sheet) -> Result<(), Refused>;
     /// Withdraws a person, and confirms the recorded names.
     fn withdraw(&mut self, person: Person) -> Result<(), Refused>;
-    /// Undoes that.
+    /// Gives a name to the command that withdraws, only so that the changes have it.
+    fn give_earlier_name(&mut self, name: Person) -> Result<(), Refused>;
+    /// Undoes a withdrawal.
     fn readmit(&mut self, person: Person) -> Result<(), Refused>;
     /// Makes a version without any read file, and returns its number.
     fn update(&mut self) -> Result<u64, Refused>;
@@ -56,6 +58,8 @@ pub trait Folder {
     fn read(&self, version: u64) -> Result<Columns, Refused>;
     /// Whether any of its bytes have this name.
     fn has_name(&self, person: Person) -> bool;
+    /// Whether any have the ID of this read group.
+    fn has_group(&self, lane: Lane) -> bool;
     /// Checks all of it.
     fn verify(&self) -> Result<(), Refused>;
 }
@@ -73,6 +77,8 @@ struct Referee<F> {
     cohort: Cohort,
     versions: BTreeMap<u64, Version>,
     reader: Columns,
+    /// The reads that have ever had each name, in a header or by a sheet.
+    names: Columns,
     marks: Marks,
     step: usize,
 }
@@ -84,6 +90,7 @@ pub fn play_on_folder(history: &[Step], folder: impl Folder) -> Result<Marks, Br
         cohort: Cohort::new(Dataset::Cohort, FOLDER_LIFE),
         versions: BTreeMap::new(),
         reader: Columns::new(),
+        names: Columns::new(),
         marks: Marks::new(),
         step: 0,
     };
@@ -140,7 +147,19 @@ impl<F: Folder> Referee<F> {
         columns
     }
 
+    /// The names that are withdrawn, and those that only withdrawn reads have had.
+    fn names_to_erase(&self) -> BTreeSet<Person> {
+        let is_withdrawn = |lane: &Lane| self.cohort.withdrawal_of(*lane).is_some();
+        let earlier = self.names.iter().filter(|(_, reads)| reads.iter().all(is_withdrawn));
+        earlier.map(|(name, _)| name).chain(self.cohort.withdrawals.keys()).copied().collect()
+    }
+
     fn check(&mut self) -> Result<(), Broken> {
+        for (lane, holder) in &self.cohort.holders {
+            for name in [*holder, lane.declared()] {
+                self.names.entry(name).or_default().insert(*lane);
+            }
+        }
         let (found, wanted) = (self.folder.files(), &self.cohort.files);
         Promise::RightFiles.require(found.iter().eq(wanted.keys()), || {
             format!("it has {found:?} for {wanted:?}")
@@ -281,6 +300,12 @@ impl<F: Folder> Referee<F> {
             self.marks.insert("changes need a name that is erased");
             let withdrawn = Vec::from_iter(self.cohort.withdrawals.keys().copied());
             withdrawn.into_iter().try_for_each(|person| granted(self.folder.withdraw(person)))?;
+            // The name that withdrawn reads had before a relabel is refused, unless the changes need it.
+            for name in self.names.keys().filter(|name| self.cohort.lanes_of(**name).is_empty()) {
+                if !self.folder.has_name(*name) {
+                    _ = self.folder.give_earlier_name(*name);
+                }
+            }
             outcome = self.folder.deliver(is_confirmed);
         }
         let (number, delivery) = granted(outcome)?;
@@ -302,10 +327,20 @@ impl<F: Folder> Referee<F> {
     fn settle(&mut self) -> Result<(), Broken> {
         self.deliver(true, true)?;
         granted(self.folder.sweep(true))?;
-        for person in self.cohort.withdrawals.keys() {
-            self.marks.insert("an erasure is checked");
+        for person in &self.names_to_erase() {
+            self.marks.insert(match self.cohort.withdrawals.contains_key(person) {
+                true => "an erasure is checked",
+                false => "the erasure of an earlier name is checked",
+            });
             Promise::Erasure
                 .require(!self.folder.has_name(*person), || format!("it still has {person:?}"))?;
+        }
+        for lane in
+            self.cohort.holders.keys().filter(|lane| self.cohort.withdrawal_of(**lane).is_some())
+        {
+            Promise::Erasure.require(!self.folder.has_group(*lane), || {
+                format!("it still has the ID of {lane:?}")
+            })?;
         }
         Promise::Erasure
             .require(self.folder.has_name(Person::Zoe), || "the search finds nobody".into())?;

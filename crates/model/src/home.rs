@@ -138,6 +138,8 @@ pub trait Home {
     fn read(&self, job: Job) -> Result<Reads, Refused>;
     /// All blobs on its disks.
     fn blobs(&self) -> Vec<Blob>;
+    /// Whether any byte of its catalog has this name.
+    fn has_name(&self, person: Person) -> bool;
     /// The numbers that it has in use.
     fn numbers(&self) -> Vec<Number>;
     /// Names one of its own invariants that is broken.

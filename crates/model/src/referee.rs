@@ -543,6 +543,10 @@ impl<H: Home> Referee<H> {
     fn settle(&mut self) -> Result<(), Broken> {
         let has_ended = (0..MAX_UPKEEP).any(|_| !self.home.tend());
         Promise::Invariants.require(has_ended, || "the upkeep does not end".into())?;
+        for name in checks::names_to_erase(&self.truth) {
+            Promise::Erasure
+                .require(!self.home.has_name(name), || format!("the catalog still has {name:?}"))?;
+        }
         let erased = checks::lanes_to_erase(&self.truth);
         if erased.is_empty() {
             return Ok(());

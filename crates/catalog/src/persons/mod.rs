@@ -126,6 +126,11 @@ impl Persons {
         self.lanes_in(file).map(|lane| lane.id).collect()
     }
 
+    /// Those of them that are this person's.
+    pub fn lanes_held_in(&self, file: &DataFile, name: NameHash) -> Lanes {
+        self.lanes_in(file).filter(|lane| lane.holder == Some(name)).map(|lane| lane.id).collect()
+    }
+
     /// Those of them that its marks do not withhold, less any that were withdrawn before they came.
     pub fn counted_lanes_of_file(&self, file: &DataFile) -> Lanes {
         let is_withheld =

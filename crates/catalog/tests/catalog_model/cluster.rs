@@ -56,7 +56,7 @@ pub fn name_of(dataset: Dataset) -> String {
 }
 
 pub fn label_of(person: Person) -> String {
-    format!("{person:?}")
+    format!("sample-{person:?}")
 }
 
 impl Cluster {
@@ -452,6 +452,11 @@ impl Home for Cluster {
             }
         }
         numbers
+    }
+
+    fn has_name(&self, person: Person) -> bool {
+        let (stored, name) = (postcard::to_stdvec(&self.meta).unwrap(), label_of(person));
+        stored.windows(name.len()).any(|bytes| bytes == name.as_bytes())
     }
 
     fn check_invariants(&self) -> Result<(), String> {

@@ -3,7 +3,7 @@
 use crate::add::lines_for;
 use sluice_mapreduce::{Description, Sheet};
 use sluice_protocol::{AttributedLane, CarriedFile, FilePart, Grounds, Header, Roll, name_hash};
-use std::collections::{BTreeMap, HashMap};
+use std::collections::{BTreeMap, HashMap, HashSet};
 
 /// The lanes of a file that may have reads, each with the hash of its column's name in a night with this sheet.
 fn columns<'a>(
@@ -50,18 +50,25 @@ pub fn first_unrecorded<'a>(data_set: &'a Roll, sheet: &Sheet) -> Option<&'a Str
 }
 
 /// What a night says of the data set's persons, under their recorded names. It leaves out all other names, since no
-/// withdrawal would erase those, unless it is not known which names some file has.
+/// withdrawal would erase what is said of those. If it is not known which names some file has, it leaves out only the
+/// sheet's names for recorded persons.
 pub fn remarks_by_person(data_set: &Roll, night: &Description) -> BTreeMap<String, String> {
     let said = night.remarks.iter().map(|(label, remark)| (name_hash(label), remark));
     let said = HashMap::<_, _>::from_iter(said);
     let mut lanes = data_set.files.iter().flat_map(|file| &file.attribution.lanes);
     let has_unknown_names = lanes.any(|lane| lane.holder.is_none() && lane.has_reads == Some(true));
-    let mut remarks = if has_unknown_names { night.remarks.clone() } else { BTreeMap::new() };
+    let mut remarks = BTreeMap::new();
+    let mut of_recorded = HashSet::new();
+    let mut of_unrecorded = HashSet::new();
     for file in data_set.files.iter().take_while(|_| !said.is_empty()) {
         let persons =
             HashMap::<_, _>::from_iter(file.persons.iter().map(|name| (name_hash(name), name)));
         for (lane, column) in columns(file, night.sheet.as_ref()) {
-            let Some(holder) = lane.holder else { continue };
+            let Some(holder) = lane.holder else {
+                of_unrecorded.extend(column);
+                continue;
+            };
+            of_recorded.extend(column);
             let remark = said.get(&holder).or(column.and_then(|column| said.get(&column)));
             remarks.extend(
                 persons
@@ -71,5 +78,45 @@ pub fn remarks_by_person(data_set: &Roll, night: &Description) -> BTreeMap<Strin
             );
         }
     }
+    for (label, remark) in night.remarks.iter().filter(|_| has_unknown_names) {
+        let name = name_hash(label);
+        if of_unrecorded.contains(&name) || !of_recorded.contains(&name) {
+            remarks.entry(label.clone()).or_insert_with(|| remark.clone());
+        }
+    }
     remarks
+}
+
+#[cfg(test)]
+#[test]
+fn a_file_of_unknown_samples_does_not_bring_a_sheets_name_for_a_recorded_person() {
+    let file = |name: &str, person: Option<&str>| {
+        let holder = person.map(name_hash);
+        let lane = AttributedLane {
+            part: FilePart::Rest,
+            declared: holder,
+            holder,
+            grounds: Grounds::Settled,
+            has_reads: Some(true),
+        };
+        let attribution = sluice_protocol::Attribution {
+            name: name_hash(name),
+            content: Default::default(),
+            detail: 0,
+            lanes: vec![lane],
+            unplaced: Vec::new(),
+            has_left: false,
+        };
+        let persons = person.into_iter().map(String::from).collect();
+        CarriedFile { name: name.into(), bytes: 1, header: Header::Unknown, attribution, persons }
+    };
+    let files = vec![file("ann.sam", Some("Ann")), file("old.sam", None)];
+    let remarks = [("Pseudonym", "F"), ("Unrecorded", "M")];
+    let night = Description {
+        sheet: Some(Sheet([("ann.sam".into(), [(Vec::new(), "Pseudonym".into())].into())].into())),
+        remarks: remarks.map(|(name, sex)| (name.into(), sex.into())).into(),
+        refuses_unknown: false,
+    };
+    let carried = remarks_by_person(&Roll { files, ..Roll::default() }, &night);
+    assert_eq!(Vec::from_iter(carried.keys()), ["Ann", "Unrecorded"]);
 }

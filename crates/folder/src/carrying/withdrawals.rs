@@ -57,7 +57,7 @@ impl Register {
         self.persons.check_roll(news).map_err(|refusal| Failure::Input(refusal.reason))?;
         let columns =
             self.files.values().flat_map(|entry| entry.columns.iter().chain(entry.lines.values()));
-        let names = columns.chain(self.former_names.values()).chain(self.remarks.keys());
+        let names = columns.chain(self.former_names.values());
         let labels =
             names.filter(|name| news.withdrawn.contains(&name_hash(name))).cloned().collect();
         // Once the names are withdrawn, none can be taken to mean whoever has it in a header.

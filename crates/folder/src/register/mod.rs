@@ -3,6 +3,7 @@
 //! Apart from the layers, only the register has names. It is kept in [rows], of which a command loads its [`Scope`].
 //! Who is who, and who is withdrawn, is decided by the same table of [`Persons`] as on a cluster.
 
+mod names;
 mod rows;
 mod scope;
 mod set_aside;
@@ -40,7 +41,7 @@ pub struct Register {
     pub files: BTreeMap<String, Entry>,
     /// The members that no file has any more. Old versions have them.
     pub former: BTreeMap<MemberId, Member>,
-    /// The names of their labels, for the changes. A sweep forgets the withdrawn ones.
+    /// The names of their labels, for the changes. A sweep forgets [those of withdrawn reads](Register::names_to_forget).
     pub former_names: BTreeMap<NameHash, String>,
     /// The [stamps](Entry::stamp) of files that are withdrawn, so that they stay out without being read.
     pub barred: BTreeSet<u64>,
@@ -50,18 +51,23 @@ pub struct Register {
     pub references: u32,
     /// The files that the last `add` of each has found bad. A withdrawal [masks](Register::mask_set_aside) them.
     pub set_aside: sluice_protocol::BadFiles,
-    /// What is said of single labels, such as a sample's sex.
+    /// What is said of single labels. It has only their hashes, since no withdrawal could tell whose every name is.
     #[serde(skip)]
-    pub remarks: BTreeMap<String, String>,
-    /// The revision in which each label's remark last changed.
-    #[serde(skip)]
-    pub remarked: BTreeMap<NameHash, u64>,
+    pub remarks: BTreeMap<NameHash, Remark>,
     /// Whether this change must close all tickets, since their holders may be writing what it forbids.
     #[serde(skip)]
     pub closes_tickets: bool,
     /// Whether this change is a withdrawal.
     #[serde(skip)]
     pub begins_erasure: bool,
+}
+
+/// What is said of a label, such as a sample's sex.
+#[derive(Serialize, Deserialize)]
+pub struct Remark {
+    pub text: String,
+    /// The revision in which that last changed.
+    pub revision: u64,
 }
 
 /// One of the cohort's present files.
@@ -92,6 +98,8 @@ pub struct Member {
     pub mark: u64,
     pub lanes: Lanes,
     pub labels: Vec<NameHash>,
+    /// The lanes that each of those stands for, as far as that is recorded. A relabel does not change them.
+    pub lanes_of_labels: Vec<Lanes>,
     /// The further names in its file's header, which its record in the ledger repeats.
     pub declared: Vec<NameHash>,
 }
@@ -145,7 +153,7 @@ impl Register {
         let named = self.files.iter().filter(|(_, entry)| !entry.lines.is_empty());
         let sheet = Sheet(named.map(|(name, entry)| (name.clone(), entry.lines.clone())).collect());
         let columns = self.files.values().flat_map(|entry| &entry.columns);
-        let remarks = columns.filter_map(|column| self.remarks.get_key_value(column));
+        let remarks = columns.filter_map(|column| Some((column, self.remark_on(column)?)));
         let remarks = remarks.map(|(label, remark)| (label.clone(), remark.clone())).collect();
         Description {
             sheet: (!sheet.0.is_empty()).then_some(sheet),
@@ -154,21 +162,28 @@ impl Register {
         }
     }
 
+    pub fn remark_on(&self, label: &str) -> Option<&String> {
+        if self.remarks.is_empty() {
+            return None;
+        }
+        self.remarks.get(&name_hash(label)).map(|remark| &remark.text)
+    }
+
     /// Those of some remarks that it lacks. It keeps none on anybody who is withdrawn.
     pub fn news_among<'r>(
         &self,
         remarks: &'r BTreeMap<String, String>,
     ) -> Vec<(&'r String, &'r String)> {
         let is_news = |(label, remark): &(&String, &String)| {
-            self.remarks.get(*label) != Some(remark) && !self.is_withdrawn(label)
+            self.remark_on(label) != Some(remark) && !self.is_withdrawn(label)
         };
         remarks.iter().filter(is_news).collect()
     }
 
     pub fn record_remarks(&mut self, remarks: &BTreeMap<String, String>) {
         for (label, remark) in self.news_among(remarks) {
-            self.remarks.insert(label.clone(), remark.clone());
-            self.remarked.insert(name_hash(label), self.revision);
+            let remark = Remark { text: remark.clone(), revision: self.revision };
+            self.remarks.insert(name_hash(label), remark);
         }
     }
 
@@ -198,6 +213,10 @@ impl Register {
             file: name_hash(name),
             mark,
             lanes: self.persons.lanes_of_file(&file).difference(self.persons.withdrawn_lanes()),
+            lanes_of_labels: labels
+                .iter()
+                .map(|label| self.persons.lanes_held_in(&file, *label))
+                .collect(),
             labels,
             declared,
         };

@@ -191,11 +191,7 @@ impl Register {
             if is_whole { rayon::join(files, table) } else { (files(), table()) };
         register.files = files?;
         register.persons = persons?;
-        for row in of_kind(&all, REMARK) {
-            let (name, (label, remark, revision)) = row?;
-            register.remarks.insert(label, remark);
-            register.remarked.insert(name, revision);
-        }
+        register.remarks = of_kind(&all, REMARK).collect::<Result<_>>()?;
         let has_sheet =
             scope.has_sheet || head.totals.files_with_lines > 0 && !scope.entered.is_empty();
         let is_plain = |file| register.persons.admit(file).is_some_and(|marks| marks.is_empty());
@@ -252,10 +248,7 @@ impl Register {
             rows.push((content.id().0, RECORDS), &records);
         }
         self.persons.person_records().for_each(|(name, person)| rows.push((name, PERSON), &person));
-        for (label, remark) in &self.remarks {
-            let name = name_hash(label);
-            rows.push((name, REMARK), &(label, remark, self.remarked[&name]));
-        }
+        self.remarks.iter().for_each(|(name, remark)| rows.push((*name, REMARK), remark));
         if let Some(sought) = &self.loaded.sought {
             assert!(rows.keys().all(|key| sought.contains_key(&key)), "no row is written unread");
             sought

@@ -35,6 +35,10 @@ fn position_of(lane: Lane) -> usize {
     10 * (lane.content as usize + 1) + lane.group
 }
 
+fn group_id(lane: Lane) -> String {
+    format!("group-{}-of-{}", lane.group, lane.content as u8)
+}
+
 fn file_name(name: FileName) -> String {
     format!("{}.sam", name.0)
 }
@@ -43,16 +47,16 @@ fn sam(content: Content) -> String {
     let mut header = String::from("@SQ\tSN:c\tLN:200\n");
     let mut reads = String::new();
     for lane in content.lanes(FOLDER_LIFE) {
-        let (id, at) = (lane.group, position_of(lane));
-        header += &format!("@RG\tID:g{id}\tSM:{}\n", name_of(lane.declared()));
-        reads += &format!("r{at}\t0\tc\t{at}\t60\t1M\t*\t0\t0\tC\tI\tRG:Z:g{id}\n").repeat(5);
+        let (id, at) = (group_id(lane), position_of(lane));
+        header += &format!("@RG\tID:{id}\tSM:{}\n", name_of(lane.declared()));
+        reads += &format!("r{at}\t0\tc\t{at}\t60\t1M\t*\t0\t0\tC\tI\tRG:Z:{id}\n").repeat(5);
     }
     header + &reads
 }
 
 fn lines(files: &BTreeMap<FileName, File>, sheet: &Sheet) -> sluice_protocol::Sheet {
     let of_file = |(name, file): (&FileName, &File)| {
-        let line = |lane: Lane| (format!("g{}", lane.group).into(), name_of(sheet[&lane]));
+        let line = |lane: Lane| (group_id(lane).into(), name_of(sheet[&lane]));
         (file_name(*name), file.content.lanes(FOLDER_LIFE).map(line).collect())
     };
     sluice_protocol::Sheet(files.iter().map(of_file).collect())
@@ -87,6 +91,13 @@ fn refused<T>(outcome: sluice_mapreduce::Result<T>) -> Result<T, Refused> {
 }
 
 impl Played {
+    fn has_text(&self, text: &str) -> bool {
+        let mut objects = fs::read_dir(self.folder.path().join("study/data")).unwrap();
+        objects.any(|object| {
+            sluice_testing::pack_has_name(&fs::read(object.unwrap().path()).unwrap(), text)
+        })
+    }
+
     fn new() -> Played {
         let folder = tempfile::tempdir_in("/dev/shm").or_else(|_| tempfile::tempdir()).unwrap();
         let reference = folder.path().join("reference.fa");
@@ -147,6 +158,10 @@ impl Folder for Played {
         refused(self.cohort.withdraw(&[name_of(person)].into(), true)).map(drop)
     }
 
+    fn give_earlier_name(&mut self, name: Person) -> Result<(), Refused> {
+        refused(self.cohort.withdraw(&[name_of(name)].into(), false)).map(drop)
+    }
+
     fn readmit(&mut self, person: Person) -> Result<(), Refused> {
         refused(self.cohort.readmit(&[name_of(person)].into()))
     }
@@ -188,13 +203,11 @@ impl Folder for Played {
     }
 
     fn has_name(&self, person: Person) -> bool {
-        let mut objects = fs::read_dir(self.folder.path().join("study/data")).unwrap();
-        objects.any(|object| {
-            sluice_testing::pack_has_name(
-                &fs::read(object.unwrap().path()).unwrap(),
-                &name_of(person),
-            )
-        })
+        self.has_text(&name_of(person))
+    }
+
+    fn has_group(&self, lane: Lane) -> bool {
+        self.has_text(&group_id(lane))
     }
 
     fn verify(&self) -> Result<(), Refused> {
@@ -210,7 +223,7 @@ fn random_histories_on_a_folder_keep_every_promise() {
     println!("{survey}");
     assert!(survey.failures.is_empty());
     assert!(
-        search.seeds != (0..HISTORIES) || survey.marks.len() == 8,
+        search.seeds != (0..HISTORIES) || survey.marks.len() == 9,
         "some rare branch was not reached"
     );
 }

@@ -7,7 +7,7 @@ use crate::catalog::{Catalog, Linked};
 use crate::{Played, columns_in, file_name, name_of, refused};
 use sluice_folder::Carried;
 use sluice_model::{
-    Columns, Delivery, File, FileName, Folder, Person, Refused, Search, Sheet, play_on_folder,
+    Columns, Delivery, File, FileName, Folder, Lane, Person, Refused, Search, Sheet, play_on_folder,
 };
 use sluice_protocol::{Consent, WhichStore, Withdraw};
 use std::collections::{BTreeMap, BTreeSet};
@@ -133,6 +133,10 @@ impl Folder for Mirrored {
         self.carry()
     }
 
+    fn give_earlier_name(&mut self, name: Person) -> Result<(), Refused> {
+        self.first.give_earlier_name(name)
+    }
+
     fn readmit(&mut self, person: Person) -> Result<(), Refused> {
         self.withdrawn.remove(&person);
         _ = self.second.readmit(person);
@@ -165,6 +169,10 @@ impl Folder for Mirrored {
 
     fn has_name(&self, person: Person) -> bool {
         self.first.has_name(person)
+    }
+
+    fn has_group(&self, lane: Lane) -> bool {
+        self.first.has_group(lane) || self.second.has_group(lane)
     }
 
     fn verify(&self) -> Result<(), Refused> {

@@ -416,19 +416,49 @@ fn a_change_writes_only_its_own_rows_of_the_register_and_a_withdrawal_leaves_non
     }
 }
 
-/// This is expected to fail: see the known issues.
 #[test]
-#[should_panic = "the earlier name stays"]
 fn a_withdrawal_erases_the_name_that_a_sample_had_before_a_relabel() {
     let sandbox = Sandbox::new();
-    five_people(&sandbox, "study", "");
+    sandbox.write("ploidy", "c 1 10000 M 1\n");
+    five_people(&sandbox, "study", "--genotypes --ploidy-file ploidy");
     write_sam(&sandbox, "lane.sam", &[("Wilhelmina", 600)]);
     sandbox.write("sheet.csv", "sample,file\nAnn,ann.sam\nPseudonym,lane.sam\n");
+    sandbox.write("sexes", "Ann F\nWilhelmina F\nPseudonym F\n");
     sandbox.shell(
-        "sluice cohort add study ann.sam lane.sam; sluice cohort update study
+        "sluice cohort add study ann.sam lane.sam --sexes sexes; sluice cohort update study
          sluice cohort relabel study --sample-sheet sheet.csv; sluice cohort update study
          sluice cohort withdraw study Pseudonym; sluice cohort update study; sluice cohort sweep study",
     );
     assert_eq!(files_with(&sandbox, "Pseudonym"), [""; 0]);
-    assert!(files_with(&sandbox, "Wilhelmina").is_empty(), "the earlier name stays");
+    assert_eq!(files_with(&sandbox, "Wilhelmina"), [""; 0]);
+}
+
+#[test]
+fn changes_that_need_an_erased_earlier_name_are_given_it_and_nobody_is_withdrawn_by_that() {
+    for has_namesake in [false, true] {
+        let sandbox = Sandbox::new();
+        five_people(&sandbox, "study", "");
+        write_sam(&sandbox, "lane.sam", &[("Wilhelmina", 600)]);
+        write_sam(&sandbox, "namesake.sam", &[("Wilhelmina", 700)]);
+        sandbox.write("sheet.csv", "sample,file\nAnn,ann.sam\nPseudonym,lane.sam\n");
+        sandbox.ok("cohort add study ann.sam lane.sam");
+        changes(&sandbox, "study");
+        sandbox.shell(
+            "sluice cohort relabel study --sample-sheet sheet.csv
+             sluice cohort withdraw study Pseudonym; sluice cohort update study",
+        );
+        assert_eq!(sandbox.ok("cohort sweep study")["has_untold_withdrawals"], true);
+        assert_eq!(files_with(&sandbox, "Wilhelmina"), [""; 0]);
+        if !has_namesake {
+            sandbox.fails("cohort update study -o none", "by the names that they had then");
+            sandbox.ok("cohort withdraw study Wilhelmina");
+            assert_eq!(changes(&sandbox, "study"), "#since job-1 Wilhelmina withdrawn");
+            sandbox.ok("cohort sweep study");
+            assert_eq!(files_with(&sandbox, "Wilhelmina"), [""; 0]);
+        }
+        sandbox.ok("cohort add study namesake.sam");
+        let told = if has_namesake { "Wilhelmina changed" } else { "Wilhelmina added" };
+        assert!(changes(&sandbox, "study").ends_with(told));
+        assert_eq!(carriers(&sandbox, "study"), "Ann@100 Wilhelmina@700");
+    }
 }
