@@ -85,6 +85,7 @@ These ten, in this order, explain most of the design. They use today's names and
 - [Untidy input](untidy-input.md): bad files, unknown contigs, and a reference that grows
 - [A cohort in a folder or on S3](cohort-in-a-folder.md)
 - [Exports, imports and adopted objects](exports.md)
+- [Names after a withdrawal](names-after-a-withdrawal.md): what version 7 stored of withheld reads, and a folder's earlier names
 - [Pileups by person](pileups-by-person.md): pooling when they are read, renaming without the files, and the stored format
 - [A cohort's sums are stored, and its cells are not](sums-and-cells.md)
 - [The homes of a cohort store's ranges](homes.md)

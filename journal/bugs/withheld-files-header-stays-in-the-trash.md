@@ -27,7 +27,6 @@ A shared file's record kept the IDs of its withheld read groups for good. For a 
 | **Store hashes, which a job resolves by its own sheet.** | Chosen. A job needs such a text only to compare it with its sheet, and then it has the text. The record's format stays as it is. |
 
 So the rule of both homes is that a store keeps only hashes of whatever tells of reads that it withholds (`mapreduce/src/pseudonyms.rs`). Whoever guesses a name can still test the guess, as with the catalog's own hashes.
-Records that version 7 wrote of withheld reads stay as they are, which is a [known issue](../../docs/reference/known-issues.md#withdrawals-and-rights). On an upgraded cluster a repeated withdrawal left both IDs and the late file's name.
-They went after a night with `--reuse none`, the removal of the earlier outputs and a purge. A fix must copy such members, and erase the originals without giving up the versions that have them.
+What version 7 wrote of withheld reads is [concealed after the upgrade](../names-after-a-withdrawal.md).
 
 **Tests.** `an_erasure_leaves_no_id_of_a_withdrawn_read_group_of_a_shared_file`, `a_store_keeps_neither_the_name_nor_the_header_of_a_late_file`, and the registrar's search, which keeps those outputs again.

@@ -25,6 +25,7 @@ pub fn reshape(name: Name, new: &mut Value) -> Result<()> {
             new.put("remarks", Value::Option(Some(remarks.into())))?;
             new.remove("supersedes").map(drop)
         }
+        "LabelledFile" => new.set("name", &None::<u32>),
         "LoggedOutput" => new.set("is_abridged", &false),
         "FileReads" => {
             new.set("sketch", &sluice_protocol::ReadSketch::default())?;

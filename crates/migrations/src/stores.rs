@@ -97,6 +97,8 @@ impl Subject for Stores<'_> {
                 new.note_summed(StoreId(store.id.0), how);
             }
         }
+        // Earlier releases stored the name of a withheld file, and the IDs of withheld read groups.
+        new.conceal_withheld();
         Ok(())
     }
 }

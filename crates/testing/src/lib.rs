@@ -5,7 +5,7 @@ mod names;
 mod terminal;
 
 pub use allocator::ReportingAllocator;
-pub use names::pack_has_name;
+pub use names::{has_word, pack_has_name};
 pub use terminal::{Running, Terminal};
 
 use std::io::Write;

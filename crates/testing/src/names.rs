@@ -8,7 +8,8 @@ pub fn pack_has_name(stored: &[u8], name: &str) -> bool {
     has_word(&Vec::from_iter(blocks).concat(), name.as_bytes())
 }
 
-fn has_word(bytes: &[u8], word: &[u8]) -> bool {
+/// The same for any other file.
+pub fn has_word(bytes: &[u8], word: &[u8]) -> bool {
     use base64::prelude::{BASE64_STANDARD, Engine};
     let unzipped = |frame: &[u8]| {
         let mut content = Vec::new();

@@ -21,7 +21,7 @@ use crate::Departure;
 use crate::cohort::StoreId;
 use crate::{Change, MetaState};
 use serde::{Deserialize, Serialize};
-use sluice_protocol::{BlobId, BlobLabel, IdMap, JobId, Members};
+use sluice_protocol::{BlobId, BlobLabel, FileKey, IdMap, JobId, Members};
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 use std::sync::Arc;
@@ -36,6 +36,8 @@ pub struct Blobs {
     hidden: BTreeMap<JobId, Hidden>,
     /// The layers of sums that the stores had when a history was last lost, unless that has been purged.
     older_than_a_loss: BTreeSet<BlobId>,
+    /// The files of which a worker may have kept runs that [name somebody who is withdrawn](MetaState::conceal_withheld).
+    pub(crate) telling_runs: BTreeSet<FileKey>,
     /// Counts the removals and erasures.
     removals: u64,
 }
@@ -98,6 +100,11 @@ impl MetaState {
                 self.blobs.make_room();
             }
         }
+    }
+
+    /// The files whose kept runs a worker is to drop when it joins, however long it has been away.
+    pub fn telling_runs(&self) -> &BTreeSet<FileKey> {
+        &self.blobs.telling_runs
     }
 
     /// Differs after any change that may doom a blob in a trash, but for the end of the job that has made it.

@@ -337,6 +337,9 @@ impl MetaState {
             let keys = Vec::from_iter(self.stores[&id].keys(&found).into_values());
             self.record_member_lanes(id, &found, &keys, None);
         }
+        if let StoreChange::Merge { blobs, .. } = change {
+            self.follow_concealment(id, &batches, blobs);
+        }
         self.follow_batches(id, &batches, &held);
         let dropped =
             if let StoreChange::Index { dropped, .. } = change { &dropped[..] } else { &[] };

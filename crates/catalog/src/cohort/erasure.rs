@@ -47,6 +47,8 @@ pub struct Erasures {
     spared: Lanes,
     /// Whether a member has left whose lanes are unknown.
     has_erased_anybody: bool,
+    /// The members whose records in the ledger may name reads that they withhold. A merge conceals that.
+    pub(super) telling: Members,
 }
 
 impl Store {
@@ -109,6 +111,11 @@ impl Store {
         !self.erased_members_in(blobs).is_empty()
     }
 
+    /// The members whose batches must be rewritten, since their records may name somebody who is withdrawn.
+    pub fn telling(&self) -> &Members {
+        &self.erasures.telling
+    }
+
     /// The members that have left the store, and whose records a batch's blobs still have.
     pub fn erased_members_in(&self, blobs: &[BasePart]) -> Members {
         // Blobs with consecutive ids were written together. A batch that was partly lost has older ones too.
@@ -155,6 +162,7 @@ impl Store {
         let unknown = members.iter().filter(|member| self.erasures.lanes.remove(member).is_none());
         let has_unknown = unknown.count() > 0;
         self.erasures.has_erased_anybody |= has_unknown;
+        self.erasures.telling = self.erasures.telling.difference(members);
         has_unknown
     }
 
@@ -397,7 +405,7 @@ fn union_of(all: &[Option<Lanes>]) -> Option<Lanes> {
     Some(all?.into_iter().flat_map(Lanes::iter).collect())
 }
 
-fn batches_not_in(batches: &[Arc<Batch>], others: &[Arc<Batch>]) -> Vec<Arc<Batch>> {
+pub(super) fn batches_not_in(batches: &[Arc<Batch>], others: &[Arc<Batch>]) -> Vec<Arc<Batch>> {
     let others = FxHashSet::from_iter(others.iter().map(Arc::as_ptr));
     batches.iter().filter(|batch| !others.contains(&Arc::as_ptr(batch))).cloned().collect()
 }

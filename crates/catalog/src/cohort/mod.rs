@@ -10,6 +10,7 @@
 
 mod carving;
 mod changes;
+mod concealment;
 mod descent;
 mod erasure;
 mod files;

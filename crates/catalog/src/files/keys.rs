@@ -27,6 +27,8 @@ pub(crate) struct KeyedFile {
     pub key: ContentHash,
     /// All that an earlier job may have called that content.
     pub known_as: Vec<ContentHash>,
+    /// A short hash of its name, by which it is known once it has been overwritten.
+    pub name: u32,
     pub bytes: u64,
     pub reread: Reread,
 }
@@ -39,7 +41,8 @@ impl FileKeys {
     ) -> FileKeys {
         let keyed = |(file, keys, reread): (&DataFile, Vec<FileKey>, Reread)| {
             let known_as = Vec::from_iter(keys.iter().map(|key| hash_of(&(&file.name, key))));
-            KeyedFile { key: known_as[0], known_as, bytes: file.bytes, reread }
+            let name = sluice_protocol::name_hash(&file.name) as u32;
+            KeyedFile { key: known_as[0], known_as, name, bytes: file.bytes, reread }
         };
         FileKeys(files.into_iter().map(keyed).collect())
     }
@@ -58,6 +61,11 @@ fn keys_of(entry: &Entry, file: &DataFile) -> Vec<FileKey> {
 }
 
 impl Entry {
+    /// All that the runs of one of its files may be kept under.
+    pub(crate) fn kept_keys(&self, file: &DataFile) -> Vec<FileKey> {
+        keys_of(self, file)
+    }
+
     /// The keys by which ordinary outputs know some of its files.
     pub fn file_keys(&self, files: &[&DataFile]) -> FileKeys {
         FileKeys::of(files.iter().map(|&file| (file, keys_of(self, file), Default::default())))

@@ -15,7 +15,7 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 
 /// One user's outputs lose their provenance beyond this much, the oldest first. A file takes about
-/// 60 bytes.
+/// 65 bytes.
 const MAX_PROVENANCE_BYTES: u64 = 8 << 20;
 /// A job's files are compared with those of so many outputs at most, the newest first.
 const MAX_CANDIDATES: usize = 16;
@@ -48,6 +48,8 @@ pub struct Layout {
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub(crate) struct LabelledFile {
     key: ContentHash,
+    /// See [`KeyedFile::name`]. It may be unknown.
+    name: Option<u32>,
     bytes: u64,
     labelling: Labelling,
 }
@@ -76,8 +78,12 @@ impl Provenance {
         layout: Layout,
         is_unchecked: bool,
     ) -> Option<Provenance> {
-        let labelled =
-            |(KeyedFile { key, bytes, .. }, labelling)| LabelledFile { key, bytes, labelling };
+        let labelled = |(KeyedFile { key, name, bytes, .. }, labelling)| LabelledFile {
+            key,
+            name: Some(name),
+            bytes,
+            labelling,
+        };
         // A job without a series looks for no base, so this one is never taken for another's.
         let series = match &spec.cohort {
             CohortUse::Fit(cohort) => series_of(spec).unwrap_or(cohort.key),
@@ -136,11 +142,16 @@ impl Provenance {
             .collect()
     }
 
-    /// Whether a file has given it any label.
+    /// Whether a file, or another of its name, has given it any label.
     pub(super) fn has_counted(&self, file: &KeyedFile) -> bool {
-        self.files
-            .iter()
-            .any(|own| !own.labelling.labels.is_empty() && file.known_as.contains(&own.key))
+        let is_it =
+            |own: &LabelledFile| own.name == Some(file.name) || file.known_as.contains(&own.key);
+        self.files.iter().any(|own| !own.labelling.labels.is_empty() && is_it(own))
+    }
+
+    /// Whether it knows its files' names.
+    pub(super) fn has_names(&self) -> bool {
+        self.files.iter().all(|own| own.name.is_some())
     }
 
     /// Whether some file that has given it a label is not among these.

@@ -201,6 +201,15 @@ impl Cluster {
         }
     }
 
+    /// Has a worker that joins drop the runs that may name somebody who is withdrawn.
+    pub(super) fn drop_telling_runs(&mut self, worker: NodeId) {
+        let telling = self.meta.telling_runs().iter().copied();
+        let held = Vec::from_iter(telling.filter(|file| self.kept.is_held_by(file, worker)));
+        if !held.is_empty() {
+            self.send(worker, FromLeader::DropKept(held, None));
+        }
+    }
+
     /// Has every worker drop its runs of these files.
     pub(super) fn drop_kept(&mut self, files: Vec<FileKey>) {
         let mut by_worker = BTreeMap::<_, Vec<_>>::new();

@@ -185,6 +185,7 @@ impl Cluster {
         self.kept.forget(node);
         self.note_leftovers(node, &inventory.lately_kept);
         self.note_kept(node, &inventory.kept, &[]);
+        self.drop_telling_runs(node);
         self.repair.review_soon(self.now);
         if !inventory.jobs.is_empty() && !self.is_settled() && self.awaits_returns() {
             self.term.settle_later(self.now);

@@ -5,9 +5,10 @@
 //! counted exactly once like any other. An [`Entry`] is a stored format.
 
 use super::batch::Batches;
+use super::file_names::name_to_store;
 use super::scan::Scan;
 use super::trailer::{decode, encode};
-use super::{Members, Schema, malformed};
+use super::{Members, Schema, Summarizes, malformed};
 use crate::{Accumulators, ContentHash, FileReads, KeyRange, Result};
 use serde::{Deserialize, Serialize};
 use sluice_protocol::MemberId;
@@ -98,6 +99,23 @@ impl<'a> Entry<'a> {
     pub fn as_renamed(mut record: Vec<u8>) -> Vec<u8> {
         record.extend(encode(&true));
         record
+    }
+
+    /// A member's record without any text that tells of withheld reads, if it has some. The member stays the same.
+    pub fn conceal(
+        job: &dyn Summarizes,
+        record: &[u8],
+        labels: &[&str],
+    ) -> Result<Option<Vec<u8>>> {
+        let entry = Entry::parse(record)?;
+        let name = &name_to_store(entry.name, !labels.is_empty());
+        let conceal = |note: &[u8]| job.conceal(entry.name, note, labels).unwrap_or(note.into());
+        let notes = &encode(&BTreeSet::from_iter(entry.notes()?.into_iter().map(conceal)));
+        if name == entry.name && notes == entry.notes {
+            return Ok(None);
+        }
+        let record = encode(&Entry { name, notes, ..entry });
+        Ok(Some(if entry.is_renamed { Entry::as_renamed(record) } else { record }))
     }
 
     pub fn without_reads(&self) -> Entry<'a> {

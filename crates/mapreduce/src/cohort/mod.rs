@@ -158,6 +158,11 @@ pub trait Summarizes: Sync {
     /// job's labels if those divide no unit. There is none if the notes do not tell which records are whose.
     fn copy(&self, file: &str, notes: &[&[u8]], labels: &[&str]) -> Option<FileCopy>;
 
+    /// Such a note without any text that tells of withheld reads, if it has some. It must serve the same jobs.
+    fn conceal(&self, _file: &str, _note: &[u8], _labels: &[&str]) -> Option<Vec<u8>> {
+        None
+    }
+
     /// How to read the job's records.
     fn schema(&self) -> &dyn Schema;
 

@@ -1,8 +1,9 @@
 //! Reads some members of several batches, as if they were in one.
 
 use super::batch::{BatchWriter, Batches, Cursor};
+use super::ledger::Entry;
 use super::provisional::{Record, Settlement};
-use super::{Members, Schema, Subset, summarizer};
+use super::{Members, Schema, Subset, malformed, summarizer};
 use crate::tasks::write_part;
 use crate::{Job, KeyRange, PartBytes, Records, Result};
 use sluice_protocol::{BatchLabel, MemberId, Partition};
@@ -39,7 +40,7 @@ pub fn renumber(
     rewrite(job, batches, members, |member| numbers[&member], None, out)
 }
 
-/// The new numbers must be in the order of the old.
+/// The new numbers must be in the order of the old. No batch that is written tells of withheld reads, whatever the old ones did.
 fn rewrite(
     job: &dyn Job,
     batches: PartBytes<'_>,
@@ -48,7 +49,9 @@ fn rewrite(
     label: Option<(Partition, &BatchLabel)>,
     out: &mut dyn Write,
 ) -> Result<Members> {
-    let (schema, batches) = (summarizer(job)?.schema(), Batches::pop(&mut batches.into())?);
+    let job = summarizer(job)?;
+    let (schema, batches) = (job.schema(), Batches::pop(&mut batches.into())?);
+    let mut stored = batches.members(members)?;
     let mut scan = Scan::new(schema, &batches, members.clone(), &KeyRange::ALL)?;
     let mut seen = rustc_hash::FxHashSet::default();
     write_part(out, |out| {
@@ -56,9 +59,16 @@ fn rewrite(
         while let Some((next, member)) = scan.peek() {
             next.clone_into(&mut key);
             seen.insert(member);
-            scan.take(|value| merged.push(&key, number(member), value))?;
+            scan.take(|value| {
+                let mut concealed = None;
+                if key.is_empty() {
+                    let place = stored.binary_search_by_key(&member, |own| own.id);
+                    let labels = &stored[place.map_err(|_| malformed())?].labels;
+                    concealed = Entry::conceal(job, value, labels)?;
+                }
+                merged.push(&key, number(member), concealed.as_deref().unwrap_or(value))
+            })?;
         }
-        let mut stored = batches.members(members)?;
         stored.iter_mut().for_each(|member| member.id = number(member.id));
         merged.finish(&stored, label)
     })?;

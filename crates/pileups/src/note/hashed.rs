@@ -3,12 +3,56 @@
 //! Such a map added up all lanes of a sample. Its names came from a sheet or from the header, and those of withdrawn
 //! samples may be pseudonyms. Each way is tried, and the hash proves which it was.
 
-use super::Head;
-use crate::input::{LaneMap, Owners, group_of_lane, own_sample};
+use super::{Head, Note};
+use crate::input::{LaneMap, Owners, ReadGroup, group_of_lane, own_sample};
 use crate::options::MapOptions;
 use crate::selection::hash;
 use sluice_mapreduce::ContentHash;
-use sluice_mapreduce::pseudonyms::{pseudonym, pseudonym_of_hash};
+use sluice_mapreduce::pseudonyms::{is_pseudonym, masked_stem, pseudonym, pseudonym_of_hash};
+
+impl MapOptions<'_> {
+    /// See [`sluice_mapreduce::cohort::Summarizes::conceal`]. A note that has a lane map was masked when it was written.
+    pub fn conceal(&self, file: &str, note: &[u8], labels: &[&str]) -> Option<Vec<u8>> {
+        let (mut head, []) = Head::read(self, file, note)? else { return None };
+        let owners = Owners::of(&self.choice.rules, file);
+        let mut lanes = recover(&head, self, file, labels);
+        // The name on reads that are still stored stays, since a readmission may want them again.
+        let is_gone =
+            |name: &str| is_pseudonym(name) || owners.is_withdrawn(name) && !labels.contains(&name);
+        let is_telling = |(place, group): (usize, &ReadGroup)| {
+            let own = own_sample(file, Some(group));
+            match lanes.as_ref().map(|lanes| lanes.groups()[place].is_counted) {
+                Some(true) => {
+                    is_gone(own) && !(self.pileup.pooled && owners.withholds(Some(group), own))
+                }
+                Some(false) => true,
+                None => is_gone(own),
+            }
+        };
+        let telling = Vec::from_iter(head.read_groups.iter().enumerate().map(is_telling));
+        if !telling.contains(&true) && !labels.is_empty() {
+            return None;
+        }
+        for (group, is_telling) in head.read_groups.iter_mut().zip(telling) {
+            group.mask_id();
+            if is_telling && !group.sample.is_empty() {
+                group.sample = pseudonym(&String::from_utf8_lossy(&group.sample)).into();
+            }
+        }
+        let named = lanes.iter_mut().flat_map(|lanes| &mut lanes.lanes);
+        for lane in named.filter(|_| !self.pileup.pooled) {
+            if !lane.is_counted || is_gone(&lane.sample) {
+                lane.sample = pseudonym(&lane.sample);
+            } else if labels.is_empty() {
+                lane.sample = masked_stem(&lane.sample);
+            }
+        }
+        Some(match lanes {
+            Some(lanes) => Note { head, lanes, contigs: None }.into_bytes(),
+            None => postcard::to_stdvec(&head).expect("a vector can grow"),
+        })
+    }
+}
 
 pub(super) fn recover(
     head: &Head,

@@ -80,6 +80,10 @@ impl Note {
     /// Its bytes, which do not have the name of anybody who is withdrawn.
     fn encode(mut self, options: &MapOptions<'_>, file: &str) -> Vec<u8> {
         self.mask(options, file);
+        self.into_bytes()
+    }
+
+    fn into_bytes(mut self) -> Vec<u8> {
         self.head.hash_of_names = ContentHash::default();
         postcard::to_stdvec(&(&self.head, &self.lanes, &self.contigs)).expect("a vector can grow")
     }

@@ -3,6 +3,7 @@
 
 mod unknowns;
 mod version_7;
+mod withheld;
 
 use crate::sandbox::{Sandbox, has_tool, until};
 use parquet::file::reader::{FileReader, SerializedFileReader};
@@ -408,4 +409,15 @@ fn a_withdrawal_removes_the_outputs_of_version_4() {
     let job = sandbox.ok("run variants --reference old/reference.fa data:reads")["job"].take();
     sandbox.ok(&format!("data withdraw reads b --outputs --names-of {job}"));
     sandbox.fails("fetch 1 -o out", "removed");
+}
+
+/// This is expected to fail: see the known issues.
+#[test]
+#[should_panic = "--since none"]
+fn changes_are_counted_from_a_night_of_version_3() {
+    let old = Old::of_version(3).expect("it needs no namespaces");
+    old.sandbox.restart();
+    old.undrain();
+    old.sandbox.write("old/reference.fa", ">one\nAAAAAAAAAA\n");
+    old.sandbox.ok(&format!("{COUNT} --deliver changes --since 1 -o night data:reads"));
 }

@@ -141,6 +141,10 @@ impl Summarizes for Counting {
         self.options.of_map().copy(file, notes, labels)
     }
 
+    fn conceal(&self, file: &str, note: &[u8], labels: &[&str]) -> Option<Vec<u8>> {
+        self.options.of_map().conceal(file, note, labels)
+    }
+
     fn labelling_key(&self) -> ContentHash {
         self.options.labelling_key()
     }

@@ -2,7 +2,7 @@
 
 use crate::cluster::Cluster;
 use crate::cluster::holdings::RangeId;
-use rustc_hash::FxHashMap;
+use rustc_hash::{FxHashMap, FxHashSet};
 use sluice_catalog::cohort::{Layer, Store, StoreId, Version};
 use sluice_protocol::{BlobId, Copies, LEDGER, Partition, StoreStatus, VersionStatus};
 use sluice_slots::NodeId;
@@ -55,6 +55,7 @@ impl StoreSurvey {
         let lost = cluster.lost_members(store).intersection(store.current()).len();
         let (files, files_to_erase) = (store.current().len(), store.unneeded().len());
         let returned = cluster.returned_members(store).len();
+        let telling = store.telling().difference(&store.unneeded()).len();
         let expired = store.expired_members();
         let forgotten = store.forgotten();
         let counted = store.held().difference(&forgotten).difference(&store.resting_originals());
@@ -64,7 +65,13 @@ impl StoreSurvey {
         let unknown_trash = if store.has_erased() { cluster.trash_of_lost_histories() } else { 0 };
         let with_forgotten = store.batches_of(&forgotten).flat_map(|batch| &batch.blobs);
         let wanted_copies = Copies::kept_on(cluster.store_copies(), machines);
-        let fewest = self.of(cluster, store.id).values().map(|(copies, _)| *copies).min();
+        // After a restore, a batch that no file and no output needs may be gone, and nothing could repair it.
+        let idle = forgotten.union(&expired).union(&store.unneeded());
+        let idle =
+            store.batches_of(&idle).filter(|batch| batch.members.difference(&idle).is_empty());
+        let idle = FxHashSet::from_iter(idle.map(|batch| batch.id().0));
+        let counts = self.of(cluster, store.id).iter().filter(|(layer, _)| !idle.contains(layer));
+        let fewest = counts.map(|(_, (copies, _))| *copies).min();
         StoreStatus {
             id: store.id.to_string(),
             kind: store.spec.program.kind.clone(),
@@ -72,7 +79,7 @@ impl StoreSurvey {
             lacking_files: (store.lacking_files() + lost) as u64,
             former_files: (counted.len() - files - files_to_erase) as u64,
             expired_files: expired.len() as u64,
-            files_to_erase: (files_to_erase + returned + store.to_carve().count()) as u64,
+            files_to_erase: (files_to_erase + returned + store.to_carve().count() + telling) as u64,
             summary_to_erase: store.head_is_stale(),
             // Only the jobs know these two.
             erasure_waits_for: None,

@@ -4,7 +4,7 @@
 //!
 //! 1. The members of files that a withdrawal has marked are [carved](Store::to_carve).
 //! 2. Its head is moved on, if only that keeps a withdrawn member. A head that cannot be moved is dropped.
-//! 3. A batch is rewritten without the members that nothing needs. That goes for each of its ranges that is not lost. If all are,
+//! 3. A batch is rewritten without the members that nothing needs, or to [conceal](Store::telling) names. That goes for each of its ranges that is not lost. If all are,
 //!    the members are only struck from it.
 //! 4. It is *filled* with the files that an ordinary job has counted, and then gets its head.
 //! 5. Small batches are [merged](super::merging).
@@ -34,8 +34,8 @@ use sluice_catalog::access::Caller;
 use sluice_catalog::cohort::{Batch, BatchId, Coverage, MemberKey, Store, StoreChange, StoreId};
 use sluice_plan::merging;
 use sluice_protocol::{
-    BasePart, ErasureWait, JobId, JobReport, JobSpec, MemberId, Members, Partition, Program,
-    Refusal, Reuse, Time,
+    BasePart, ErasureWait, JobId, JobReport, JobSpec, LEDGER, MemberId, Members, Partition,
+    Program, Refusal, Reuse, Time,
 };
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -503,14 +503,15 @@ fn next_chore(store: &Store, readable: &[&Batch]) -> Option<Chore> {
     let unneeded = store.unneeded();
     let is_void = |batch: &&Batch| batch.members.difference(&unneeded).is_empty();
     let void = store.batches_of(&unneeded).map(|batch| &**batch).find(is_void);
-    let has_too_many = |batch: &&Batch| {
-        batch.members.intersects(&unneeded) || store.has_erased_records(&batch.blobs)
+    let has_traces = |batch: &Batch| {
+        store.has_erased_records(&batch.blobs) || batch.members.intersects(store.telling())
     };
+    let has_too_many = |batch: &&Batch| batch.members.intersects(&unneeded) || has_traces(batch);
     let to_erase = void.or_else(|| readable.iter().copied().find(has_too_many));
     // An erasure unlinks the old batch. Whom a backup may need leaves in a second step, so that a trash gets her.
     if let Some(batch) = to_erase.filter(|batch| readable.iter().any(|it| it.id() == batch.id())) {
         let members = batch.members.difference(&unneeded.difference(&store.in_backups()));
-        if members != batch.members || store.has_erased_records(&batch.blobs) {
+        if members != batch.members || has_traces(batch) {
             return Some(Chore::Merge(vec![batch.id()], members));
         }
     }
@@ -540,7 +541,8 @@ fn chore_of_lost(cluster: &Cluster, store: &Store, lost: &Members) -> Option<Cho
         } else {
             // As in a whole batch, whom a backup may need leaves in a second step.
             let first = leaving.difference(&store.in_backups());
-            let has_erased = left.values().any(has_erased);
+            let has_erased = left.values().any(has_erased)
+                || left.contains_key(&LEDGER) && batch.members.intersects(store.telling());
             let leaving = if first.is_empty() && !has_erased { leaving } else { first };
             let is_due = has_erased || !leaving.is_empty();
             is_due.then(|| Chore::RewriteRest(batch.id(), batch.members.difference(&leaving), gone))
