@@ -32,7 +32,10 @@ impl MetaState {
         let may_be_replaced = self.replaced_by(spec, file).next().is_some()
             && entries.any(|entry| entry.has_been_counted)
             && last.is_none_or(|last| last.has_lost_a_file(files));
+        let may_be_overwritten = spec.inputs.len() > dataset_names(&spec.inputs).count()
+            && last.is_some_and(|last| !last.has_names() && last.has_lost_a_file(files));
         may_be_replaced
+            || may_be_overwritten
             || last.into_iter().chain(outputs).any(|output| output.has_counted(&files.0[place]))
     }
 

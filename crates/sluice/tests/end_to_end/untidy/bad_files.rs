@@ -156,6 +156,21 @@ fn a_file_that_an_earlier_job_has_counted_is_not_set_aside() {
 }
 
 #[test]
+fn nor_is_one_that_has_been_overwritten_at_its_path() {
+    let sandbox = Sandbox::with_cluster("--threads 1 --schedulers 1");
+    write_files(&sandbox);
+    let run = format!("run variants {REFERENCE} {OPTION}");
+    sandbox.ok(&format!("{run} ann.sam dora.sam"));
+    // A file that is no longer given does not keep a new one from being set aside.
+    sandbox.ok(&format!("{run} ann.sam bea.sam"));
+    sandbox.write("dora.sam", damaged(&long_sam("Dora", 450)));
+    sandbox.fails(
+        &format!("{run} ann.sam dora.sam"),
+        "dora.sam, or a file that it replaces, has been counted",
+    );
+}
+
+#[test]
 fn a_cohort_in_a_folder_names_them_until_they_are_mended() {
     let sandbox = Sandbox::new();
     write_files(&sandbox);
