@@ -152,6 +152,19 @@ fn a_job_goes_back_to_a_silent_worker_if_the_only_other_has_a_stale_mount() {
     }
 }
 
+#[test]
+fn two_bad_mounts_do_not_condemn_a_sound_file() {
+    for seed in 0..12 {
+        let mut world = cluster(seed);
+        world.worker(0).refuses = Some(Failure::Input("a stale mount".into()));
+        let second = ["f0: it is damaged", "a stale mount"][seed as usize % 2];
+        world.worker(1).refuses = Some(Failure::Input(second.into()));
+        world.run(ms(5000), |_| false);
+        let client = world.submit("ada", 0);
+        world.commits_within(ms(60_000), client, &format!("seed {seed}"));
+    }
+}
+
 /// The job is old by then, so the timeout of its tasks has grown to most of an hour.
 #[test]
 fn a_reduce_that_hangs_is_soon_tried_elsewhere_though_its_disk_still_syncs() {

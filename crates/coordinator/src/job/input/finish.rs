@@ -245,18 +245,24 @@ impl MapStage {
             let worker = &cx.cluster.workers()[*id];
             worker.up && (!worker.can_work(cx.now()) || cx.job.faults.is_suspect(*id))
         };
+        // Two mounts may well be stale alike, but hardly damage a file alike.
+        let may_be_mounts = !self.locality.complainers_of_shared(file).is_empty()
+            && !BadFiles::is_fault_of(&self.locality.file(file).name, reason);
         self.readers.complaints_by_file.get(&file).is_some_and(|earlier| earlier == reason)
             && bad_copies >= 2
             && untried.iter().all(is_failing)
+            && !may_be_mounts
     }
 
-    /// A second worker's complaint about shared storage is final. But if it is of no file, and the first worker's are of
+    /// What a final complaint about shared storage condemns. If it is of no file, and the other workers' are of
     /// files, then those are bad and so is its own mount, as if they had come in the other order.
     fn complaints_to_uphold(&self, file: u32, worker: NodeId, reason: &str) -> Vec<(u32, String)> {
         let is_of_file =
             |file: u32, reason: &str| BadFiles::is_fault_of(&self.locality.file(file).name, reason);
         let earlier = self.readers.complaints_by_file.iter().map(|(it, why)| (*it, why.clone()));
-        let earlier = earlier.filter(|(it, _)| self.locality.is_disputed_besides(*it, worker));
+        let earlier = earlier.filter(|(it, _)| {
+            self.locality.complainers_of_shared(*it).iter().any(|id| *id != worker)
+        });
         let earlier = Vec::from_iter(earlier);
         let is_its_mount = matches!(self.locality.file(file).location, Location::Shared(_))
             && !is_of_file(file, reason)
@@ -278,8 +284,30 @@ impl MapStage {
         }
         self.readers.complaint = Some(reason.to_owned());
         self.readers.complaints_by_file.insert(file, reason.to_owned());
+        if !self.locality.complainers_of_shared(file).is_empty() {
+            self.readers.unconfirmed.push((file, worker, reason.to_owned()));
+        }
         let worker = &cx.cluster.workers()[worker].name;
         tracing::warn!(worker, reason, "trying another copy");
         self.shares.invalidate();
+        self.uphold_if_nobody_is_left(cx);
+    }
+
+    /// Takes the last complaint about shared storage for final, if there is no worker left to ask. A single worker's is
+    /// not, even if no other is up yet, as the commit needs a second one anyway.
+    pub(super) fn uphold_if_nobody_is_left(&mut self, cx: &mut Context) {
+        let mut mappers = cx.cluster.workers().mappers_for(cx.now(), &cx.job.program);
+        let is_due = self.locality.excluded_count() >= 2
+            && mappers.all(|(id, _)| self.locality.is_excluded(id));
+        drop(mappers);
+        while is_due && let Some((file, worker, reason)) = self.readers.unconfirmed.pop() {
+            // Another worker may have read it since.
+            if self.locality.complainers_of_shared(file).contains(&worker)
+                && self.input.unfinished_files().any(|other| other == file)
+            {
+                let upheld = self.complaints_to_uphold(file, worker, &reason);
+                return upheld.into_iter().for_each(|(file, why)| self.condemn(cx, file, &why));
+            }
+        }
     }
 }

@@ -38,6 +38,8 @@ pub(super) struct Readers {
     pub complaint: Option<String>,
     /// The same for each file of which another copy is tried.
     pub complaints_by_file: BTreeMap<u32, String>,
+    /// What workers have said of files on shared storage, and no other has confirmed. The latest is last.
+    pub unconfirmed: Vec<(u32, NodeId, String)>,
 }
 
 #[derive(Default)]
@@ -336,6 +338,7 @@ impl MapStage {
         self.look_into_refusals(cx);
         self.look_beyond_crew(cx);
         self.find_last_readers(cx);
+        self.uphold_if_nobody_is_left(cx);
         let (now, workers) = (cx.now(), cx.cluster.workers());
         if cx.job.faults.review_bench(now) {
             self.shares.replan_soon();
