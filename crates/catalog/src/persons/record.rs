@@ -195,9 +195,10 @@ impl FileRecord {
         if !self.is_shared() {
             return false;
         }
-        let pairs = BTreeSet::from_iter(self.certain().map(|lane| (lane.declared, lane.holder)));
+        // Reads without a group have the file's name, which may be a group's sample too.
+        let pairs = BTreeSet::from_iter(self.filled().map(|lane| (lane.declared, lane.holder)));
         let names = BTreeSet::from_iter(pairs.iter().map(|(declared, _)| *declared));
-        names.len() < pairs.len() || names.contains(&None)
+        names.len() < pairs.len() || self.certain().any(|lane| lane.declared.is_none())
     }
 
     pub fn marks(&self) -> Box<[u64]> {

@@ -115,8 +115,14 @@ impl Persons {
     pub fn parting(&self, ruling: &Ruling, file: &DataFile) -> Parting {
         let mut parting = Parting::default();
         let after = self.place_of(file).and_then(|place| ruling.lanes.get(&place));
-        for (before, after) in self.lanes_in(file).zip(after.into_iter().flatten()) {
-            if before.is_withdrawn || !after.is_certain() {
+        let lanes = || after.into_iter().flatten();
+        // Reads without a group are stored with those of a sample that is called as the file is.
+        let has_namesake = |rest: &Lane| {
+            let mut staying = lanes().filter(|lane| lane.is_certain() && !lane.is_withdrawn);
+            rest.is_withdrawn && staying.any(|lane| lane.declared == rest.declared)
+        };
+        for (before, after) in self.lanes_in(file).zip(lanes()) {
+            if before.is_withdrawn || !after.is_certain() && !has_namesake(after) {
                 continue;
             }
             match after.is_withdrawn {

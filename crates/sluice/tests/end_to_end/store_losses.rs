@@ -765,6 +765,44 @@ fn a_pooled_store_outlasts_a_withdrawal_from_an_archived_file() {
 }
 
 #[test]
+fn a_pooled_store_keeps_reads_without_a_group_apart_from_a_sample_with_the_files_name() {
+    for is_pooled_first in [false, true] {
+        let sandbox = Sandbox::with_cluster("--threads 1 --schedulers 1");
+        sandbox.write("c.fa", ">c\nCCCCCCCCCC\n");
+        let reads = |at: u32, tag: &str| {
+            format!("r{at}\t0\tc\t{at}\t60\t1M\t*\t0\t0\tA\t*{tag}\n").repeat(5)
+        };
+        let header = "@SQ\tSN:c\tLN:10\n@RG\tID:g1\tSM:a\n@RG\tID:g2\tSM:run\n".into();
+        sandbox.write(
+            "reads/run.sam",
+            [header, reads(1, "\tRG:Z:g1"), reads(2, "\tRG:Z:g2"), reads(3, "")].concat(),
+        );
+        sandbox.write(
+            "sheet",
+            "sample,file,read_group\nAda,run.sam,\nAda,run.sam,g1\nBea,run.sam,g2\n",
+        );
+        sandbox.shell("sluice data adopt cohort $PWD/reads");
+        let night = "run variants --reference c.fa --deliver changes --since none data:cohort";
+        let mut nights = [format!("{night} --sample-sheet sheet"), format!("{night} --pooled")];
+        nights.rotate_left(is_pooled_first.into());
+        nights.iter().for_each(|night| _ = sandbox.ok(night));
+        if is_pooled_first {
+            sandbox.fails("data withdraw cohort Ada", "those of run.sam in cohort store");
+            continue;
+        }
+        sandbox.shell("rm -r reads; sluice data withdraw cohort Ada --confirm --outputs");
+        let job =
+            sandbox.ok(&format!("{night} --pooled").replacen("run", "submit", 1))["job"].take();
+        until("the night commits", || {
+            let status = sandbox.ok(&format!("status {job}"));
+            assert!(!status["message"].to_string().contains("run.sam"), "it needs the file");
+            status["state"] == "committed"
+        });
+        assert_eq!(crate::folders::carriers(&sandbox, &job.to_string()), "pooled@2");
+    }
+}
+
+#[test]
 fn a_sheet_renames_and_joins_the_columns_of_archived_files() {
     let sandbox = Sandbox::with_cluster("--threads 1 --schedulers 1");
     write_family(&sandbox);
