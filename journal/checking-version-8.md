@@ -64,8 +64,8 @@ The programs were those of e812a1fc, optimized except in the first three runs an
 |---|---|---|
 | A sheet gave a late file to a withdrawn sample. A copy of it under another name was let in, and counted under its header's name. So it was at a1fe2248 too. | The record of a copy went by the header again, except for lanes that a withdrawal had taken. | Fixed: such a copy stays out, and that of a shared file lacks those reads. Only a unit test has run it. |
 | A compute-only worker whose root was not shared failed the adoption of files on other workers' disks. | Its refusal to list counted like a holder's. | Fixed, but the run was not repeated |
-| A look-up in a version without sums failed after 2 s, while a rack was killed just after a change of leader. | Making the sums again is given up after a few tries, even if they only lacked a worker. | Open |
-| After a restore, stores showed 0 copies for three minutes, while every output had three. A purge ended it. | It seems that a store counts lost batches which it keeps only for a newer backup. | The years now wait for the versions' copies before the purge, as the manual says, and for the stores' after it. |
+| A look-up in a version without sums failed after 2 s, while a rack was killed just after a change of leader. | Making the sums again is given up after a few tries, even if they only lacked a worker. | Fixed: while a worker is missing it is tried until `--input-timeout`. |
+| After a restore, stores showed 0 copies for three minutes, while every output had three. A purge ended it. | It seems that a store counts lost batches which it keeps only for a newer backup. | The years now wait for the versions' copies before the purge, as the manual says, and for the stores' after it. A store no longer counts a batch that no file and no output needs, but the years were not run again. |
 | After a restore, each act of the registry waited three minutes. | It waited for the holders of outputs that it had removed since the backup. | Fixed in the check |
 | Blobs outlasted the erasure of everyone. | They were the packed reference, which a store with large sums now keeps. | The check lets that blob stay, and still searches it for names. |
 

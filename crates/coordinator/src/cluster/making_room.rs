@@ -47,7 +47,7 @@ impl Room {
 
 impl Cluster {
     /// Whether a blob's copy is to stay in the trash, since it would take that room again.
-    pub(super) fn has_given_way(&self, blob: BlobId) -> bool {
+    pub fn has_given_way(&self, blob: BlobId) -> bool {
         self.repair.cramped.given_way.contains(&blob) && self.is_confirmable(blob)
     }
 

@@ -343,3 +343,89 @@ impl Footprint {
         })
     }
 }
+
+#[cfg(test)]
+#[test]
+fn the_layers_of_sums_and_of_the_index_count_against_their_owners_quota() {
+    use sluice_catalog::cohort::{Index, MemberKey, StoreChange, StoreId, Version};
+    use sluice_protocol::{
+        BasePart, BlobId, CohortSpec, CohortUse, Copies, Dataset, Location, Members, Program,
+    };
+    const RANGES: u64 = 5;
+    let apply = |meta: &mut MetaState, change: StoreChange| {
+        let change = change.of(StoreId(1));
+        meta.judge(&change).unwrap();
+        meta.apply(&change);
+        Footprint::of(meta, "ada").bytes
+    };
+    let blobs = |first: u64| {
+        let part = |id| BasePart { blob: BlobId(id), bytes: 1, hash: Default::default() };
+        Vec::from_iter((first..first + RANGES).map(part))
+    };
+    let members = Members::from(0..1);
+    let head = |first: u64, under: Vec<BlobId>| {
+        StoreChange::Head(
+            Version {
+                job: None,
+                twin: None,
+                members: members.clone(),
+                summary_key: Default::default(),
+                remarks: Default::default(),
+                summaries: blobs(first),
+                under,
+                names_withdrawn: false,
+                judged: Default::default(),
+                fresh: Members::default(),
+            }
+            .into(),
+        )
+    };
+    let file = sluice_protocol::DataFile::new(
+        "a".into(),
+        1,
+        Some(Default::default()),
+        Location::Adopted(Vec::new()),
+    );
+    let files = Vec::from_iter(MemberKey::of(&file));
+    let dataset =
+        Dataset { name: "cohort".into(), files: vec![file], copies: Copies::Default }.into();
+    let mut meta = MetaState::default();
+    meta.apply(&Change::Add {
+        dataset,
+        owner: "ada".into(),
+        token: String::new(),
+        absences: Default::default(),
+    });
+    let cohort = CohortSpec {
+        key: Default::default(),
+        wider_key: None,
+        summary_key: Default::default(),
+        grid: (2..RANGES as u8).map(|cut| vec![cut]).collect(),
+        is_worth_filling: true,
+        remarks: Default::default(),
+        index_floor: None,
+        descent: Default::default(),
+    };
+    let spec = JobSpec::new("", Program::new("job", ""), vec![Input::Dataset("cohort".into())]);
+    apply(
+        &mut meta,
+        StoreChange::Open(JobSpec { cohort: CohortUse::Fit(cohort.into()), ..spec }.into()),
+    );
+    let append = StoreChange::Append {
+        first: 0,
+        files,
+        blank: Members::default(),
+        blobs: blobs(10),
+        units: Vec::new(),
+    };
+    apply(&mut meta, append);
+    let plain = apply(&mut meta, head(20, Vec::new()));
+
+    let layer_bytes = ITEM_BYTES * RANGES;
+    assert_eq!(apply(&mut meta, head(30, vec![BlobId(21)])), plain + layer_bytes);
+    let added =
+        Index { covers: members.clone(), members: members.clone(), floor: 1, blobs: blobs(40) };
+    let index = StoreChange::Index { dropped: Vec::new(), added: Some(added.into()) };
+    assert_eq!(apply(&mut meta, index), plain + 2 * layer_bytes);
+    assert_eq!(apply(&mut meta, head(50, Vec::new())), plain + layer_bytes);
+}

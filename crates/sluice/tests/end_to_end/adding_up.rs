@@ -526,3 +526,23 @@ fn a_night_allows_for_all_changes_with_other_options_since_its_own() {
     assert_eq!(changes(&sandbox, &run), "job-1 S4 withdrawn");
     assert_eq!(changes(&sandbox, &run), "job-4");
 }
+
+/// This is expected to fail: see the known issues.
+#[test]
+#[should_panic = "--since"]
+fn a_file_that_is_dropped_while_its_first_sheet_is_counted_is_told_as_withdrawn() {
+    let sandbox = Sandbox::with_cluster("--threads 1 --schedulers 1");
+    crate::folders::five_people(&sandbox, "unused", "");
+    sandbox.write("sheet", "sample,file\nAnn,ann.sam\nPseudonym,bea.sam\n");
+    let night =
+        "variants --reference reference.fa --sample-sheet sheet --deliver changes data:cohort";
+    sandbox.shell("sluice data put cohort ann.sam bea.sam");
+    sandbox.signal("worker", sluice::local_cluster::Signal::KILL);
+    let job = sandbox.ok(&format!("submit {night}"))["job"].take();
+    sandbox.ok("data drop cohort bea.sam");
+    sandbox.restart();
+    sandbox.shell(&format!("sluice wait {job} -o first; sluice data rm job-{job}"));
+    until_erased(&sandbox);
+    sandbox.ok(&format!("run {night} -o second"));
+    assert_eq!(sandbox.shell("tail -n +3 second/changes.tsv"), "Pseudonym\twithdrawn\n");
+}

@@ -230,6 +230,24 @@ fn a_version_without_its_sums_has_no_more_copies_than_its_reference() {
 }
 
 #[test]
+fn a_fetch_of_a_version_without_its_sums_waits_for_the_holders_of_a_range() {
+    let mut study = Study::new(1);
+    let (job, vcf) = study.night_that_drops_its_sums(|_| ());
+    let sandbox = &study.sandbox;
+    sandbox.signal("worker", Signal::KILL);
+    until("the workers have left", || sandbox.workers_up() == 0);
+    let failures = || study.logged("a step on the cohort store has failed");
+    let before = failures();
+    let fetch = sandbox.start(&format!("fetch {job} -o fetched"));
+    until("that has been tried many times", || {
+        failures() >= before + 6 || fetch.said().contains("error")
+    });
+    sandbox.restart();
+    fetch.ends_with(0);
+    assert!(sandbox.vcf("fetched") == vcf);
+}
+
+#[test]
 fn an_erasure_reaches_the_sums_that_were_made_again() {
     let mut study = Study::new(1);
     let night = study.night_that_drops_its_sums(|_| ());

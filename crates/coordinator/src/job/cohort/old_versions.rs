@@ -11,22 +11,31 @@ use super::steps::{self, Order};
 use super::{Running, upkeep};
 use crate::cluster::Cluster;
 use crate::job::goal::{Sponsor, Step};
-use crate::tuning::{KEEP_DELIVERED_SUMS, KEEP_READ_SUMS, MAX_TRIES, MIN_SUMS_BYTES_TO_KEEP_FILES};
+use crate::tuning::{
+    FIRST_PAUSE, KEEP_DELIVERED_SUMS, KEEP_READ_SUMS, MAX_TRIES, MIN_SUMS_BYTES_TO_KEEP_FILES,
+};
 use rustc_hash::FxHashMap;
 use sluice_catalog::cohort::{Layer, Store, StoreChange, Version};
 use sluice_catalog::{Origin, output_name};
 use sluice_plan::stacking::KeptSums;
 use sluice_protocol::{
-    BlobId, ContentHash, Copies, JobId, JobSpec, LEDGER, OnDemand, Program, Reuse,
+    BlobId, ContentHash, Copies, JobId, JobSpec, LEDGER, OnDemand, Program, Reuse, Time,
 };
 use std::collections::{BTreeMap, BTreeSet};
 
 #[derive(Default)]
 pub(super) struct OldVersions {
-    /// How often making an output's sums again has failed in a row.
-    failures: BTreeMap<JobId, u32>,
+    /// The outputs whose sums could not be made again, and that an export still waits for.
+    setbacks: BTreeMap<JobId, Setbacks>,
     /// The outputs whose sums this leader has had made again, and that have been read lately.
     remade: BTreeSet<JobId>,
+}
+
+struct Setbacks {
+    first: Time,
+    rests_until: Time,
+    /// How many there were while no worker was missing.
+    of_its_own: u32,
 }
 
 fn sizes(stack: &[Layer]) -> Vec<(BlobId, u64)> {
@@ -91,19 +100,22 @@ impl OldVersions {
 
     /// Begins the steps that exports wait for, and ends those that could only wait for a client.
     pub fn advance(&mut self, cluster: &mut Cluster, running: &mut Running) {
+        let now = cluster.now();
+        let is_awaited = |job| cluster.last_read(job).is_some_and(|at| now - at < 10 * FIRST_PAUSE);
+        self.setbacks.retain(|job, _| is_awaited(*job));
         for job in cluster.take_wanted_sums() {
             let is_its = |step: &Step| matches!(step.sponsor, Sponsor::Export(its) if its == job);
             if let Some((&id, step)) =
                 running.iter().find(|(_, step)| step.core.goal.step().is_some_and(is_its))
             {
                 if !cluster.wanted_from_client(&step.core.program).is_empty() {
-                    cluster.refuse_sums(
-                        job,
-                        "no worker has its reference, which was lost and is not at its old path"
-                            .into(),
-                    );
+                    let why =
+                        "no worker has its reference, which was lost and is not at its old path";
+                    self.note_failure(cluster, job, why.into());
                     running.remove(&id).into_iter().for_each(|step| step.close(cluster));
                 }
+                continue;
+            } else if self.setbacks.get(&job).is_some_and(|setbacks| now < setbacks.rests_until) {
                 continue;
             }
             let Some((store, version)) =
@@ -130,27 +142,40 @@ impl OldVersions {
     }
 
     pub fn note_success(&mut self, job: JobId) {
-        self.failures.remove(&job);
+        self.setbacks.remove(&job);
     }
 
+    /// While a worker is missing, an export waits for as long as it would for the holders of sums that are kept.
     pub fn note_failure(&mut self, cluster: &mut Cluster, job: JobId, why: String) {
-        let failures = self.failures.entry(job).or_default();
-        *failures += 1;
-        if *failures >= MAX_TRIES {
-            self.failures.remove(&job);
+        let now = cluster.now();
+        let is_there = |name: &String| {
+            cluster.workers().find(name).is_some_and(|id| cluster.workers()[id].can_work(now))
+        };
+        let lacks_nobody = cluster.is_settled() && cluster.meta().workers.iter().all(is_there);
+        let first = Setbacks { first: now, rests_until: now, of_its_own: 0 };
+        let setbacks = self.setbacks.entry(job).or_insert(first);
+        match lacks_nobody {
+            true => setbacks.of_its_own += 1,
+            false => setbacks.rests_until = now + 2 * FIRST_PAUSE,
+        }
+        if setbacks.of_its_own >= MAX_TRIES
+            || !lacks_nobody && now - setbacks.first > cluster.settings().input_timeout
+        {
+            self.setbacks.remove(&job);
             cluster.refuse_sums(job, why);
         }
     }
 }
 
 /// Whether the reference and the job's other files have as many copies as the sums are to have, so that a version is no
-/// easier to lose without those.
+/// easier to lose without those. On disks that are too full for third copies, the room is worth more.
 fn has_safe_files(cluster: &Cluster, store: &Store, job: JobId, version: &Version) -> bool {
     let wanted = cluster.wanted_copies(version.summaries[LEDGER as usize].blob);
     let is_safe = |name| {
         cluster.meta().attached(name).is_some_and(|(_, blocks)| {
             blocks.iter().all(|block| {
                 cluster.has_copies(block.blob, wanted.min(cluster.wanted_copies(block.blob)))
+                    || cluster.has_given_way(block.blob)
             })
         })
     };

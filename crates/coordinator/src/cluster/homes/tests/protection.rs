@@ -70,3 +70,17 @@ fn an_erasure_is_pending_on_a_worker_that_lacks_a_disk() {
     rig.merge(2);
     assert_eq!(rig.status().workers_to_catch_up, ["w2"]);
 }
+
+#[test]
+fn a_lost_batch_that_nothing_needs_takes_no_copies_from_its_store() {
+    let mut rig = Rig::filled(3, 3);
+    let lost = rig.store().batches()[1].blobs.clone();
+    rig.edit(Vec::new(), vec!["second".into()]);
+    for index in 0..rig.workers.len() {
+        rig.workers[index].blobs.retain(|blob| lost.iter().all(|part| part.blob != *blob));
+        rig.start(index);
+    }
+    assert_eq!(rig.status().copies, 3);
+    rig.edit(vec![super::rig::file("second")], Vec::new());
+    assert_eq!(rig.status().copies, 0, "now a file needs it");
+}
