@@ -155,8 +155,72 @@ fn count(contigs: usize, cigar: &str) -> (usize, usize) {
     (peak, number_from("gzip -dc variants.vcf.gz | wc -c", folder.path()))
 }
 
+/// The peak bytes of two questions that the index answers in a few lines, in a cohort of so many samples.
+fn ask_the_index(samples: usize) -> [usize; 2] {
+    let (folder, rng) = (tempfile::tempdir().unwrap(), &mut StdRng::seed_from_u64(1));
+    let reference = folder.path().join("ref.fa");
+    std::fs::write(&reference, format!(">c\n{}\n", "A".repeat(3000))).unwrap();
+    let registry = Registry::default().with::<Variants>();
+    let line = ["variants", "--genotypes", "--reference", reference.to_str().unwrap()];
+    let job =
+        &*registry.open(&registry.prepare_line(&line, &[]).unwrap(), &Host::of_user()).unwrap();
+
+    let mut sam = "@SQ\tSN:c\tLN:3000\n".to_owned();
+    sam.extend((0..samples).map(|sample| format!("@RG\tID:{sample}\tSM:{:07}\n", sample * 7919)));
+    for sample in 0..samples {
+        for read in 0..80 {
+            let (position, bases) = match (sample, read) {
+                (..5, ..20) => (1, "C".to_owned()),
+                _ => (rng.random_range(2..2900), "A".repeat(rng.random_range(1..30))),
+            };
+            let length = bases.len();
+            sam += &format!(
+                "r\t0\tc\t{position}\t60\t{length}M\t*\t0\t0\t{bases}\t*\tRG:Z:{sample}\n"
+            );
+        }
+    }
+    let workspace = Workspace::new(folder.path().into(), 64 << 20);
+    let mut store = cohort::LocalStore::new(job, workspace).unwrap();
+    let members = store.append(job, &[("all.sam", &sam.into_bytes())]).unwrap();
+    let version = store.version(job, members.clone(), None, None).unwrap().unwrap();
+    let mut parts = store.parts(&version);
+    let layer = store.index(job, &members, &members).unwrap();
+    // Without its batches, a part can answer only from the index.
+    for ((part, summary), blob) in parts.iter_mut().zip(&version.summaries).zip(layer) {
+        *part = [&summary[..], &blob].concat();
+    }
+    let parts =
+        Vec::from_iter(parts.iter().map(|file| PartBytes { file, bytes: file.len() as u64 }));
+
+    ["--carriers", "--no-samples --frequencies"].map(|options| {
+        let fetch = Variants::look_up_options(clap::Command::new("").no_binary_name(true));
+        let look_up =
+            Variants::look_up(&fetch.get_matches_from(options.split(' '))).unwrap().unwrap();
+        let format = look_up.answered_by();
+        let holders = &mut LocalHolders { parts: &parts, scratch: folder.path(), format };
+        let before = HELD.load(Relaxed);
+        PEAK.store(before, Relaxed);
+        let answer = look_up.answer(holders, true).unwrap();
+        let peak = PEAK.load(Relaxed) - before;
+        let mut text = Vec::new();
+        answer.format.print_all(&answer.parts, &mut text).unwrap();
+        let rows = text.split(|byte| *byte == b'\n').filter(|line| line.starts_with(b"c\t1\t"));
+        assert_eq!(rows.count(), if options == "--carriers" { 5 } else { 1 });
+        peak
+    })
+}
+
 #[test]
 fn extremes_stay_within_the_budget() {
+    // Every range pays this in every question, mostly in page faults. A layer stores 9 bytes for each of these samples.
+    let [few, many] = [1000, 4000].map(ask_the_index);
+    for (few, many) in few.into_iter().zip(many) {
+        assert!(
+            many < few + 30 * 3000,
+            "a question: {few} held, and {many} with 3,000 more samples"
+        );
+    }
+
     let (peak, text_bytes) = count(1, "2M100000000D2M");
     assert!(
         peak < BUDGET && text_bytes > 100_000_000,

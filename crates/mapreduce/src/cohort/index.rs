@@ -9,17 +9,16 @@
 //! rewrite it. What no layer has is read from the records.
 //!
 //! A member's labels never change, and a layer says of which members it has all. So a version learns whose its members are
-//! from the layers, and opens the batches only if it has others.
+//! from the layers, and opens the batches only if it has others. [`index_labels`](super::index_labels) does that.
 
 use super::batch::{Batches, StoredMember, subset_of};
 use super::scan::Totals;
-use super::trailer::{BODY, BlobWriter, Kind, Layer, Section, decode, encode, map_blobs};
+use super::trailer::{BlobWriter, Kind, Layer, encode, map_blobs};
 use super::{Members, Subset, summarizer};
 use crate::tasks::{catching_panics, write_part};
 use crate::{Job, KeyRange, PartBytes, Result, Workspace};
-use rayon::slice::ParallelSliceMut;
 use rustc_hash::FxHashSet;
-use serde::{Deserialize, Serialize};
+use serde::Serialize;
 use sluice_protocol::{IndexOrder, MemberId, Review};
 use std::io::Write;
 
@@ -27,18 +26,17 @@ use std::io::Write;
 const CONTENTS: &str = "holders";
 
 /// Whose records a layer was made from.
-#[derive(Default, Serialize, Deserialize)]
-struct Contents<'a> {
+#[derive(Default, Serialize)]
+pub(super) struct Contents<'a> {
     floor: u64,
     /// The members that have no other labels than its own.
     whole: Members,
     /// Each of its labels with each member that has it, in ascending order.
-    #[serde(borrow)]
     labels: Vec<(&'a str, MemberId)>,
 }
 
 impl<'a> Contents<'a> {
-    fn of(members: &[StoredMember<'a>], labels: &Subset, floor: u64) -> Contents<'a> {
+    pub(super) fn of(members: &[StoredMember<'a>], labels: &Subset, floor: u64) -> Contents<'a> {
         let is_chosen = |name: &&str| !labels.except.contains(*name);
         let whole = members.iter().filter(|member| member.labels.iter().all(is_chosen));
         let mut labels =
@@ -48,12 +46,12 @@ impl<'a> Contents<'a> {
         Contents { floor, whole: whole.map(|member| member.id).collect(), labels }
     }
 
-    fn finish(&self, blob: BlobWriter<'_>) -> Result<()> {
+    pub(super) fn finish(&self, blob: BlobWriter<'_>) -> Result<()> {
         blob.finish(Kind::Index, &[(CONTENTS, &encode(self))])
     }
 }
 
-fn labels_with_members<'a>(
+pub(super) fn labels_with_members<'a>(
     members: &[StoredMember<'a>],
 ) -> impl Iterator<Item = (&'a str, MemberId)> {
     members.iter().flat_map(|member| member.labels.iter().map(|name| (*name, member.id)))
@@ -99,107 +97,4 @@ fn labels_of(all: &[StoredMember<'_>], some: &Members) -> Subset {
 /// Those of some layers, as they are stored.
 pub(super) fn read_contents(layers: &[Layer<'_>]) -> Result<Vec<Vec<u8>>> {
     map_blobs(layers, |layer| layer.required(CONTENTS)?.read_all())
-}
-
-/// What a version reads of one layer.
-pub struct IndexLayer<'a> {
-    body: Section<'a>,
-    /// For each of the layer's labels that is read from here, its place in [`Index::labels`].
-    pub places: Vec<Option<u32>>,
-}
-
-impl IndexLayer<'_> {
-    /// What [`Summarizes::index`](super::Summarizes::index) has written.
-    pub fn body(&self) -> PartBytes<'_> {
-        self.body.as_part()
-    }
-}
-
-/// The labels of a version, each in one place.
-pub struct Index<'a> {
-    /// All of them, in ascending order.
-    pub labels: Vec<&'a str>,
-    /// The layers that have any.
-    pub layers: Vec<IndexLayer<'a>>,
-    /// Those that none has, in ascending order.
-    pub rest: Vec<&'a str>,
-}
-
-/// That a member has a label, as the layer of this number says, or else a batch.
-#[derive(Clone, Copy)]
-struct Holding<'a> {
-    label: &'a str,
-    member: MemberId,
-    layer: u32,
-}
-
-const NO_LAYER: u32 = u32::MAX;
-
-impl<'a> Index<'a> {
-    /// Finds `all` of a version's labels in the layers whose floor is no higher than this. It lets `look_up` find
-    /// those of its members that no layer has whole.
-    pub(super) fn find(
-        (stored, contents): (&[Layer<'a>], &'a [Vec<u8>]),
-        all: &Subset,
-        floor: u64,
-        look_up: impl FnOnce(&Members) -> Result<Vec<StoredMember<'a>>>,
-    ) -> Result<Index<'a>> {
-        let contents = map_blobs(contents, |bytes| decode::<Contents<'_>>(bytes))?;
-        let unknown =
-            contents.iter().fold(all.members.clone(), |left, layer| left.difference(&layer.whole));
-        let others = if unknown.is_empty() { Vec::new() } else { look_up(&unknown)? };
-        let holdings = holdings_of(&contents, &others);
-
-        let begin = |(stored, contents): (&Layer<'a>, &Contents<'_>)| {
-            let places = Vec::with_capacity(contents.labels.len());
-            Ok(IndexLayer { body: stored.required(BODY)?, places })
-        };
-        let mut layers = stored.iter().zip(&contents).map(begin).collect::<Result<Vec<_>>>()?;
-        let mut labels = Vec::with_capacity(holdings.len());
-        let (mut rest, mut members) = (Vec::new(), Vec::new());
-        for same in holdings.chunk_by(|one, next| one.label == next.label) {
-            let label = same[0].label;
-            members.clear();
-            members
-                .extend(same.iter().map(|one| one.member).filter(|id| all.members.contains(*id)));
-            members.sort_unstable();
-            members.dedup();
-            let mut sought = None;
-            if !members.is_empty() && !all.except.contains(label) {
-                sought = Some(labels.len() as u32);
-                labels.push(label);
-            }
-            for own in same.chunk_by(|one, next| one.layer == next.layer) {
-                let number = own[0].layer as usize;
-                let Some(layer) = layers.get_mut(number) else { continue };
-                let serves = contents[number].floor <= floor
-                    && own.iter().map(|one| one.member).eq(members.iter().copied());
-                layer.places.push(sought.take_if(|_| serves));
-            }
-            rest.extend(sought.map(|_| label));
-        }
-        layers.retain(|layer| layer.places.iter().any(Option::is_some));
-        Ok(Index { labels, layers, rest })
-    }
-}
-
-/// All that some layers say, and that is known of some other members, by label and then by layer.
-fn holdings_of<'a>(layers: &[Contents<'a>], others: &[StoredMember<'a>]) -> Vec<Holding<'a>> {
-    /// Fewer are not worth starting the threads.
-    const MIN_SHARED: usize = 8 << 10;
-    let mut all = Vec::with_capacity(layers.iter().map(|layer| layer.labels.len()).sum());
-    // Labels mostly rise from one night to the next, and then need no sorting.
-    let mut numbered = Vec::from_iter(layers.iter().zip(0..));
-    numbered.sort_by_key(|(contents, _)| contents.labels.first());
-    for (contents, layer) in numbered {
-        all.extend(contents.labels.iter().map(|&(label, member)| Holding { label, member, layer }));
-    }
-    let layer = NO_LAYER;
-    all.extend(labels_with_members(others).map(|(label, member)| Holding { label, member, layer }));
-    match all.len() < MIN_SHARED {
-        _ if all.is_sorted_by_key(|one| one.label) => {}
-        true => all.sort_by_key(|one| one.label),
-        false => all.par_sort_by_key(|one| one.label),
-    }
-    all
 }

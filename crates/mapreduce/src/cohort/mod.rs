@@ -21,6 +21,8 @@
 //! | `version` | summaries, and the parts of an output |
 //! | `recall` | making the summaries of an old version again |
 //! | `index` | the cache from which some look-ups are answered without the records |
+//! | `index_labels` | from which of its layers a version reads each label |
+//! | `label_order` | sorting many labels |
 //! | `trailer` | how each blob names its kind and its sections, so that several can be read as one file |
 
 mod append;
@@ -29,7 +31,9 @@ mod carve;
 pub mod changes;
 mod file_names;
 mod index;
+mod index_labels;
 mod judgement;
+mod label_order;
 mod ledger;
 mod ledger_index;
 mod local;
@@ -48,7 +52,9 @@ mod version;
 pub use append::{FileRecords, append, flush};
 pub use batch::read_label;
 pub use carve::carve;
-pub use index::{Index, IndexLayer, index};
+pub use index::index;
+pub use index_labels::{Index, IndexLayer};
+pub use label_order::sort_by_label;
 pub use ledger::FileFacts;
 pub use local::{LocalStore, LocalVersion};
 pub use provisional::Settled;

@@ -12,10 +12,11 @@
 //! summaries of some earlier versions, which then lie *under* it. It is a stored format.
 
 use super::batch::{Batches, StoredMember, subset_of};
-use super::index::{Index, read_contents};
+use super::index::read_contents;
+use super::index_labels::Index;
 use super::scan::Totals;
 use super::trailer::{BODY, BlobWriter, Joined, Kind, Layer, Section, decode, encode};
-use super::{Changes, Members, Schema, Subset, malformed, summarizer};
+use super::{Changes, Members, Schema, Subset, malformed, sort_by_label, summarizer};
 use crate::tasks::{catching_panics, write_part};
 use crate::{Job, KeyRange, PartBytes, PartitionContext, Records, Result};
 use sluice_protocol::{MemberId, SummaryOrder};
@@ -195,7 +196,7 @@ impl<'a> Version<'a> {
         let members = self.batches.get()?.members(&of.members.intersection(&self.all.members))?;
         let mut labels = Vec::from_iter(members.into_iter().flat_map(|member| member.labels));
         labels.retain(|label| !of.except.contains(*label) && !self.all.except.contains(*label));
-        labels.sort();
+        sort_by_label(&mut labels, |label| *label);
         labels.dedup();
         Ok(labels)
     }

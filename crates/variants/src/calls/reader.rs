@@ -6,9 +6,11 @@ use super::code::{
 use crate::output::AlleleCount;
 use crate::ploidy::Ploidy;
 use crate::summary::{SummedRow, unreadable};
-use rayon::iter::{IntoParallelIterator, IntoParallelRefIterator, ParallelIterator};
+use rayon::iter::{
+    IndexedParallelIterator, IntoParallelIterator, IntoParallelRefIterator, ParallelIterator,
+};
 use rustc_hash::FxHashMap;
-use sluice_mapreduce::cohort::{Index, IndexLayer, Version};
+use sluice_mapreduce::cohort::{Index, IndexLayer, Version, sort_by_label};
 use sluice_mapreduce::{PartBytes, Result};
 use sluice_pileups::pileup::{Allele, Counts};
 use sluice_pileups::window::{WIDTH, Window};
@@ -17,20 +19,27 @@ use std::sync::OnceLock;
 
 /// What the index has of one part of a version.
 pub struct CallIndex<'a> {
-    /// All samples of the version, in ascending order.
-    pub samples: Vec<&'a str>,
     layers: Vec<Layer<'a>>,
     /// The samples that no layer has.
     rest: Vec<&'a str>,
     ploidy: Option<&'a Ploidy>,
     /// Every sex that a sample may have, in ascending order.
     sexes: Vec<&'a str>,
+    /// Only an answer with a cell for every sample needs it.
+    order: OnceLock<Order>,
+}
+
+/// Where the samples stand among all of the version's, by name.
+struct Order {
+    samples: usize,
+    /// For each layer, the place of each sample that is read from it.
+    places: Vec<Vec<Option<u32>>>,
 }
 
 struct Layer<'a> {
     stored: IndexLayer<'a>,
-    /// Whether the version reads all of its samples from it.
-    is_whole: bool,
+    /// Its place in [`CallIndex::layers`].
+    number: usize,
     /// Each window, and where its near and its far block begin.
     directory: Vec<(Entry, [u64; 2])>,
     /// Each sample's place in [`CallIndex::sexes`].
@@ -84,10 +93,37 @@ impl<'a> CallIndex<'a> {
         min_reads: u64,
         ploidy: Option<&'a Ploidy>,
     ) -> Result<Self> {
-        let Index { labels: samples, layers, rest } = version.index(min_reads)?;
-        let layers = layers.into_par_iter().map(Layer::open).collect::<Result<_>>()?;
+        let Index { layers, rest } = version.index(min_reads)?;
+        let layers = layers.into_par_iter().enumerate().map(Layer::open).collect::<Result<_>>()?;
         let sexes = ploidy.map(Ploidy::sexes).unwrap_or_default();
-        Ok(CallIndex { samples, layers, rest, ploidy, sexes })
+        Ok(CallIndex { layers, rest, ploidy, sexes, order: OnceLock::new() })
+    }
+
+    /// How many samples the version has.
+    pub fn samples(&self) -> usize {
+        self.order().samples
+    }
+
+    fn order(&self) -> &Order {
+        self.order.get_or_init(|| {
+            let mut all = Vec::from_iter(self.rest.iter().map(|name| (*name, None)));
+            let mut places = Vec::with_capacity(self.layers.len());
+            for Layer { stored, number, .. } in &self.layers {
+                let served = stored
+                    .labels()
+                    .zip(0u32..)
+                    .filter_map(|(name, sample)| Some((name?, Some((*number as u32, sample)))));
+                all.extend(served);
+                places.push(vec![None; stored.labels().len()]);
+            }
+            sort_by_label(&mut all, |(name, _)| *name);
+            for ((_, source), place) in all.iter().zip(0..) {
+                if let Some((layer, sample)) = source {
+                    places[*layer as usize][*sample as usize] = Some(place);
+                }
+            }
+            Order { samples: all.len(), places }
+        })
     }
 
     pub fn is_empty(&self) -> bool {
@@ -107,11 +143,10 @@ impl<'a> CallIndex<'a> {
 
     /// The samples that it lacks in a window with these gaps, in ascending order.
     pub fn lacking(&self, Gaps(layers): &Gaps) -> Vec<&'a str> {
-        let places =
-            layers.iter().flat_map(|layer| self.layers[*layer].stored.places.iter().flatten());
-        let mut names = Vec::from_iter(places.map(|place| self.samples[*place as usize]));
+        let names = layers.iter().flat_map(|layer| self.layers[*layer].stored.labels().flatten());
+        let mut names = Vec::from_iter(names);
         names.extend(&self.rest);
-        names.sort();
+        sort_by_label(&mut names, |name| *name);
         names
     }
 
@@ -145,18 +180,17 @@ impl<'a> CallIndex<'a> {
 
     fn sexes_in<'l>(&self, layer: &'l Layer<'a>) -> &'l [usize] {
         layer.sexes.get_or_init(|| {
-            let place = |sample: &Option<u32>| {
-                let name = sample.map(|place| self.samples[place as usize]);
+            let place = |name: Option<&str>| {
                 let sex = self.ploidy.zip(name).map_or("", |(ploidy, name)| ploidy.sex_of(name));
                 self.sexes.partition_point(|other| *other < sex)
             };
-            layer.stored.places.iter().map(place).collect()
+            layer.stored.labels().map(place).collect()
         })
     }
 }
 
 impl<'a> Layer<'a> {
-    fn open(stored: IndexLayer<'a>) -> Result<Layer<'a>> {
+    fn open((number, stored): (usize, IndexLayer<'a>)) -> Result<Layer<'a>> {
         let body = stored.body();
         let end = body.bytes.checked_sub(8).ok_or_else(unreadable)?;
         let length = read(body, end..body.bytes)?.try_into().map_or(0, u64::from_le_bytes);
@@ -171,8 +205,7 @@ impl<'a> Layer<'a> {
             (entry, starts)
         };
         let directory = entries.into_iter().map(place).collect();
-        let is_whole = stored.places.iter().all(Option::is_some);
-        Ok(Layer { stored, is_whole, directory, sexes: OnceLock::new() })
+        Ok(Layer { stored, number, directory, sexes: OnceLock::new() })
     }
 
     fn entry(&self, window: Window) -> Option<&(Entry, [u64; 2])> {
@@ -189,9 +222,13 @@ impl<'i, 'a> LayerWindow<'i, 'a> {
     ) -> Result<Self> {
         let near_bytes = u64::from(entry.heads_bytes) + u64::from(entry.rare_bytes);
         let near = read(layer.stored.body(), *near..near + near_bytes)?;
-        let all: Vec<Head> = postcard::from_bytes(&near).map_err(|_| unreadable())?;
-        let (mut rare, mut common, mut heads) = (entry.heads_bytes as usize, 0, Vec::new());
-        for head in all {
+        let (count, mut unread): (usize, _) =
+            postcard::take_from_bytes(&near).map_err(|_| unreadable())?;
+        let (mut rare, mut common) = (entry.heads_bytes as usize, 0);
+        let mut heads = Vec::with_capacity(count.min(numbers.len()));
+        for _ in 0..count {
+            let head: Head;
+            (head, unread) = postcard::take_from_bytes(unread).map_err(|_| unreadable())?;
             let end = if head.is_rare() { &mut rare } else { &mut common };
             let start = *end;
             *end += head.bytes() as usize;
@@ -227,9 +264,9 @@ impl<'a> WindowCalls<'_, 'a> {
                 let (row, Head { copies, .. }, _) = window.heads[place];
                 let (ploidies, mut sum) = (&ploidies[row], 0);
                 match shared(ploidies) {
-                    Some(ploidy) if layer.is_whole => sum = copies.at(ploidy),
+                    Some(ploidy) if layer.stored.is_whole() => sum = copies.at(ploidy),
                     shared => for_each_call(window.cells(place)?.0, |sample, copies| {
-                        if layer.stored.places.get(sample)?.is_some() {
+                        if layer.stored.serves(sample)? {
                             sum += copies
                                 .at(shared
                                     .unwrap_or_else(|| ploidies[index.sexes_in(layer)[sample]]));
@@ -275,7 +312,7 @@ impl<'a> WindowCalls<'_, 'a> {
         for LayerWindow { layer, stretches, .. } in &self.layers {
             let sexes = self.index.sexes_in(layer);
             let add = |sample: usize, Range { start, end }: Range<usize>| {
-                if layer.stored.places.get(sample)?.is_some() {
+                if layer.stored.serves(sample)? {
                     let steps = &mut steps[sexes[sample]];
                     steps[start] = steps[start].wrapping_add(1);
                     steps[end] = steps[end].wrapping_sub(1);
@@ -294,7 +331,8 @@ impl<'a> WindowCalls<'_, 'a> {
 
     /// Finds who has any depth in each row, given that their offsets do not fall.
     pub fn covered_samples(&self) -> Result<Covered> {
-        let words = self.index.samples.len().div_ceil(64);
+        let Order { samples, places } = self.index.order();
+        let words = samples.div_ceil(64);
         let first_row =
             |offset| self.rows.partition_point(|row| usize::from(row.allele.offset) < offset);
         let first_rows = Vec::from_iter((0..=WIDTH as usize).map(first_row));
@@ -302,7 +340,7 @@ impl<'a> WindowCalls<'_, 'a> {
         let mut bits = vec![0u64; (self.rows.len() + 1) * words];
         for LayerWindow { layer, stretches, .. } in &self.layers {
             let add = |sample: usize, Range { start, end }: Range<usize>| {
-                if let Some(place) = layer.stored.places.get(sample)?.map(|place| place as usize) {
+                if let Some(place) = places[layer.number].get(sample)?.map(|place| place as usize) {
                     for edge in [start, end] {
                         bits[first_rows[edge] * words + place / 64] ^= 1 << (place % 64);
                     }
@@ -319,6 +357,7 @@ impl<'a> WindowCalls<'_, 'a> {
     /// Replaces `dosages` with those of all samples in one row of a job that calls genotypes.
     pub fn read_dosages(&self, row: usize, covered: &Covered, dosages: &mut [u8]) -> Result<()> {
         let (index, ploidies) = (self.index, &self.ploidies[row]);
+        let places = &index.order().places;
         dosages.fill(0);
         for (some, word) in dosages.chunks_mut(64).zip(&covered.bits[row * covered.words..]) {
             let mut bare = !word & u64::MAX >> (64 - some.len());
@@ -332,7 +371,7 @@ impl<'a> WindowCalls<'_, 'a> {
             of_all.unwrap_or_else(|| ploidies[index.sexes_in(layer)[sample]])
         };
         for layer in index.layers.iter().filter(|_| ploidies.contains(&0)) {
-            let places = layer.stored.places.iter().enumerate();
+            let places = places[layer.number].iter().enumerate();
             let lacking = places.filter(|(sample, _)| ploidy_of(layer, *sample) == 0);
             lacking
                 .flat_map(|(_, place)| place)
@@ -341,7 +380,7 @@ impl<'a> WindowCalls<'_, 'a> {
         for &(layer, head) in &self.heads[row] {
             let window = &self.layers[layer as usize];
             let add = |sample: usize, copies: Copies| {
-                if let Some(place) = window.layer.stored.places.get(sample)? {
+                if let Some(place) = places[window.layer.number].get(sample)? {
                     let ploidy = ploidy_of(window.layer, sample);
                     let call = AlleleCount { copies: copies.at(ploidy), called: ploidy.into() };
                     if call.copies > 0 {
@@ -355,15 +394,15 @@ impl<'a> WindowCalls<'_, 'a> {
         Ok(())
     }
 
-    /// Visits the cells of a row, each with its sample's place in [`CallIndex::samples`].
-    pub fn for_each_cell(&self, row: usize, mut visit: impl FnMut(u32, Counts)) -> Result<()> {
+    /// Visits the cells of a row, each with its sample.
+    pub fn for_each_cell(&self, row: usize, mut visit: impl FnMut(&'a str, Counts)) -> Result<()> {
         for &(layer, head) in &self.heads[row] {
             let window = &self.layers[layer as usize];
             let (calls, mut counts) = window.cells(head as usize)?;
             let add = |sample: usize, _| {
                 let counts = take_counts(&mut counts)?;
-                if let Some(place) = window.layer.stored.places.get(sample)? {
-                    visit(*place, counts);
+                if window.layer.stored.serves(sample)? {
+                    visit(window.layer.stored.label(sample)?, counts);
                 }
                 Some(())
             };

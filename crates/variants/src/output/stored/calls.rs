@@ -15,7 +15,7 @@ use rayon::iter::{
     IndexedParallelIterator, IntoParallelIterator, IntoParallelRefIterator, ParallelIterator,
 };
 use sluice_mapreduce::Result;
-use sluice_mapreduce::cohort::Version;
+use sluice_mapreduce::cohort::{Version, sort_by_label};
 use sluice_pileups::pileup::Counts;
 use std::collections::BTreeMap;
 use std::sync::{Arc, Mutex, OnceLock, PoisonError};
@@ -33,6 +33,8 @@ pub struct Calls<'a> {
 
 /// So many lists of the samples that the index lacks are kept at most.
 const MAX_LACKING: usize = 8;
+/// A rare allele has about a carrier for each copy, so room for those is made at once.
+const MAX_RESERVED: u32 = 4 << 10;
 
 type Wants<'w> = &'w (dyn Fn(AlleleCount) -> bool + Sync);
 
@@ -98,7 +100,7 @@ impl<'a> Calls<'a> {
                 }
                 Ok(Some(work(rows[row], cohort[row], dosages)))
             };
-            let room = || vec![0; index.samples.len()];
+            let room = || vec![0; index.samples()];
             (0..rows.len()).into_par_iter().map_init(room, of_row).collect::<Result<Vec<_>>>()
         };
         let windows = Vec::from_iter(whole.chunk_by(|one, next| one.window == next.window));
@@ -208,25 +210,23 @@ impl<'a> Calls<'a> {
         let index = self.index()?;
         let window = index.window(self.summary.contig_of(rows[0].window)?, rows)?;
         let cohorts = counts_in(&window, rows, &|row| of_rest[row].cohort)?;
-        let of_row = |cells: &mut Vec<(u32, Counts)>, row: usize| {
+        let of_row = |row: usize| {
             let (calling, rest, cohort) = (rows[row].calling, &of_rest[row], cohorts[row]);
             if !wants(cohort) {
                 return Ok(RowCalls { cohort, carriers: Vec::new() });
             }
-            let place_of = |name| index.samples.partition_point(|other| *other < name) as u32;
-            cells.clear();
-            cells.extend(rest.carriers.iter().map(|one| (place_of(one.sample), one.counts)));
-            window.for_each_cell(row, |place, mut counts| {
+            let mut carriers = Vec::with_capacity(cohort.copies.min(MAX_RESERVED) as usize);
+            carriers.extend(&rest.carriers);
+            window.for_each_cell(row, |sample, mut counts| {
                 calling.mark(std::slice::from_mut(&mut counts));
-                cells.extend(self.thresholds.make_a_carrier(&counts).then_some((place, counts)));
+                if self.thresholds.make_a_carrier(&counts) {
+                    carriers.push(Carrier { sample, counts });
+                }
             })?;
-            // Each layer's come in order, which this sort makes use of.
-            cells.sort_by_key(|(place, _)| *place);
-            let named =
-                |&(place, counts)| Carrier { sample: index.samples[place as usize], counts };
-            Ok(RowCalls { cohort, carriers: cells.iter().map(named).collect() })
+            sort_by_label(&mut carriers, |carrier| carrier.sample);
+            Ok(RowCalls { cohort, carriers })
         };
-        (0..rows.len()).into_par_iter().map_init(Vec::new, of_row).collect()
+        (0..rows.len()).into_par_iter().map(of_row).collect()
     }
 
     /// Finds the calls of some samples in their pileups.

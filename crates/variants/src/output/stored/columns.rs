@@ -50,10 +50,14 @@ impl<'a> Columns<'a> {
         let mut all = version.members()?;
         all.retain(|(member, _)| self.subset.members.contains(*member));
         let mut share_of = FxHashMap::with_capacity_and_hasher(self.names.len(), FxBuildHasher);
-        let mut members = vec![Vec::new(); count];
+        let mut members = vec![Vec::<u32>::new(); count];
         let mut excepts = vec![self.subset.except.clone(); count];
         for (place, (member, labels)) in all.iter().enumerate() {
             let own = place * count / all.len();
+            if let [label] = labels[..] {
+                members[*share_of.entry(label).or_insert(own)].push(*member);
+                continue;
+            }
             let shares = labels.iter().map(|label| *share_of.entry(*label).or_insert(own));
             let shares = SmallVec::<[usize; 2]>::from_iter(shares);
             let mut distinct = shares.clone();
