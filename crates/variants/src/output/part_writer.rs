@@ -32,17 +32,14 @@ impl<'a> PartWriter<'a> {
             vcf::titles(&samples, &mut text.text);
         }
         let text_bytes = text.finish().map_err(unwritable)?;
-        let samples = partition.labels.iter().cloned().collect();
+        let samples = partition.labels.iter().collect();
         let out = compact::Writer::new(out, text_bytes, samples, options.style.0.clone());
         Ok(PartWriter { options, reference, out, shifter: Shifter::new(reference) })
     }
 
     /// A sample's index among the columns.
     pub fn column_of(&self, sample: &[u8]) -> Result<usize> {
-        self.out
-            .samples()
-            .binary_search_by(|name| name.as_bytes().cmp(sample))
-            .map_err(|_| undecodable())
+        self.out.samples().find(sample).ok_or_else(undecodable)
     }
 
     /// Whether an allele passes the thresholds, or is a given site.

@@ -61,12 +61,13 @@ pub struct BaseColumns<'a> {
 impl<'a> BaseColumns<'a> {
     pub fn open(reference: &'a Reference, partition: &PartitionContext<'a>) -> Result<Self> {
         let rows = BaseRows::open(reference, partition)?;
-        let samples = rows.rows.as_ref().map_or(&[][..], PartRows::samples);
+        let samples = rows.rows.as_ref().map(PartRows::samples);
         let settled = (partition.labels.iter().enumerate())
             .filter(|(_, sample)| partition.base.settled.contains(*sample))
-            .map(|(column, sample)| Some((column, samples.binary_search(sample).ok()?)));
+            .map(|(column, sample)| Some((column, samples?.find(sample.as_bytes())?)));
         let settled = settled.collect::<Option<_>>().ok_or_else(|| unfit("lacks a sample"))?;
-        Ok(BaseColumns { settled, counts: vec![Counts::default(); samples.len()], rows })
+        let counts = vec![Counts::default(); samples.map_or(0, |names| names.len())];
+        Ok(BaseColumns { settled, counts, rows })
     }
 
     /// Copies the settled samples' counts into an old row, which must be the base's next.

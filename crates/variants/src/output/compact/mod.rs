@@ -20,6 +20,7 @@
 
 mod block;
 mod counts;
+mod names;
 mod reader;
 mod writer;
 
@@ -27,6 +28,7 @@ pub use reader::{Part, PartRows};
 pub use writer::{Writer, write_table};
 
 use super::{CallFilter, Style};
+use names::Names;
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
 use std::io;
@@ -37,7 +39,7 @@ const MAGIC: &[u8; 8] = sluice_mapreduce::COMPACT_PART_END;
 /// It is stored as compressed JSON, so that later revisions can add to it.
 #[derive(Default, Serialize, Deserialize)]
 struct Manifest {
-    samples: Vec<String>,
+    samples: Names,
     style: Style,
     text_bytes: u64,
     blocks: Vec<BlockEntry>,

@@ -1,7 +1,7 @@
 //! Reads a part.
 
 use super::block::{Body, CellReader, RowHead, Strays, Sums};
-use super::{BlockEntry, MAGIC, Manifest, Span, damaged};
+use super::{BlockEntry, MAGIC, Manifest, Names, Span, damaged};
 use crate::output::cells::Cells;
 use crate::output::select::Places;
 use crate::output::table::{self, Annex, BlocksVisitor, Row, RowVisitor, Table, visit_blocks};
@@ -82,7 +82,7 @@ impl Table for Part<'_> {
 
     fn columns(&self) -> io::Result<Option<(Vec<&str>, &Style)>> {
         let Manifest { samples, style, .. } = &self.manifest;
-        let samples = samples.iter().map(String::as_str).collect();
+        let samples = samples.iter().collect();
         Ok((!self.is_all_text()).then_some((samples, style)))
     }
 
@@ -111,7 +111,7 @@ pub struct PartRows<'a> {
 type PlacedHead = (usize, u64, RowHead);
 
 impl PartRows<'_> {
-    pub fn samples(&self) -> &[String] {
+    pub fn samples(&self) -> &Names {
         &self.part.manifest.samples
     }
 
@@ -194,7 +194,7 @@ impl table::Block for Block<'_> {
     fn for_each_row(&self, visit: &mut RowVisitor<'_>) -> io::Result<()> {
         let (Manifest { samples, style, groups, .. }, (heads, mut decoder, sums)) =
             (&self.part.manifest, self.open()?);
-        let cells = Cells::new(style, &Vec::from_iter(samples.iter().map(String::as_str)));
+        let cells = Cells::new(style, &Vec::from_iter(samples.iter()));
         let cells = &cells.filtered(self.part.manifest.filter);
         let counts = &mut vec![Counts::default(); samples.len()];
         let (mut annex_end, mut sums) = (self.offset, sums.iter());

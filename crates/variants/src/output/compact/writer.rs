@@ -2,7 +2,7 @@
 
 use super::block::{Body, RowHead, Strays, Sums};
 use super::counts::Encoder;
-use super::{BlockEntry, Manifest, Span};
+use super::{BlockEntry, Manifest, Names, Span};
 use crate::output::select::Places;
 use crate::output::table::{Row, Table};
 use crate::output::{CallFilter, Style};
@@ -22,8 +22,7 @@ pub fn write_table(table: &dyn Table, out: &mut dyn Write) -> io::Result<()> {
     let text_bytes = io::copy(&mut table.text().reader(0), out)?;
     let Some((samples, style)) = table.columns()? else { return Ok(()) };
     let style = style.of_samples(&samples);
-    let samples = samples.into_iter().map(String::from).collect();
-    let mut part = Writer::new(out, text_bytes, samples, style);
+    let mut part = Writer::new(out, text_bytes, samples.into_iter().collect(), style);
     part.manifest.contigs = table.contig_numbers();
     table.for_each_row(&Places::ALL, &mut |row| part.write_whole_row(&row))?;
     part.finish()
@@ -45,7 +44,7 @@ pub struct Writer<W> {
 
 impl<W: Write> Writer<W> {
     /// Continues a part whose `text_bytes` have been written to `out`.
-    pub fn new(out: W, text_bytes: u64, samples: Vec<String>, style: Style) -> Writer<W> {
+    pub fn new(out: W, text_bytes: u64, samples: Names, style: Style) -> Writer<W> {
         let manifest = Manifest { samples, style, text_bytes, ..Manifest::default() };
         let (entry, rows, heads, counts, sums, ids, strays) = Default::default();
         Writer { out, manifest, entry, rows, heads, counts, sums, ids, strays }
@@ -53,7 +52,7 @@ impl<W: Write> Writer<W> {
 
     /// The same for a part that is [joined](Writer::join) to another, or named [at its end](Writer::finish_as).
     pub fn after(out: W, text_bytes: u64) -> Writer<W> {
-        Writer::new(out, text_bytes, Vec::new(), Style::default())
+        Writer::new(out, text_bytes, Names::default(), Style::default())
     }
 
     /// Whether it has neither text nor rows.
@@ -78,7 +77,7 @@ impl<W: Write> Writer<W> {
         self.out.write_all(&other.out)
     }
 
-    pub fn samples(&self) -> &[String] {
+    pub fn samples(&self) -> &Names {
         &self.manifest.samples
     }
 
@@ -164,7 +163,7 @@ impl<W: Write> Writer<W> {
         filter: CallFilter,
     ) -> io::Result<()> {
         self.manifest.filter = filter;
-        self.manifest.samples = samples.iter().copied().map(String::from).collect();
+        self.manifest.samples = samples.iter().collect();
         (self.manifest.style, self.manifest.groups) = (style.of_samples(samples), groups.into());
         self.finish()
     }

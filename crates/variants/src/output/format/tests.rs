@@ -32,7 +32,8 @@ fn part_that_declares(definitions: &str, samples: usize, rows: u64) -> Vec<u8> {
     );
     let mut file = of_text(header.as_bytes());
     let text_bytes = file.len() as u64;
-    let mut writer = compact::Writer::new(&mut file, text_bytes, names, Style::default());
+    let mut writer =
+        compact::Writer::new(&mut file, text_bytes, names.iter().collect(), Style::default());
     // This is not from a library, because the numbers must never change.
     let mut state = 1u64;
     let mut below = |limit: u64| {
