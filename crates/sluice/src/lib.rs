@@ -88,6 +88,9 @@ fn parse_and_run(arguments: Vec<OsString>, registry: &Registry) -> Result<Outcom
             sluice_worker::serve(node.config, registry.clone()).map(|()| Outcome::done(""))
         }
         _ => {
+            if matches!(cli.command, Command::Fetch { .. }) {
+                sluice_worker::tune_allocator_for_look_ups();
+            }
             let runtime = tokio::runtime::Builder::new_multi_thread()
                 .worker_threads(2)
                 .enable_all()

@@ -53,6 +53,11 @@ impl Budget {
         HostBudget { memory_bytes: self.memory_bytes, tasks: self.threads + SPARE_THREADS }
     }
 
+    /// Whether its executors can afford [`tune_allocator_for_look_ups`].
+    pub fn is_ample(&self) -> bool {
+        self.memory_bytes >= 128 * MIB * (self.threads as u64).max(8)
+    }
+
     /// An executor that asks for more than this crashes. The limit is for a task that has run wild,
     /// so it leaves room for a few copies of the largest record, and for the job's options.
     pub fn executor_limit_bytes(&self) -> u64 {
@@ -68,6 +73,19 @@ pub fn tune_allocator(memory_bytes: u64) {
     if memory_bytes < 256 * MIB {
         // SAFETY: it takes no pointers, and is called before any other thread is started.
         unsafe { libc::mallopt(libc::M_MMAP_THRESHOLD, MIB as i32) };
+    }
+}
+
+/// A look-up's threads each take a few megabytes for a few milliseconds. If they got those from the kernel page by page, and
+/// gave them back each time, they would spend half of their time there. glibc by itself comes to keep more than this once it has
+/// freed a large buffer. Call it before any other thread is started.
+pub fn tune_allocator_for_look_ups() {
+    // SAFETY: it takes no pointers.
+    #[cfg(target_env = "gnu")]
+    unsafe {
+        libc::mallopt(libc::M_TOP_PAD, 2 * MIB as i32);
+        libc::mallopt(libc::M_MMAP_THRESHOLD, 8 * MIB as i32);
+        libc::mallopt(libc::M_TRIM_THRESHOLD, 16 * MIB as i32);
     }
 }
 

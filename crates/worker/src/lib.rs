@@ -41,6 +41,7 @@ mod tasks;
 mod upkeep;
 mod worker;
 
+pub use budget::tune_allocator_for_look_ups;
 pub use config::Config;
 pub use disk::own_files::is_workers_path;
 pub use executor::run_executor;

@@ -154,15 +154,21 @@ fn crc_if_intact(path: &Path, pieces: &[Piece]) -> io::Result<Option<u64>> {
         };
         Ok(found.map(|found| (found.crc, range.expected.bytes)))
     };
-    let crcs = ranges.into_par_iter().zip(pieces).map(check);
-    Ok(crcs.collect::<io::Result<Option<Vec<_>>>>()?.map(crc_of_joined))
+    let crcs: io::Result<Option<Vec<_>>> = match pieces {
+        [_] => ranges.into_iter().zip(pieces).map(check).collect(),
+        _ => ranges.into_par_iter().zip(pieces).map(check).collect(),
+    };
+    Ok(crcs?.map(crc_of_joined))
 }
 
 fn read_whole(range: WrittenRange<'_>) -> sluice_mapreduce::Result<Option<ReadBack>> {
     let read = |buffer: &mut Vec<u8>, number| range.read(number, &OpenGate, buffer);
-    let stretches = range.stretches().into_par_iter().map_init(Vec::new, read);
-    let stretches = stretches.collect::<sluice_mapreduce::Result<Option<Vec<_>>>>()?;
-    Ok(stretches.and_then(|stretches| range.judge(&stretches)))
+    // Starting a thread for every core takes longer than a small answer does.
+    let stretches: sluice_mapreduce::Result<Option<Vec<_>>> = match range.stretches() {
+        one if one.end <= 1 => one.map(|number| read(&mut Vec::new(), number)).collect(),
+        all => all.into_par_iter().map_init(Vec::new, read).collect(),
+    };
+    Ok(stretches?.and_then(|stretches| range.judge(&stretches)))
 }
 
 #[cfg(test)]

@@ -15,7 +15,7 @@ use std::path::{Path, PathBuf};
 use std::sync::mpsc;
 
 /// So many threads make text about as fast as one can write it.
-const TEXT_THREADS: usize = 4;
+const TEXT_THREADS: usize = 8;
 /// A shorter series is not worth starting them.
 const MIN_SHARED_BYTES: u64 = 32 << 10;
 

@@ -6,7 +6,7 @@ use super::read_step::ReadStep;
 use super::{
     BaseFile, Call, FormatCall, Greeting, InputFile, MAX_READ_BYTES, Order, PartPaths, Request,
 };
-use crate::budget::{Budget, tune_allocator};
+use crate::budget::{Budget, tune_allocator, tune_allocator_for_look_ups};
 use crate::disk::compressed_part::Compressor;
 use crate::files::shortcut::{Shortcut, ShortcutReader};
 use crate::lock;
@@ -61,6 +61,11 @@ pub fn run_executor(registry: &Registry) -> io::Result<()> {
             Order::Format { kind, format, call, part_bytes, shortcut, threads } => {
                 worker.answer(|| {
                     if !has_render_threads {
+                        let selects =
+                            matches!(call, FormatCall::PlanSelection(_) | FormatCall::Select(..));
+                        if selects && budget.is_ample() {
+                            tune_allocator_for_look_ups();
+                        }
                         let pool = rayon::ThreadPoolBuilder::new().num_threads(threads);
                         pool.thread_name(|_| "render".into()).build_global().map_err(|error| {
                             Failure::Retryable(format!(

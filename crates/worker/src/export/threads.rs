@@ -2,6 +2,9 @@
 //!
 //! A delivery has thousands of steps, and most take less time than starting a process does. So a thread and its executor
 //! wait a moment for another step of the same user. An executor ends with its thread, and has its niceness.
+//!
+//! A look-up's steps are shorter still, and each user has few. So theirs wait longer, and for anybody's. An executor keeps
+//! nothing of a part from one call to the next: it only spares the start of a process, and the faults of its first pages.
 
 use crate::executor::Executor;
 use crate::lock;
@@ -11,8 +14,12 @@ use std::sync::{Arc, Mutex};
 use std::thread::ThreadId;
 use std::time::{Duration, Instant};
 
-/// This outlasts the pauses within a delivery, and between the steps of a look-up.
+/// This outlasts the pauses within a delivery.
 const MAX_IDLE: Duration = Duration::from_secs(1);
+/// This outlasts those between the look-ups of a working day.
+const MAX_IDLE_FOR_ANYBODY: Duration = Duration::from_secs(10);
+/// An older executor takes no further call, so that the memory which it has freed goes back, and is wiped.
+const MAX_AGE: Duration = Duration::from_secs(60);
 /// A longer call has repaid the start of its executor, and may have left that with much memory.
 const MAX_SHORT_CALL: Duration = Duration::from_millis(500);
 
@@ -22,7 +29,8 @@ type Work = Box<dyn FnOnce(&ThreadsExecutor) -> Box<dyn FnOnce()> + Send>;
 /// What the steps that share a thread have in common.
 #[derive(Clone, PartialEq)]
 pub struct Purpose {
-    pub user: String,
+    /// A look-up's has none.
+    pub user: Option<String>,
     pub niceness: i32,
     /// An executor starts its threads only once. A step that reads back needs none.
     pub threads: Option<usize>,
@@ -68,6 +76,7 @@ impl StepThreads {
         _ = rustix::process::setpriority_process(None, purpose.niceness);
         let executor = ThreadsExecutor::default();
         let thread = std::thread::current().id();
+        let most_idle = if purpose.user.is_some() { MAX_IDLE } else { MAX_IDLE_FOR_ANYBODY };
         let mut next = Some(first);
         while let Some(work) = next {
             let report = work(&executor);
@@ -80,7 +89,7 @@ impl StepThreads {
             }
             drop(idle);
             report();
-            next = receiver.recv_timeout(MAX_IDLE).ok().or_else(|| {
+            next = receiver.recv_timeout(most_idle).ok().or_else(|| {
                 lock(&self.idle).retain(|other| other.thread != thread);
                 receiver.try_recv().ok()
             });
@@ -88,9 +97,9 @@ impl StepThreads {
     }
 }
 
-/// The executor of one thread, once a step has needed one.
+/// The executor of one thread, once a step has needed one, and when that was started.
 #[derive(Default)]
-pub struct ThreadsExecutor(Mutex<Option<Executor>>);
+pub struct ThreadsExecutor(Mutex<Option<(Executor, Instant)>>);
 
 impl ThreadsExecutor {
     /// Makes a call with it, or with a new one. It is kept only if that was short and went well.
@@ -99,11 +108,15 @@ impl ThreadsExecutor {
         start: impl FnOnce() -> Result<Executor>,
         call: impl FnOnce(&mut Executor) -> Result<T>,
     ) -> Result<T> {
-        let kept = lock(&self.0).take().filter(Executor::is_alive);
-        let mut executor = kept.map_or_else(start, Ok)?;
+        let kept = lock(&self.0).take();
+        let (mut executor, started) = match kept.filter(|(executor, _)| executor.is_alive()) {
+            Some(kept) => kept,
+            None => (start()?, Instant::now()),
+        };
         let began = Instant::now();
         let returned = call(&mut executor)?;
-        *lock(&self.0) = (began.elapsed() <= MAX_SHORT_CALL).then_some(executor);
+        *lock(&self.0) = (began.elapsed() <= MAX_SHORT_CALL && started.elapsed() <= MAX_AGE)
+            .then_some((executor, started));
         Ok(returned)
     }
 }
