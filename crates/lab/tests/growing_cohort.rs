@@ -48,14 +48,19 @@ fn a_night_and_its_questions_are_right_beside_a_worker_that_no_client_reaches() 
 
 #[test]
 fn rare_carriers_are_those_of_bcftools_in_cohorts_whose_reads_are_gone() {
-    let flags = "--workers 4 --samples 2100 --genome-size 3kB --genes 2 --look-ups 40";
+    let flags = "--workers 4 --samples 2100 --genome-size 3kB --genes 2 --look-ups 40 --exported";
     let mut lab = Command::new(env!("CARGO_BIN_EXE_sluice-lab"));
     lab.args(["bench", "questions", "--json", "--timeout=5m"]).args(flags.split(' '));
     let figures: Value = serde_json::from_str(&printed_by(&mut lab)).unwrap();
     assert_eq!(figures["correct"], true, "{figures}");
-    for name in
-        ["gene_p95_s", "genes_p95_s", "allele_p95_s", "gene_times_plink2", "genes_times_bcftools"]
-    {
+    for name in [
+        "gene_p95_s",
+        "genes_p95_s",
+        "allele_p95_s",
+        "gene_folder_s",
+        "gene_times_plink2",
+        "genes_times_bcftools",
+    ] {
         assert!(figures[name].is_number(), "there is no `{name}` in {figures}");
     }
 }

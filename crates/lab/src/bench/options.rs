@@ -304,6 +304,15 @@ pub struct Options {
     /// How many genes `questions` asks about at once.
     #[arg(long, help_heading = "Shape", default_value_t = 200)]
     pub(super) genes: usize,
+    /// How many exomes `questions` has, if not a hundredth of its samples. A cohort of 0 samples or exomes is left out.
+    #[arg(long, help_heading = "Shape")]
+    pub(super) exomes: Option<usize>,
+    /// Have `questions` do without bcftools, plink2 and DuckDB. Its answers are then compared only with each other.
+    #[arg(long)]
+    pub(super) no_rivals: bool,
+    /// Have `questions` also export its cohorts, and ask each for the rare carriers from that folder.
+    #[arg(long)]
+    pub(super) exported: bool,
     /// How many people a night of `growing-cohort` or `ageing-cohort` brings.
     #[arg(long, help_heading = "Shape")]
     pub(super) new_samples: Option<usize>,

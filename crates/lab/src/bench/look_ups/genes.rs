@@ -13,7 +13,7 @@ use super::{ANALYSTS, RATE, at_random, joined};
 use crate::bench::loopback::Loopback;
 use crate::bench::{Figures, Options, is_right, percentile};
 use crate::program;
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 use rand::seq::IndexedRandom;
 use rand::{SeedableRng, rngs::StdRng};
 use serde_json::{Map, Value, json};
@@ -23,7 +23,7 @@ use std::fs;
 use std::path::{Path, PathBuf};
 use std::process::Command;
 use std::thread::scope;
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 const WORKERS: u32 = 4;
 const MACHINES: &str = "--schedulers 3 --threads 8 --memory 8GiB --port-rate 25Gbit";
@@ -39,33 +39,43 @@ const MIN_EXOMES: usize = 20;
 const ALLELES: usize = 4;
 /// So many samples' relatives are sought.
 const NEWCOMERS: usize = 100;
+const COLD_AFTER: Duration = Duration::from_secs(11);
 
 pub fn run(options: &Options, scratch: &Path) -> Result<Figures> {
     let samples = options.samples.unwrap_or(100_000);
     let bases = options.genome_size.unwrap_or(40_000) as usize;
-    let exomes = (samples / 100).max(MIN_EXOMES);
+    let exomes = options.exomes.unwrap_or((samples / 100).max(MIN_EXOMES));
     let kept = std::path::absolute(options.cohorts.as_deref().unwrap_or(scratch))?;
-    let wide = Cohort::begin(options, &kept, (bases, samples), None)?;
-    let genes = Some(options.genes);
-    let narrow = Cohort::begin(options, &kept, (options.genes * BASES_PER_GENE, exomes), genes)?;
+    let shapes =
+        [((bases, samples), None), ((options.genes * BASES_PER_GENE, exomes), Some(options.genes))];
+    let shapes = shapes.into_iter().filter(|((_, samples), _)| *samples > 0);
+    let cohorts = shapes.map(|(size, genes)| Cohort::begin(options, &kept, size, genes));
+    let cohorts = cohorts.collect::<Result<Vec<_>>>()?;
+    ensure!(!cohorts.is_empty(), "both cohorts are left out; give --samples or --exomes above 0");
 
     let began = Instant::now();
-    wide.store()?;
     // The rivals' files take long, and few of the cores.
     scope(|threads| {
-        let rivals = threads.spawn(|| wide.prepare_rivals());
-        narrow.store().and_then(|()| narrow.prepare_rivals()).and(joined(rivals))
+        let mut rivals = Vec::new();
+        for cohort in &cohorts {
+            cohort.store()?;
+            rivals.extend((!options.no_rivals).then(|| threads.spawn(|| cohort.prepare_rivals())));
+        }
+        rivals.into_iter().try_for_each(joined)
     })?;
     let set_up_s = began.elapsed().as_secs_f64();
 
-    let wide = wide.measure().context("in the cohort of one gene")?;
-    let narrow = narrow.measure().context("in the exomes")?;
-    let both = json!({
-        "correct": wide.0["correct"] == true && narrow.0["correct"] == true,
-        "samples": samples, "exomes": exomes, "genes": options.genes,
-        "look_ups": options.look_ups, "tls": true, "set_up_s": set_up_s,
-    });
-    Ok(wide.with(narrow.0.into()).with(both))
+    let (mut all, mut correct) = (Figures::default(), true);
+    for cohort in &cohorts {
+        let name = if cohort.genes.is_some() { "the exomes" } else { "the cohort of one gene" };
+        let figures = cohort.measure().with_context(|| format!("in {name}"))?;
+        correct &= figures.0["correct"] == true;
+        all = all.with(figures.0.into());
+    }
+    Ok(all.with(json!({
+        "correct": correct, "samples": samples, "exomes": exomes, "genes": options.genes,
+        "look_ups": options.look_ups, "tls": true, "rivals": !options.no_rivals, "set_up_s": set_up_s,
+    })))
 }
 
 /// One of the two. Its folder has its cluster and the rivals' files, and serves later runs too.
@@ -168,10 +178,10 @@ impl<'a> Cohort<'a> {
     fn measure(&self) -> Result<Figures> {
         let (options, rivals) = (self.options, Rivals::in_folder(&self.folder)?);
         let rng = &mut StdRng::seed_from_u64(options.seed);
-        let asked = draw(&self.people, self.genes, &rivals, &self.folder, rng)?;
-        let questions = Vec::from_iter(asked.iter().map(Asked::question));
         let cluster = &self.cluster()?;
         cluster.await_rest(options.timeout)?;
+        let asked = draw(&self.people, self.genes, cluster, &self.folder, rng)?;
+        let questions = Vec::from_iter(asked.iter().map(Asked::question));
         let time = |analyst, question: &Question, due| {
             question.time(due, || printed_by(fetch_as(cluster, analyst).args(&question.options)))
         };
@@ -194,7 +204,6 @@ impl<'a> Cohort<'a> {
         let (mut alone, mut of_kinds) = (Vec::new(), BTreeMap::<_, Vec<_>>::new());
         for (number, question) in questions.iter().enumerate() {
             let before = cluster.cpu_s()?;
-            // A worker keeps an analyst's processes for a moment, so each time it is another who asks.
             let times =
                 (0..5).map(|turn| time((5 * number + turn) % ANALYSTS, question, Instant::now()));
             alone.push(percentile(50, times.collect::<Result<Vec<_>>>()?));
@@ -204,10 +213,31 @@ impl<'a> Cohort<'a> {
             note("s", alone[number]);
             note("cpu_s", (cluster.cpu_s()? - before) / 5.0);
         }
-        let compared = compare(&rivals, &asked, &questions, &alone, &mut of_kinds);
+        if options.exported {
+            let first = &questions[0];
+            of_kinds
+                .insert(format!("{}_folder_s", first.kind), self.time_in_folder(cluster, first)?);
+        }
+        // By then the workers have ended the executors that look-ups share.
+        std::thread::sleep(COLD_AFTER);
+        let cold = time(0, &questions[0], Instant::now())?;
+        of_kinds.insert(format!("{}_cold_s", questions[0].kind), vec![cold]);
+        let compared = match options.no_rivals {
+            true => questions.iter().try_for_each(|question| question.only_answer().map(drop)),
+            false => compare(&rivals, &asked, &questions, &alone, &mut of_kinds),
+        };
         figures.extend(of_kinds.into_iter().map(|(name, all)| (name, percentile(50, all).into())));
         figures.extend(self.time_the_rest(cluster)?);
         Ok(Figures::default().with(figures.into()).with(json!({ "correct": is_right(compared) })))
+    }
+
+    /// Exports it, and returns the seconds that a question takes there each time.
+    fn time_in_folder(&self, cluster: &Loopback, question: &Question) -> Result<Vec<f64>> {
+        let exported = self.folder.join("exported");
+        printed_by(cluster.sluice().args(["data", "export", DATA_SET]).arg(&exported))?;
+        let ask =
+            || printed_by(cluster.sluice().arg("fetch").arg(&exported).args(&question.options));
+        (0..5).map(|_| question.time(Instant::now(), ask)).collect()
     }
 
     /// The questions that go over all of it, once each. The tests check their answers.
@@ -262,7 +292,7 @@ fn fetch_as(cluster: &Loopback, analyst: usize) -> Command {
 fn draw(
     cohort: &Enrolment,
     genes: Option<usize>,
-    rivals: &Rivals,
+    cluster: &Loopback,
     scratch: &Path,
     rng: &mut StdRng,
 ) -> Result<Vec<Asked>> {
@@ -290,13 +320,22 @@ fn draw(
     let mut asked =
         bounds.into_iter().enumerate().map(&mut carriers).collect::<Result<Vec<_>>>()?;
     if genes.is_none() {
-        let snvs = rivals.snvs()?;
+        let snvs = snvs_of(cluster)?;
         asked.insert(1, Asked::Frequencies);
         for (place, allele) in (2..).step_by(2).zip(snvs.choose_multiple(rng, ALLELES)) {
             asked.insert(place, Asked::Allele(allele.clone()));
         }
     }
     Ok(asked)
+}
+
+/// The rows that are SNVs, each as `CHROM:POS:REF:ALT`.
+fn snvs_of(cluster: &Loopback) -> Result<Vec<String>> {
+    let sites = String::from_utf8(printed_by(fetch_as(cluster, 0).arg("--no-samples"))?)?;
+    let rows = sites.lines().filter(|line| !line.starts_with('#'));
+    let rows = rows.map(|line| Vec::from_iter(line.split('\t')));
+    let snvs = rows.filter(|row| row[3].len() + row[4].len() == 2);
+    Ok(snvs.map(|row| [row[0], row[1], row[3], row[4]].join(":")).collect())
 }
 
 /// Checks all answers, which took so long alone. Adds each rival's time to some figures.

@@ -136,13 +136,6 @@ impl Rivals {
         Ok(answer)
     }
 
-    /// The rows that are SNVs.
-    pub fn snvs(&self) -> Result<Vec<String>> {
-        let (_, text) =
-            self.shell("awk '!/^#/ && length($4 $5) == 2 { print $3 }' pgen/variants.pvar")?;
-        Ok(text.lines().map(String::from).collect())
-    }
-
     /// Checks an answer, which lacks the lines that begin with `##`. Returns each rival's seconds.
     pub fn check(&self, asked: &Asked, answer: &str) -> Result<Vec<(&'static str, f64)>> {
         let lines = answer.lines().skip(1).map(|line| Vec::from_iter(line.split('\t')));
