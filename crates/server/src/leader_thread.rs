@@ -28,7 +28,7 @@ pub struct LeaderThread {
     runtime: tokio::runtime::Handle,
     spare_until: AtomicU64,
     /// Counts the beginnings and the ends of the leader's turns, and so is odd during one.
-    turns: AtomicU64,
+    turns: Arc<AtomicU64>,
     turn_ended: Notify,
     /// The outboxes of the sessions that have been welcomed.
     outboxes: Mutex<Vec<mpsc::WeakSender<FromLeader>>>,
@@ -50,8 +50,8 @@ impl Wake for LeaderWaker {
 
 impl LeaderThread {
     /// `runtime` must have no thread of its own.
-    pub fn new(runtime: &Runtime) -> LeaderThread {
-        let (spare_until, turns, turn_ended, outboxes) = Default::default();
+    pub fn new(runtime: &Runtime, turns: Arc<AtomicU64>) -> LeaderThread {
+        let (spare_until, turn_ended, outboxes) = Default::default();
         LeaderThread { runtime: runtime.handle().clone(), spare_until, turns, turn_ended, outboxes }
     }
 

@@ -51,8 +51,8 @@ impl Leadership {
         loop {
             let (mut leader_term, meta) = self.await_election().await?;
             let term = leader_term.term();
-            tracing::info!("leading in term {term}");
             self.handle.is_leader.store(true, Ordering::Relaxed);
+            tracing::info!("leading in term {term}");
             let leading = self.lead(&mut leader_term, meta, thread, threads);
             let end = AssertUnwindSafe(leading).catch_unwind().await;
             self.handle.is_leader.store(false, Ordering::Relaxed);

@@ -46,7 +46,8 @@ impl Cluster {
         Cluster::started_with(size, Policies::default()).await
     }
 
-    async fn started_with(size: u64, policies: Policies) -> Cluster {
+    /// Has folders, addresses and credentials, but runs nothing.
+    fn laid_out(size: u64) -> Cluster {
         let folder = tempfile::tempdir().unwrap();
         let authority = Authority::create(folder.path().join("credentials")).unwrap();
         // On a loopback address of its own, nothing else will take the port.
@@ -56,8 +57,11 @@ impl Cluster {
         let [addresses, web_addresses] = [(); 2].map(|()| {
             (0..size).map(free).map(|port| port.local_addr().unwrap().to_string()).collect()
         });
-        let mut cluster =
-            Cluster { addresses, web_addresses, running: BTreeMap::new(), authority, folder };
+        Cluster { addresses, web_addresses, running: BTreeMap::new(), authority, folder }
+    }
+
+    async fn started_with(size: u64, policies: Policies) -> Cluster {
+        let mut cluster = Cluster::laid_out(size);
         for id in 1..=size {
             let config = cluster.config(id);
             let ((tell, told), (stop, stopped)) = (oneshot::channel(), oneshot::channel());
@@ -75,15 +79,18 @@ impl Cluster {
     }
 
     fn config(&self, id: u64) -> Config {
+        Flags::parse_from(self.flags(id).split(' ')).config
+    }
+
+    fn flags(&self, id: u64) -> String {
         let peers: Vec<_> =
             (1..).zip(&self.addresses).map(|(id, at)| format!("{id}={at}")).collect();
         let (folder, peers) = (self.folder.path().display(), peers.join(","));
-        let flags = format!(
+        format!(
             "scheduler --dir {folder}/{id} --id {id} --peers {peers} --slots 4 --port-rate 1Gbit \
              --credential {folder}/credentials/scheduler.pem --http {}",
             self.web_addresses[id as usize - 1]
-        );
-        Flags::parse_from(flags.split(' ')).config
+        )
     }
 
     fn stop(&mut self, id: u64) {
@@ -579,6 +586,80 @@ async fn a_leader_whose_step_never_ends_is_given_up() {
     let ends = async { tokio::join!(end_of(&mut worker), end_of(&mut client)) };
     let (workers_end, clients_end) = timeout(FOR_EVER, ends).await.unwrap();
     assert_eq!([workers_end.kind(), clients_end.kind()], [ErrorKind::TimedOut; 2]);
+}
+
+/// A scheduler in a process of its own, which ends with the test.
+struct Process(std::process::Child);
+
+impl Drop for Process {
+    fn drop(&mut self) {
+        _ = self.0.kill();
+        _ = self.0.wait();
+    }
+}
+
+/// The first scheduler that is asked for a job's strategy leaves a file, and never ends that step.
+fn serve_and_get_stuck_once(flags: &str) {
+    let strategy = |_: &JobSpec| {
+        let is_first = std::fs::File::create_new("stuck").is_ok();
+        while std::hint::black_box(is_first) {
+            if std::env::var_os("BLOCKS").is_some() {
+                thread::park();
+            }
+        }
+        &Installments as _
+    };
+    let config = Flags::parse_from(flags.split(' ')).config;
+    sluice_server::serve(config, Policies { strategy, ..Policies::default() }).unwrap();
+}
+
+/// Whether the cluster, at this try, lists the job of this token. Submits it first.
+async fn takes_job(cluster: &Cluster, token: &str) -> Option<()> {
+    let mut client = cluster.operator().await;
+    let location = Location::Shared(PlainFile { path: "/text".into(), ..PlainFile::default() });
+    let file = DataFile::new("text".into(), 1, None, location);
+    let spec = JobSpec::new(token, Program::new("wordcount", "{}"), vec![Input::File(file)]);
+    client.uplink().send(ToLeader::Request(1, Request::Submit(spec)));
+    client.recv().await.ok()?;
+    client.uplink().send(ToLeader::Request(2, Request::Jobs));
+    loop {
+        if let FromLeader::Reply(2, reply) = client.recv().await.ok()? {
+            return matches!(reply, Ok(Reply::Jobs(jobs)) if jobs.len() == 1).then_some(());
+        }
+    }
+}
+
+/// A restart at any other moment only repeats some tries, so no speed can fail this.
+#[tokio::test]
+async fn a_leader_that_loops_or_is_blocked_starts_afresh_even_if_it_is_alone() {
+    if let Ok(flags) = std::env::var("SCHEDULER_FLAGS") {
+        return thread::spawn(move || serve_and_get_stuck_once(&flags)).join().unwrap();
+    }
+    let name = "a_leader_that_loops_or_is_blocked_starts_afresh_even_if_it_is_alone";
+    let recovers = async |size, how| {
+        let cluster = Cluster::laid_out(size);
+        let start = |id| {
+            let mut command = std::process::Command::new(std::env::current_exe().unwrap());
+            command.args(["--exact", name]).current_dir(cluster.folder.path());
+            command.env("SCHEDULER_FLAGS", cluster.flags(id)).env(how, "1");
+            command.env("SLUICE_STEP_LIMIT", "2s").stdout(std::process::Stdio::null());
+            Process(command.spawn().unwrap())
+        };
+        let mut processes = Vec::from_iter((1..=size).map(start));
+        loop {
+            let is_stuck = cluster.folder.path().join("stuck").exists();
+            let inventory = || Hello { worker: Some(Inventory::default()), ..hello() };
+            let credential = cluster.credential(Role::Worker, "w");
+            let _worker = Dialer::new(cluster.addresses.clone(), credential).open(inventory).await;
+            if takes_job(&cluster, "once").await.is_some() && is_stuck {
+                break;
+            }
+            sleep(Duration::from_millis(50)).await;
+        }
+        assert!(processes.iter_mut().all(|process| process.0.try_wait().unwrap().is_none()));
+    };
+    let both = async { tokio::join!(recovers(1, "LOOPS"), recovers(3, "BLOCKS")) };
+    timeout(5 * FOR_EVER, both).await.unwrap();
 }
 
 #[tokio::test]

@@ -27,7 +27,7 @@ mod validity;
 
 pub use accept::{PerUser, Unauthenticated, accept_all, accept_all_or_tell};
 pub use authority::{Authority, describe_credential};
-pub use clock::{instant, now, thread_time};
+pub use clock::{ThreadClock, instant, now, thread_time};
 pub use dialer::{Dialer, Opening};
 pub use durable::{sync_folder, write_durably};
 pub use frame::{
