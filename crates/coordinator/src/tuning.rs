@@ -46,6 +46,8 @@ pub const RETRY_DELAY: Duration = Duration::from_millis(200);
 pub const RECONNECT_GRACE: Duration = Duration::from_millis(300);
 /// One that was stopped on purpose has this long to return, before its unproved files are begun again from other copies.
 pub const RESTART_GRACE: Duration = Duration::from_secs(4);
+/// Its kept runs are waited for as long, unless their input can be mapped in this time.
+pub const QUICKEST_RESTART: Duration = Duration::from_secs(1);
 /// If doing without a worker would cost more, a job waits for it for this part of that cost, up to a
 /// limit. One that never comes back then costs this part more. See `journal/returning-workers.md`.
 pub const PATIENCE_PART: f64 = 0.2;
@@ -371,6 +373,9 @@ pub const MIN_GAIN_S: f64 = 0.25;
 pub const LAGGING_FACTOR: f64 = 1.1;
 /// ...and so many seconds more.
 pub const MIN_LAG_S: f64 = 2.0;
+/// They need no idle slot for that, if the job's bytes take at most this part of the switch's time. The slots are then
+/// full of round trips, which a read from such a holder should not wait for.
+pub const LIGHT_SHUFFLE_PART: f64 = 0.1;
 /// An attempt is overdue when it has run so many times as long as expected, which is more than
 /// unsorted input explains...
 pub const OVERDUE_FACTOR: f64 = 4.0;
@@ -406,6 +411,9 @@ pub const SLOW_THREAD: f64 = 0.6;
 /// Once a disk has held transfers up for this long, the map outputs on it are made again elsewhere.
 /// That can make finished parts stale, so it is not done for a hiccup.
 pub const REMAP_AFTER: Duration = Duration::from_secs(30);
+/// Once three quarters of a cohort store's ranges are reduced, one that takes [`OVERDUE_FACTOR`] times as long as
+/// any of those is tried on another home too. It has at least this long.
+pub const MIN_STRAGGLING_REDUCE: Duration = Duration::from_secs(1);
 /// A task that reads a part of a base has this long, besides what a crawling disk would need for its
 /// input. Then the part's other holder tries too.
 pub const BASE_READ_PATIENCE: Duration = Duration::from_secs(5);
@@ -467,6 +475,8 @@ pub const DEPARTURES_LAST: Duration = Duration::from_secs(24 * 3600);
 pub const SETTLE: Duration = Duration::from_secs(2);
 /// At most so much of a node's silence is put down to the leader's own delays.
 pub const MAX_EXCUSED: Duration = Duration::from_secs(12);
+/// A leader that its workers cannot reach has handed over within this time of their leaving.
+pub const STRANDED_HANDOVER: Duration = Duration::from_secs(12);
 /// A worker that is running calls a leader again within this time, however long there has been none.
 pub const REJOIN_TIME: Duration = Duration::from_secs(4);
 /// If the last leader was only paused, its workers return late and all at once. That wave is taken
@@ -571,7 +581,7 @@ pub const STAND_IN_GRACE: Duration = Duration::from_secs(10);
 /// A file on shared storage that so many workers find missing or changed is not sought on any other.
 pub const MAX_SHARED_READERS: usize = 3;
 /// The pause between two searches for files that have been deleted from shared storage, and what each file adds to it.
-/// The storage then answers about 300 questions a second at most.
+/// The storage then answers about 300 questions a second at most. So do the workers about their own deleted copies.
 pub const SEEK_DELETED_EVERY: Duration = Duration::from_secs(10);
 pub const SEEK_DELETED_PAUSE_PER_FILE: Duration = Duration::from_millis(3);
 /// About the largest order to look at adopted copies.

@@ -187,6 +187,7 @@ impl World {
     pub fn check_counts(&mut self, workers: usize) {
         let [emptied, drained] = [(); 2].map(|()| self.rng.random_range(0..workers));
         self.worker(emptied).has_lost_adopted_files = true;
+        self.worker(emptied).has_archived = emptied < drained;
         if self.rng.random() {
             self.restart(emptied, ms(100));
         }

@@ -531,7 +531,8 @@ impl World {
                 }
                 _ => {
                     world.store(node, selected);
-                    Ok(Exported::Selected(Some((selected, 20_000, ContentHash::default()))))
+                    let bytes = if answer_bytes > 0 { answer_bytes.into() } else { 20_000 };
+                    Ok(Exported::Selected(Some((selected, bytes, ContentHash::default()))))
                 }
             };
             let made_blob = matches!(result, Ok(Exported::Selected(Some(_))));

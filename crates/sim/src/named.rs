@@ -177,6 +177,7 @@ impl NightlyJob {
             files_per_sample: 1,
             strategy: "installments",
             straggling: 1.0,
+            overloading: 0.0,
             sickness: None,
             disturbance: None,
             racks: 0,

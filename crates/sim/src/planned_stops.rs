@@ -30,7 +30,7 @@ impl World {
     }
 
     /// Sends a worker SIGTERM, and starts it again after the `outage`.
-    fn stop(&mut self, node: usize, outage: Duration) {
+    pub fn stop(&mut self, node: usize, outage: Duration) {
         self.on(node, Duration::ZERO, move |world| {
             if world.nodes[node].session.is_none() {
                 return world.restart(node, outage);

@@ -67,3 +67,23 @@ fn a_new_leader_has_nothing_read_again_that_was_mapped() {
     let reads = result.storage_read_bytes as f64 / night.load.input_bytes;
     assert!((1.0..1.05).contains(&reads), "the new files were read {reads} times");
 }
+
+fn disturbed_night(biobank: Biobank) -> (NightlyResult, f64) {
+    let night = NightlyJob::named("biobank-night").unwrap().scaled_to(16);
+    let result = NightlyJob { stored_samples: 600, biobank: Some(biobank), ..night }.run(1);
+    let reads = result.storage_read_bytes as f64 / night.load.input_bytes;
+    (result, reads)
+}
+
+#[test]
+fn a_rolling_restart_has_nothing_read_again_that_was_mapped() {
+    let (_, reads) = disturbed_night(Biobank::NightWithRestarts);
+    assert!((1.0..1.05).contains(&reads), "the new files were read {reads} times");
+}
+
+#[test]
+fn a_home_that_stops_holds_up_only_one_step_of_a_night() {
+    let [calm_s, slow_s] =
+        [Biobank::Night, Biobank::NightWithSlowHome].map(|what| disturbed_night(what).0.wall_s);
+    assert!(slow_s < calm_s + 21.0, "{slow_s} s against {calm_s}");
+}

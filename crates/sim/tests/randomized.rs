@@ -15,9 +15,6 @@ use std::collections::BTreeMap;
 #[global_allocator]
 static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 
-/// This run has a test of its own, which is expected to fail.
-const SLOW_THIRD_COPIES: (Variation, u64) = (Variation::Links, 1418);
-
 fn setting(name: &str) -> Option<u64> {
     std::env::var(name).ok().map(|text| text.parse().expect("a number"))
 }
@@ -32,7 +29,6 @@ fn check_seeds(variation: Variation, count: u64, rare: &[&str]) {
     let seeds = first..first + setting("SEEDS").unwrap_or(count);
     let runs: Vec<_> = seeds
         .into_par_iter()
-        .filter(|seed| (variation, *seed) != SLOW_THIRD_COPIES)
         .map(|seed| (seed, std::panic::catch_unwind(|| run_with_faults(variation, seed))))
         .collect();
     let failed: Vec<_> =
@@ -151,7 +147,10 @@ fn every_job_ends_though_some_workers_never_reach_each_other() {
 
 #[test]
 fn every_promise_holds_when_a_worker_hangs_for_a_minute() {
-    check_all_seeds(Variation::HungWorker, &["staged job committed", "kept run was reused"]);
+    check_all_seeds(
+        Variation::HungWorker,
+        &["staged job committed", "kept run was reused", "leader got stuck"],
+    );
 }
 
 #[test]
@@ -238,13 +237,6 @@ fn a_file_that_cannot_be_split_is_raced_in_time() {
     for seed in [2264, 800_971, 1_100_326, 1_100_330] {
         run_with_faults(Variation::Gangs, seed);
     }
-}
-
-/// This is expected to fail: see the known issues.
-#[test]
-#[should_panic = "long after the last job, P3"]
-fn third_copies_over_slow_ports_are_made_within_five_idle_minutes() {
-    run_with_faults(SLOW_THIRD_COPIES.0, SLOW_THIRD_COPIES.1);
 }
 
 /// This is expected to fail. The maps of its seven jobs alone take longer than the deadline, on the fastest

@@ -2,7 +2,7 @@
 
 use sluice_plan::{Load, Switch};
 use sluice_protocol::Purpose;
-use sluice_sim::{Disturbance, NightlyJob, StagedWork};
+use sluice_sim::{Disturbance, NightlyJob, Overheads, StagedWork};
 
 /// A quarter of `congested`.
 fn congested() -> NightlyJob {
@@ -88,5 +88,25 @@ fn busy_workers_relieve_slow_holders_of_only_copies_and_no_others() {
         assert!(alone.report.mapped_s.unwrap() < 0.95 * alone.map_bound_s, "{alone:?}");
         let even = night.run(seed);
         assert!(!even.report.bytes.contains_key(&Purpose::RemoteRead), "{even:?}");
+    }
+}
+
+#[test]
+fn holders_of_only_copies_are_relieved_though_short_transfers_take_all_slots() {
+    let full = NightlyJob::named("machines-64").unwrap();
+    let night = NightlyJob {
+        switch: Switch { slots: 4, port_rate: 120e6 },
+        // Each transfer holds its slot for 25 ms, as on a network whose first packets are late.
+        overheads: Overheads { transfer_bytes: 3_000_000, ..full.overheads },
+        overloading: 2.5,
+        mean_speed: 0.3 * full.mean_speed,
+        forced_plan: (Some(2), Some(12)),
+        ..full
+    };
+    for seed in [1, 3] {
+        let result = night.run(seed);
+        let mapped_s = result.report.mapped_s.unwrap();
+        // The other workers need 59 s.
+        assert!(mapped_s < 73.0 && result.peak_transfers <= 4, "mapped in {mapped_s} s");
     }
 }

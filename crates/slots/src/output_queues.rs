@@ -22,8 +22,8 @@ pub(super) struct OutputQueues {
     local_senders: PortSet,
     /// The receivers whose segments gather for a larger sweep.
     pub gathering: PortSet,
-    /// The pairs that may have a broadcast waiting, the earliest first.
-    broadcasts: Vec<(Port, Port)>,
+    /// The pairs that may have a batch waiting which [goes first](goes_first), the earliest first.
+    awaited: Vec<(Port, Port)>,
     /// The ports at which each node has had a batch. A worker has one, but a borrower may have many.
     ports_of: FxHashMap<NodeId, BTreeSet<Port>>,
 }
@@ -57,16 +57,20 @@ impl Side {
     }
 }
 
+/// A broadcast takes a dozen rounds, one after another, and a thread waits for a remote read. Each would otherwise wait for
+/// its sender's turn, and then for its receiver's among all of that sender's.
+fn goes_first(route: Route) -> bool {
+    matches!(route.purpose, Purpose::Broadcast | Purpose::RemoteRead)
+}
+
 impl OutputQueues {
     /// Adds an item to the last batch for its route, unless that would take it past `max_bytes`.
     pub fn push(&mut self, route: Route, item: Item, max_bytes: u64) {
         if route.purpose != Purpose::Shuffle {
             self.gathering.set(route.to.port, false);
         }
-        if route.purpose == Purpose::Broadcast
-            && self.broadcasts.last() != Some(&(route.from.port, route.to.port))
-        {
-            self.broadcasts.push((route.from.port, route.to.port));
+        if goes_first(route) && self.awaited.last() != Some(&(route.from.port, route.to.port)) {
+            self.awaited.push((route.from.port, route.to.port));
         }
         let bytes = item.bytes();
         let is_blob = item.blob().is_some();
@@ -114,7 +118,7 @@ impl OutputQueues {
         if self.batches.is_empty() {
             return None;
         }
-        if let Some(batch) = self.take_broadcast(room, full_out, full_in) {
+        if let Some(batch) = self.take_awaited(room, full_out, full_in) {
             return Some(batch);
         }
         let closed_in = (!self.gathering.is_empty()).then(|| self.gathering.clone().union(full_in));
@@ -132,8 +136,7 @@ impl OutputQueues {
         self.pop(ports)
     }
 
-    /// A broadcast takes a dozen rounds, one after another, and each would otherwise wait for its sender's turn.
-    fn take_broadcast(
+    fn take_awaited(
         &mut self,
         room: &Room,
         full_out: &PortSet,
@@ -142,12 +145,10 @@ impl OutputQueues {
         let is_free = |&(from, to): &(Port, Port)| {
             !full_out.contains(from) && !full_in.contains(to) && room.admits((from, to))
         };
-        while let Some(at) = self.broadcasts.iter().position(is_free) {
-            let ports = self.broadcasts.remove(at);
+        while let Some(at) = self.awaited.iter().position(is_free) {
+            let ports = self.awaited.remove(at);
             let Some(queue) = self.batches.get_mut(&ports) else { continue };
-            if let Some(at) =
-                queue.iter().position(|batch| batch.route.purpose == Purpose::Broadcast)
-            {
+            if let Some(at) = queue.iter().position(|batch| goes_first(batch.route)) {
                 queue.make_contiguous()[..=at].rotate_right(1);
                 return self.pop(ports);
             }
@@ -394,7 +395,7 @@ impl OutputQueues {
         self.senders.set(from, to, false);
         self.receivers.set(to, from, false);
         if self.batches.is_empty() {
-            self.broadcasts.clear();
+            self.awaited.clear();
         }
     }
 }

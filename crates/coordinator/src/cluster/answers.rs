@@ -38,12 +38,16 @@ impl Budget {
         self.owed = (self.owed - paid).max(0.0);
     }
 
-    /// Sets aside the room for one of so many answers.
-    fn set_aside(&mut self, now: Time, rate: u64, answers: usize) -> u32 {
+    /// The room that one of so many answers would get.
+    fn room(&mut self, now: Time, rate: u64, answers: usize) -> u64 {
         self.pay(now, rate);
         let free = rate.saturating_sub(self.set_aside + self.owed.ceil() as u64);
         let share = free / 2 / CROSSINGS / answers.clamp(1, STEPS_AT_ONCE) as u64;
-        let room = share.min(Export::MAX_ANSWER_BYTES.into());
+        share.min(Export::MAX_ANSWER_BYTES.into())
+    }
+
+    fn set_aside(&mut self, now: Time, rate: u64, answers: usize) -> u32 {
+        let room = self.room(now, rate, answers);
         self.set_aside += CROSSINGS * room;
         room as u32
     }
@@ -67,6 +71,12 @@ impl Cluster {
         let room = self.answers.budget.set_aside(self.now, rate, answers);
         self.answers.rooms.extend((room > 0).then_some((number, (worker, room))));
         room
+    }
+
+    /// The room that such an order would get now.
+    pub fn answer_room(&mut self, answers: usize) -> u64 {
+        let rate = self.answer_rate();
+        self.answers.budget.room(self.now, rate, answers)
     }
 
     /// Takes a report, also of an order that was stopped. Returns whether an answer of this length had room.

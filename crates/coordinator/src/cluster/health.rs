@@ -6,8 +6,9 @@
 //! | It is *cut off* from another worker. | a [call](super::links) that fails, or transfers that keep failing | The two are kept apart. |
 //! | It is *quarantined*. | a failing disk, a task that hangs, transfers that fail with several, or leaving again and again | It gets no work for a while. |
 //! | It is *sick*: its port or its disk is far slower than the rest. | the times of its transfers, splits and syncs | Others are preferred. |
+//! | It has *straggled*. | a map or a reduce that was far later than its like | A range's other homes are preferred for a moment. |
 //!
-//! All but the last of these outlive the worker's session, since a restart seldom mends their cause.
+//! All but the last two of these outlive the worker's session, since a restart seldom mends their cause.
 //!
 //! A sick worker still serves what it holds, and still takes whatever no other can, so a wrong
 //! verdict of that kind costs some time and nothing else.
@@ -49,6 +50,7 @@ pub(super) struct WorkerHealth {
     /// The bytes a second of those that were judged last, and when that was.
     read_rate: Option<(f64, Time)>,
     symptom: Option<Symptom>,
+    straggler_until: Time,
 }
 
 /// What a worker's last reachability check found. Between workers it is the sender who calls.
@@ -74,6 +76,7 @@ impl WorkerHealth {
             self.quarantined_until = Time(0);
         }
         (self.slow_sync, self.reads, self.read_rate, self.symptom) = Default::default();
+        self.straggler_until = Time(0);
     }
 }
 
@@ -106,6 +109,16 @@ impl WorkerInfo {
     /// Whether others are preferred to it.
     pub fn is_sick(&self) -> bool {
         self.symptom().is_some()
+    }
+
+    /// Whether it has lately held some job up.
+    pub fn has_straggled(&self, now: Time) -> bool {
+        now < self.health.straggler_until
+    }
+
+    /// Whether a blob is better read from another holder.
+    pub fn is_slow_holder(&self, now: Time) -> bool {
+        self.sends_slowly() || self.has_straggled(now)
     }
 
     pub fn symptom(&self) -> Option<Symptom> {
@@ -227,6 +240,14 @@ impl Cluster {
         let span = FIRST_QUARANTINE * (1 << earlier.min(5));
         tracing::warn!(worker = name, why, ?span, "giving a worker no new work");
         (health.quarantined_until, health.quarantines) = (now + span, earlier + 1);
+    }
+
+    /// Another worker is to repeat a task of this one's. A night has several steps, and each would wait for it anew.
+    pub fn note_straggler(&mut self, worker: NodeId) {
+        let worker = &mut self.workers[worker];
+        if worker.is_staying() && !worker.is_stopping {
+            worker.health.straggler_until = self.now + SHUN_LATE_WORKER;
+        }
     }
 
     /// A worker has left while a job counted on it.

@@ -99,6 +99,10 @@ impl Cluster {
         }
     }
 
+    pub fn has_leftovers(&self) -> bool {
+        !self.leftovers.is_empty()
+    }
+
     /// For the files that are found for a data set of this owner, the worker with leftovers of each, and whether they cover it.
     pub fn earlier_mappers<'a>(
         &self,

@@ -155,6 +155,7 @@ impl Cluster {
         }
         self.expect_mounts(node);
         self.adopted.worker_joined(node);
+        self.stand_ins.wake();
         self.examinations.worker_joined(node);
         self.proofs.worker_joined(node);
         self.workers.join(self.now, node, (machine, self.sessions[node].port), inventory);

@@ -11,12 +11,12 @@
 //! | a user has removed every file that has its content | deleted, from the trash too |
 //! | workers have it and the catalog does not, as after a restore | a [stray](super::stray_stand_ins) |
 //!
-//! One review of the catalog decides all of this. It is repeated only while some copy is in doubt or a stand-in
-//! exists. It looks only at the files that have stand-ins, and at those whose holders may be too few.
+//! One review of the catalog decides all of this. It is repeated after any news of a copy, and while a stand-in exists or could
+//! be made. It looks only at the files that have stand-ins, and at those whose holders may be too few.
 
 use super::Cluster;
 use super::stray_stand_ins::Verdicts;
-use crate::tuning::STAND_IN_GRACE;
+use crate::tuning::{LOOK_EVERY, STAND_IN_GRACE};
 use rustc_hash::{FxHashMap, FxHashSet};
 use sluice_catalog::access::{Caller, DatasetNames};
 use sluice_catalog::{Change, Entry, StandIn};
@@ -37,6 +37,8 @@ pub(super) struct StandInUpkeep {
     pub strays: super::stray_stand_ins::Strays,
     is_active: bool,
     next_review: Time,
+    /// When the files are next reviewed for which nothing could be done, though no event has come.
+    next_routine_review: Option<Time>,
     /// Since when each file has been short, by its identity.
     short_since: FxHashMap<ContentHash, Time>,
     /// The adopted files that have the content of each stand-in. Of those that the same workers have, one is enough.
@@ -195,11 +197,9 @@ impl Cluster {
     /// Some reasons come with no event, such as a disk that has been silent for too long.
     fn may_need_stand_ins(&self) -> bool {
         self.stand_ins.is_active
+            || self.stand_ins.next_routine_review.is_some_and(|due| self.now >= due)
             || self.known_stand_ins().next().is_some()
-            || self
-                .workers
-                .iter()
-                .any(|(id, worker)| worker.draining || !self.doubts_no_copy_of(id))
+            || self.workers.iter().any(|(id, worker)| worker.draining || self.is_look_overdue(id))
     }
 
     /// Proposes the stand-ins that are lacking or needless, and queues the copies to make.
@@ -226,6 +226,10 @@ impl Cluster {
         let whole = whole.map(|own| StandIn::id_of(own.hash)).collect();
         let (mut short_since, mut due, mut unhashed) =
             (FxHashMap::default(), BTreeSet::new(), Vec::new());
+        // No stand-in can be made of a file that has been archived.
+        let is_active = short.iter().any(|(_, has_copy)| *has_copy);
+        let has_doubts =
+            !short.is_empty() || self.workers.ids().any(|id| !self.doubts_no_copy_of(id));
         for (file, has_copy) in short {
             file.hash.inspect(|hash| _ = needed.remove(hash));
             let since = self.stand_ins.short_since.get(&file.identity()).copied().unwrap_or(now);
@@ -256,7 +260,8 @@ impl Cluster {
             }
         }
         let upkeep = &mut self.stand_ins;
-        (upkeep.is_active, upkeep.short_since) = (!short_since.is_empty(), short_since);
+        (upkeep.is_active, upkeep.short_since) = (is_active, short_since);
+        upkeep.next_routine_review = has_doubts.then_some(now + LOOK_EVERY);
         // However many files there are, this takes a small part of the leader's time.
         (upkeep.next_review, upkeep.files) = (now + Duration::from_micros(50) * steps, files);
         self.adopted.have_read(&needed);

@@ -296,9 +296,13 @@ impl Adoption {
                 && cluster.meta().workers.iter().all(|name| is_up(cluster, name))
                 && cluster.meta().workers.iter().next().is_some()
         };
+        // Workers that were mapping under the last leader are not starting, so those that are missing have failed.
+        let is_resumed = self.dataset.edit.is_some()
+            && self.options.roll_call == RollCall::AnyOne
+            && cluster.has_leftovers();
         if self.number.is_none()
             && (cluster.is_settled() || have_all_come())
-            && cluster.coming() == 0
+            && (is_resumed || cluster.coming() == 0)
         {
             if needs_all && let Err(refusal) = self.call_roll(cluster, |name| is_up(cluster, name))
             {

@@ -101,7 +101,8 @@ impl Readers {
             let (worker, at) = (&workers[*id], id.0 as usize);
             let busy_s =
                 self.given_bytes[at].saturating_add(bytes) as f64 / self.speeds[at].max(1.0);
-            (!worker.can_work(cluster.now()) || worker.is_sick(), (busy_s * 1e9) as u64)
+            let is_unfit = !worker.can_work(cluster.now()) || worker.is_sick();
+            (is_unfit, worker.has_straggled(cluster.now()), (busy_s * 1e9) as u64)
         })?;
         let given_bytes = &mut self.given_bytes[chosen.0 as usize];
         *given_bytes = given_bytes.saturating_add(bytes);

@@ -251,9 +251,10 @@ impl Context<'_> {
         }
     }
 
-    /// A store's blobs are far larger than the parts of an ordinary job, which may therefore still fit.
+    /// A store's blobs are far larger than the parts of an ordinary job, which may therefore still fit. A step that is ahead of
+    /// its night writes none, and goes on while any worker can map.
     pub fn note_lack_of_room(&mut self, why: &str) {
-        if self.job.goal.is_dispensable() {
+        if self.job.goal.is_dispensable() && !self.job.goal.is_ahead() {
             self.job.fail(why.into());
         }
     }

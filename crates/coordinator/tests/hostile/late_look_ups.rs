@@ -111,6 +111,25 @@ fn a_step_that_has_advanced_is_not_stopped_by_one_that_began_later() {
 }
 
 #[test]
+fn a_small_answer_that_gets_no_slot_is_asked_for_once_more_with_room() {
+    let mut scenario = two_holders();
+    let mut asked = vec![scenario.select(ADA, Some(Reach::Rows))];
+    let mut holders = Vec::new();
+    for _ in 0..25 {
+        for (worker, order) in asked {
+            assert!(order.answer_room >= 100);
+            holders.push(worker);
+            let selection = (BlobId(order.number), 100, ContentHash::default());
+            let report = ToLeader::Exported(order.number, Ok(Exported::Selected(Some(selection))));
+            scenario.happen(Event::Received(worker, report));
+        }
+        asked = scenario.pass_a_moment();
+    }
+    holders.sort();
+    assert_eq!(holders, [WORKER, WORKER, OTHER, OTHER]);
+}
+
+#[test]
 fn an_overload_refuses_at_once_only_those_whose_earlier_questions_are_waiting() {
     let mut scenario = two_holders();
     let question = || request(ExportStep::PlanSelection(Selection::default()), Some(Reach::Rows));

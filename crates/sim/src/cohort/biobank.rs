@@ -11,6 +11,7 @@ use crate::bound::HeldFile;
 use crate::client::{Client, spec};
 use crate::consensus::LeaderFault;
 use crate::stages::{MAP_SPEED, REDUCE_SPEED};
+use crate::worker::Lanes;
 use crate::world::{Node, OPERATOR, World, ms};
 use crate::{Cores, NightlyJob, NightlyResult};
 use sluice_coordinator::cohort::{
@@ -74,6 +75,10 @@ pub enum Biobank {
     UncachedNight,
     /// The first, but its leader is killed once each worker has mapped one of its two genomes.
     NightWithNewLeader,
+    /// The first, but the workers are stopped and started one after another, from when the maps are nearly done.
+    NightWithRestarts,
+    /// The first, but one worker's threads get stuck on its disk once the genomes have been added.
+    NightWithSlowHome,
     /// It counts its whole cohort, which is adopted already, and delivers only the sites.
     ///
     /// That has some ten million transfers, and would take the simulator hours. So this is one rack's share: an
@@ -93,9 +98,9 @@ impl Biobank {
     /// How many genomes the job adds on all 256 machines.
     fn genomes(self) -> usize {
         match self {
-            Biobank::Night | Biobank::UncachedNight | Biobank::NightWithNewLeader => NEW_GENOMES,
             Biobank::Rebuild => COHORT,
             Biobank::ThreeRounds => 3 * BATCH_MEMBERS,
+            _ => NEW_GENOMES,
         }
     }
 
@@ -183,7 +188,7 @@ impl NightlyJob {
         script.extend([Request::Submit(night("tonight", ranges)), Request::Trace(job)]);
         world.checker.stores.storage_speed = Some(self.mean_speed);
         world.workload.keep_limit =
-            if matches!(what, Biobank::Night | Biobank::NightWithNewLeader) { 1 << 40 } else { 0 };
+            if what.is_night() && what != Biobank::UncachedNight { 1 << 40 } else { 0 };
         (0..workers).for_each(|node| world.worker(node).disk_speed = Some(DISK_SPEED));
         let unread =
             HeldFile { bytes: self.load.input_bytes as u64, holders: (0..workers).collect() };
@@ -197,9 +202,24 @@ impl NightlyJob {
             (true, true, true);
         let (client, submitted) = (world.add(Node::client(OPERATOR, "client", client)), world.now);
         world.start(client);
-        if what == Biobank::NightWithNewLeader {
-            let delay = Duration::from_secs_f64(1.25 * CRAM_BYTES / self.mean_speed);
-            world.after(delay, |world| world.depose(LeaderFault::Killed, ms(1000)));
+        let delay = Duration::from_secs_f64(1.25 * CRAM_BYTES / self.mean_speed);
+        match what {
+            Biobank::NightWithNewLeader => {
+                world.after(delay, |world| world.depose(LeaderFault::Killed, ms(1000)))
+            }
+            Biobank::NightWithRestarts => (0..workers).for_each(|node| {
+                world.after(delay * 3 / 2 + ms(2000) * node as u32, move |world| {
+                    world.stop(node, ms(1000))
+                })
+            }),
+            Biobank::NightWithSlowHome => {
+                world.run(ms(1_000_000), |world| world.quorum.meta.jobs.contains_key(&job));
+                let worker = world.worker(workers - 1);
+                let (threads, hour) = (worker.threads, 3600.0 * worker.core_speed());
+                (0..threads).for_each(|_| _ = world.queue_task(workers - 1, Lanes::Threads, hour));
+                world.worker(workers - 1).speed = 1e-3;
+            }
+            _ => {}
         }
         let mappers = vec![Mapper { start_s: 0.0, speed: self.mean_speed }; workers];
         self.await_result(world, client, submitted, &mappers, &[unread])

@@ -147,3 +147,17 @@ fn third_copies_are_made_beside_a_long_job() {
     assert_eq!(world.status(client).state, JobState::Running);
     assert_eq!(world.copies_of("reads"), [3]);
 }
+
+/// This is expected to fail: see the known issues.
+#[test]
+#[should_panic = "a slot stayed idle"]
+fn third_copies_take_all_slots_of_an_idle_cluster() {
+    let mut world = cluster(0);
+    let files = vec![("f0".into(), 120_000_000)];
+    let uploader = world.add_client("ada", crate::client::put("reads", files, 6_000_000));
+    assert!(world.answers_within(ms(1_000_000), &[uploader]));
+    world.checker.peak = 0;
+    assert!(world.copies_of("reads").contains(&2));
+    assert!(world.run(ms(1_000_000), |world| world.copies_of("reads") == [3]));
+    assert_eq!(world.checker.peak, 2, "a slot stayed idle");
+}

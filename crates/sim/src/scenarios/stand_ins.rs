@@ -199,6 +199,69 @@ fn the_last_rack_takes_a_stand_in_and_another_rack_does_when_it_is_back() {
     assert!(world.with_stand_in().contains(&1));
 }
 
+impl World {
+    fn set_archived(&mut self, workers: &[usize], is_archived: bool) {
+        for &worker in workers {
+            self.worker(worker).has_archived = is_archived;
+            self.worker(worker).has_lost_adopted_files = is_archived;
+            if is_archived {
+                self.report(worker, ToLeader::CopiesInDoubt);
+            }
+        }
+    }
+}
+
+#[test]
+fn many_archived_files_are_sought_at_a_bounded_rate_and_are_found_again() {
+    const FILES: u64 = 10_000;
+    let mut world = cluster(0);
+    world.checks_invariants = false;
+    let file = |number: u64| {
+        let plain = PlainFile { path: format!("/reads/{number:05}"), ..PlainFile::default() };
+        let copies = ["w0", "w1"].map(|worker| (worker.into(), plain.clone()));
+        let hash = Some(ContentHash::of(plain.path.as_bytes()));
+        DataFile::new(format!("{number:05}"), 1, hash, Location::Adopted(copies.into()))
+    };
+    let files = (0..FILES).map(file).collect();
+    world.wait_a_minute();
+    world.add_public(Arc::new(Dataset { name: COHORT.into(), files, copies: Copies::Default }));
+    world.depose(LeaderFault::Killed, ms(0));
+    world.wait_a_minute();
+    let round_bytes = std::mem::take(&mut world.checker.stores.folder.asked_bytes);
+    let copies = |world: &mut World| {
+        let operator = world.operate(Request::Datasets);
+        world.client(operator).datasets[0].copies
+    };
+
+    world.set_archived(&[0, 1], true);
+    world.wait_a_minute();
+    assert_eq!(copies(&mut world), 0);
+    world.checker.stores.folder.asked_bytes = 0;
+    world.run(ms(600_000), |_| false);
+    let rounds = world.checker.stores.folder.asked_bytes / round_bytes;
+    assert!(rounds <= 10, "each copy was sought {rounds} times in ten minutes");
+
+    world.set_archived(&[0, 1], false);
+    world.run(ms(120_000), |_| false);
+    assert_eq!(copies(&mut world), 2);
+}
+
+#[test]
+fn an_archived_file_gets_a_stand_in_once_one_of_its_copies_is_back() {
+    for restarts in [false, true] {
+        let mut world = adopted_on(0, &[0, 1]);
+        world.set_archived(&[0, 1], true);
+        world.wait_a_minute();
+        assert!(world.with_stand_in().is_empty());
+        world.set_archived(&[0], false);
+        if restarts {
+            world.restart(0, ms(100));
+        }
+        world.wait_a_minute();
+        assert_eq!(world.with_stand_in().len(), 1);
+    }
+}
+
 #[test]
 fn a_stand_in_goes_to_the_trash_once_its_file_is_whole_and_for_good_with_its_file() {
     let mut world = with_only_stand_ins();

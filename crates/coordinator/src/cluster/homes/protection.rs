@@ -5,7 +5,7 @@
 
 use crate::cluster::Cluster;
 use crate::cluster::holdings::RangeId;
-use crate::tuning::MAX_PATIENCE;
+use crate::tuning::{MAX_PATIENCE, STRANDED_HANDOVER};
 use sluice_catalog::cohort::{Batch, Layer, Store};
 use sluice_protocol::{BasePart, BlobId, Failure, Members, Partition};
 use sluice_slots::NodeId;
@@ -88,9 +88,17 @@ impl Cluster {
         self.is_only_on(blob, |worker| is_long_gone(worker) || self.is_off_roster(worker))
     }
 
+    /// Whether all workers have lately left. The fault is then likelier this leader's, and a follower is about to take over.
+    fn may_be_cut_off_from_workers(&self) -> bool {
+        let mut left = self.workers.iter().filter_map(|(_, worker)| worker.since);
+        self.places.workers_up() == 0 && left.any(|at| self.now - at < STRANDED_HANDOVER)
+    }
+
     /// What a question that needs this blob of a range is told, if no worker that has it is up or about to be.
     pub fn failure_for_lack_of(&self, blob: BlobId, range: Partition) -> Option<Failure> {
-        if !self.is_only_on(blob, |worker| !self.workers[worker].up && !self.is_expected(worker)) {
+        if !self.is_only_on(blob, |worker| !self.workers[worker].up && !self.is_expected(worker))
+            || self.may_be_cut_off_from_workers()
+        {
             return None;
         }
         let holders = self.replicas.holders(blob).iter().filter(|id| !self.is_off_roster(**id));

@@ -71,7 +71,19 @@ impl Cluster {
     }
 
     pub(super) fn senders_to(&self, blob: BlobId, to: NodeId) -> impl Iterator<Item = NodeId> {
-        self.senders_of(blob).filter(move |from| !self.workers.are_cut_off(self.now, *from, to))
+        self.without_slow(move || {
+            self.senders_of(blob).filter(move |from| !self.workers.are_cut_off(self.now, *from, to))
+        })
+    }
+
+    /// Leaves the slow senders out, unless all are. One is often the only one that is idle, and would hold its
+    /// receiver's port for seconds.
+    fn without_slow<Senders: Iterator<Item = NodeId>>(
+        &self,
+        senders: impl Fn() -> Senders,
+    ) -> impl Iterator<Item = NodeId> {
+        let is_slow = |from: NodeId| self.workers[from].is_slow_holder(self.now);
+        senders().filter(move |from| !is_slow(*from) || senders().all(is_slow))
     }
 
     pub(in crate::cluster) fn start_shipment(
@@ -100,9 +112,9 @@ impl Cluster {
 
     /// Whether a free worker may have something to send. A range that is gone passes, to leave its queue.
     fn has_sender(&self, id: RangeId, to: NodeId, is_free: impl Fn(NodeId) -> bool) -> bool {
-        let mut others =
-            self.replicas.holdings.holders(id).filter(|holder| *holder != to).peekable();
-        others.peek().is_none() || others.any(|holder| self.workers[holder].up && is_free(holder))
+        let others = || self.replicas.holdings.holders(id).filter(|holder| *holder != to);
+        let up = || others().filter(|holder| self.workers[*holder].up);
+        others().next().is_none() || self.without_slow(up).any(is_free)
     }
 
     /// Begins a shipment and returns its ends, or else has the range looked at again in a while.

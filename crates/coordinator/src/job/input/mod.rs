@@ -279,7 +279,10 @@ impl MapStage {
     pub fn worker_left(&mut self, cx: &mut Context, worker: NodeId) {
         self.checks.finish(worker).into_iter().for_each(|file| self.checks.repeat(file));
         self.attempts.ids_on(worker).into_iter().for_each(|id| self.abandon(cx, id));
-        self.stop_waiting_for(worker);
+        match cx.cluster.workers()[worker].may_be_restarting(cx.now()) {
+            true => self.expect_kept_on(cx.cluster, worker),
+            false => self.stop_waiting_for(worker),
+        }
         self.readers.worker_left(worker);
         self.same_reads.worker_left(worker);
     }

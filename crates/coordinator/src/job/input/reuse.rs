@@ -6,7 +6,7 @@
 //! others, so the same rules see to it that each record counts once. If they are given up, the
 //! worker is asked again, since it has by then dropped any run that was damaged.
 //!
-//! A worker that is down is not waited for, unless the workers are still starting and it should
+//! A worker that is down is not waited for, unless it is being restarted or the workers are still starting, and it should
 //! come sooner than its input could be mapped. Those that have spare copies of its runs are asked
 //! in its place.
 //!
@@ -195,7 +195,7 @@ impl MapStage {
         }
     }
 
-    /// The same for a worker that has joined.
+    /// The same for a worker that has joined, or is about to again.
     pub(super) fn expect_kept_on(&mut self, cluster: &Cluster, worker: NodeId) {
         self.stop_waiting_for(worker);
         let files = cluster.kept().held_by(worker).filter_map(|it| self.kept.files_by_key.get(it));
@@ -287,6 +287,9 @@ impl MapStage {
                 info.may_map(now) && info.can_run(&cx.job.program) && !cx.job.crew.shuns(worker);
             let is_awaited = match () {
                 _ if replaces => self.replace_kept(cx, worker),
+                _ if info.may_be_restarting(now) && info.stores() => {
+                    map_s > QUICKEST_RESTART.as_secs_f64()
+                }
                 // The runs may all be of other options, which the workers that came first will show.
                 _ if !info.up => {
                     self.kept.bytes >= self.kept.promised_bytes / 2

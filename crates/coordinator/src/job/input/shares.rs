@@ -77,9 +77,16 @@ impl Schedule {
     /// The mappers that will end long after most others, although the shares are as even as the
     /// copies allow.
     pub fn laggards(&self) -> impl Iterator<Item = NodeId> {
-        let late_s = self.median_end_s * LAGGING_FACTOR + MIN_LAG_S;
-        let ends_s = if self.end_s > late_s { &self.ends_s[..] } else { &[] };
-        (0..).zip(ends_s).filter(move |it| *it.1 > late_s).map(|it| NodeId(it.0))
+        let mappers = if self.end_s > self.late_s() { self.ends_s.len() } else { 0 };
+        (0..mappers as u32).map(NodeId).filter(|id| self.lags(*id))
+    }
+
+    pub fn lags(&self, mapper: NodeId) -> bool {
+        self.ends_s.get(mapper.0 as usize).is_some_and(|end_s| *end_s > self.late_s())
+    }
+
+    fn late_s(&self) -> f64 {
+        self.median_end_s * LAGGING_FACTOR + MIN_LAG_S
     }
 }
 

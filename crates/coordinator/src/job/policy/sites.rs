@@ -7,8 +7,8 @@ use super::placement::{ReduceView, can_all_be_sent, is_unwell};
 use crate::cluster::Cluster;
 use crate::job::context::JobCore;
 use crate::tuning::{
-    BASE_READ_PATIENCE, CRAWL_FACTOR, MIN_TASK_TIMEOUT, RECONNECT_GRACE, STORED_INPUT_PATIENCE,
-    TRANSFER_COST_IN_PART_BYTES,
+    BASE_READ_PATIENCE, CRAWL_FACTOR, MIN_STRAGGLING_REDUCE, MIN_TASK_TIMEOUT, OVERDUE_FACTOR,
+    RECONNECT_GRACE, STORED_INPUT_PATIENCE, TRANSFER_COST_IN_PART_BYTES,
 };
 use rustc_hash::FxHashMap;
 use sluice_protocol::{BasePart, Part, Partition, Program};
@@ -31,6 +31,11 @@ pub(in crate::job) fn blobs(
 /// The workers on which a partition's part belongs, if it belongs anywhere.
 pub(super) fn homes<'a>(view: &ReduceView<'a>, partition: Partition) -> &'a [NodeId] {
     view.job.goal.step().map_or(&[], |step| view.cluster.homes(step.store, partition))
+}
+
+/// Whether this is a step on a cohort store, and the worker has lately held one up.
+pub(super) fn is_straggler(view: &ReduceView, id: NodeId) -> bool {
+    view.job.goal.step().is_some() && view.cluster.workers()[id].has_straggled(view.cluster.now())
 }
 
 fn size_of(blobs: &[BasePart]) -> u64 {
@@ -95,6 +100,7 @@ pub(in crate::job) fn place(
             let bytes = loads.get(id).map_or(first_bytes, |load| *load) + weight;
             (
                 is_unwell(view, *id),
+                is_straggler(view, *id),
                 homes.iter().position(|home| home == id).unwrap_or(homes.len()),
                 (bytes / speeds[id.0 as usize] * 1e9) as u64,
             )
@@ -141,6 +147,39 @@ pub(super) fn patience(
     let heard = entry.attempts.running()?.1.max(job.workers.get(&reducer)?.last_progress);
     let allowed = reading_time(cluster, size_of(blobs).saturating_add(entry.bytes));
     Some(allowed.saturating_sub(cluster.now() - heard))
+}
+
+/// The most that any finished reduce of a step on a cohort store has taken, and has received.
+#[derive(Clone, Copy)]
+pub(in crate::job) struct Longest {
+    pub took: Duration,
+    pub bytes: u64,
+}
+
+/// How much longer a range waits for its reducer, once most others are done, if another home could try too.
+///
+/// The ranges are about equal and the other homes are idle by then, so this need not wait for a report of progress.
+pub(in crate::job) fn patience_beside(
+    view: &ReduceView,
+    range: Partition,
+    longest: Longest,
+) -> Option<Duration> {
+    let (ReduceView { cluster, job, .. }, entry) = (*view, &view.partitions[range]);
+    let reducer = entry.reducer.filter(|_| entry.attempts.excluded.is_none())?;
+    let (_, began) = entry.attempts.running()?;
+    let blobs = blobs(job, cluster, range);
+    let is_fit = |id: &NodeId| {
+        *id != reducer
+            && can_be_asked(cluster, &job.program, *id)
+            && !is_unwell(view, *id)
+            && job.crew.can_reduce(*id)
+            && blobs.iter().all(|blob| cluster.replicas().is_held_by(blob.blob, *id))
+    };
+    let size = (entry.bytes as f64 / longest.bytes.max(1) as f64).max(1.0);
+    let allowed = Duration::try_from_secs_f64(longest.took.as_secs_f64() * OVERDUE_FACTOR * size);
+    let allowed = allowed.ok()?.max(MIN_STRAGGLING_REDUCE);
+    (homes(view, range).iter().any(is_fit) && can_all_be_sent(view, range))
+        .then(|| allowed.saturating_sub(cluster.now() - began))
 }
 
 /// How long a reduce that reads so many bytes may be silent before its disk is suspected.

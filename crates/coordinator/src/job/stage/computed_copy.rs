@@ -70,6 +70,7 @@ impl Stage {
         let earlier = self.computed_copies.get(&partition).map_or(&[][..], Vec::as_slice);
         let is_suited = |id: &NodeId| {
             !workers[*id].is_sick()
+                && !workers[*id].has_straggled(cluster.now())
                 && !workers.are_cut_off(cluster.now(), from, *id)
                 && cluster.has_attachments(*id, &cx.job.program)
                 && spread.would_gain_from(workers[*id].port)

@@ -15,7 +15,7 @@ use crate::cluster::Cluster;
 use crate::job::blame::Task;
 use crate::job::context::Context;
 use crate::job::waits::Need;
-use crate::tuning::{MAX_COMPRESSED_PORT_RATE, MAX_TRIES, RETRY_DELAY};
+use crate::tuning::{MAX_COMPRESSED_PORT_RATE, MAX_TRIES, MIN_STRAGGLING_REDUCE, RETRY_DELAY};
 use sluice_protocol::*;
 use sluice_slots::{NodeId, Outcome};
 use std::time::Duration;
@@ -303,6 +303,9 @@ impl Stage {
             *count += 1;
             *took_s += took.as_secs_f64();
             *bytes += part.copy_bytes() as f64;
+            if self.has_reduced_most_ranges(cx) {
+                cx.reconcile_in(MIN_STRAGGLING_REDUCE / 2);
+            }
         }
         let (task, digest, state) =
             (TaskId::Reduce(part.blob), part.digest, ReduceState::Part(part));

@@ -12,7 +12,7 @@ use crate::job::context::Context;
 use crate::job::policy::placement::{self, Placement};
 use crate::job::policy::sites;
 use crate::job::waits::Need;
-use crate::tuning::{RETRY_CUT_EVERY, RETRY_DELAY, SEGMENTS_PER_STEP};
+use crate::tuning::{MIN_TASK_TIMEOUT, RETRY_CUT_EVERY, RETRY_DELAY, SEGMENTS_PER_STEP};
 use sluice_protocol::*;
 use sluice_slots::{NodeId, Outcome, Route};
 use std::time::Duration;
@@ -272,8 +272,42 @@ impl Stage {
         }
     }
 
+    /// Whether this is a step on a cohort store, of whose ranges three quarters have been reduced.
+    pub(super) fn has_reduced_most_ranges(&self, cx: &Context) -> bool {
+        cx.job.goal.step().is_some() && self.reduces.0 >= (3 * self.partitions.len()).div_ceil(4)
+    }
+
+    /// Has another home try the last few ranges too, if they take far longer than the rest.
+    fn race_stragglers(&mut self, cx: &mut Context) {
+        if !self.has_reduced_most_ranges(cx) {
+            return;
+        }
+        let (left, done): (Vec<_>, Vec<_>) =
+            self.partitions.ids().partition(|range| self.wants_reduce(cx.cluster, *range));
+        let done = done.iter().map(|range| &self.partitions[*range]);
+        let took = done.clone().map(|entry| entry.attempts.took).max();
+        let Some((took, bytes)) = took.zip(done.map(|entry| entry.bytes).max()) else { return };
+        for range in left {
+            let view = self.view(cx.job, cx.cluster);
+            let patience = sites::patience_beside(&view, range, sites::Longest { took, bytes });
+            let Some((patience, reducer)) = patience.zip(self.partitions[range].reducer) else {
+                continue;
+            };
+            cx.reconcile_in(patience.min(MIN_TASK_TIMEOUT));
+            if patience.is_zero() {
+                tracing::info!(
+                    range,
+                    "a reduce is far behind the rest, and is tried elsewhere too"
+                );
+                cx.cluster.note_straggler(reducer);
+                self.prefer_another(cx, range);
+            }
+        }
+    }
+
     /// Takes partitions away from reducers that are unhealthy, or whose reduce seems to hang.
     pub fn evict(&mut self, cx: &mut Context) {
+        self.race_stragglers(cx);
         for partition in self.partitions.ids() {
             let entry = &self.partitions[partition];
             let Some(reducer) = entry.reducer else { continue };

@@ -1,5 +1,5 @@
 use super::rig::{Rig, STORE, keys};
-use sluice_protocol::JobId;
+use sluice_protocol::{Failure, JobId};
 use sluice_slots::Flow;
 
 #[test]
@@ -83,4 +83,15 @@ fn a_lost_batch_that_nothing_needs_takes_no_copies_from_its_store() {
     assert_eq!(rig.status().copies, 3);
     rig.edit(vec![super::rig::file("second")], Vec::new());
     assert_eq!(rig.status().copies, 0, "now a file needs it");
+}
+
+#[test]
+fn a_question_waits_for_a_successor_if_all_workers_leave_the_leader() {
+    let mut rig = Rig::filled(4, 2);
+    let blob = rig.append("third")[1].blob;
+    (0..rig.workers.len()).for_each(|index| rig.stop(index));
+    rig.wait(10);
+    assert_eq!(rig.cluster.failure_for_lack_of(blob, 1), None);
+    rig.wait(5);
+    assert!(matches!(rig.cluster.failure_for_lack_of(blob, 1), Some(Failure::Retryable(_))));
 }
