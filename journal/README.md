@@ -66,6 +66,7 @@ These ten, in this order, explain most of the design. They use today's names and
 - [Faults in a staged job](faults-in-stages.md), and [keeping finished waves when a worker is lost](recomputation.md)
 - What a failure costs: [spare copies of kept runs](spare-runs.md), [workers that come back](returning-workers.md), and [finished waves that outlive the leader](checkpoints.md)
 - [Stops that are announced](planned-stops.md), and what a fault adds to a night
+- [What a fault still cost](what-a-fault-costs.md), scene by scene, and a leader that is stuck
 - [Telling a slow disk from a dead link](slow-disks.md), and [long messages on slow links](slow-control-links.md)
 - [Machines that are slow and not dead](sick-machines.md)
 - [Separate machines](separate-machines.md), [400 of them](four-hundred-machines.md), [a rack that fails on them](rack-on-separate-machines.md), and [a worker that only the leader can reach](unreachable-workers.md)

@@ -17,4 +17,6 @@ Labels then [changed the course of all seeds](even-sort-is-divided.md). Seed 141
 Of 20,000 worlds, 16 lose over five seconds, and at most 5.5. The first test runs three of those. We chose them by their loss, and did not trace their transfers.
 In the test without pauses, seed 48 of the first plan now loses 5.1 s. It runs as the expected failure `a_cut_beside_third_copies_costs_under_five_seconds`.
 
+Seed 1418 passed again once [remote reads went first](../what-a-fault-costs.md#holders-of-only-copies), and now runs with the others. The bug is not mended: `third_copies_take_all_slots_of_an_idle_cluster` shows it without any luck.
+
 Seed 1100326 of `gangs` began to pass at the same time, though nothing was done for [a map that crawls](second-tries-are-raced-too-late.md). No test shows that bug now.
