@@ -28,6 +28,8 @@ pub fn reshape(name: Name, new: &mut Value) -> Result<()> {
         "LabelledFile" => new.set("name", &None::<u32>),
         "LoggedOutput" => new.set("is_abridged", &false),
         "FileReads" => {
+            let sample: sluice_protocol::ReadSample = new.remove("sample")?.read()?;
+            new.set("sample", &sluice_protocol::PackedSample::from(&sample))?;
             new.set("sketch", &sluice_protocol::ReadSketch::default())?;
             new.set("anchors", &sluice_protocol::Anchors::default())
         }

@@ -93,7 +93,7 @@ pub use members::{MemberId, Members};
 pub use memo::*;
 pub use profile::*;
 pub use quorum::*;
-pub use read_sample::{AnchorSampler, Anchors, KeyKind, ReadSketch, ReadSketcher};
+pub use read_sample::{AnchorSampler, Anchors, KeyKind, PackedSample, ReadSketch, ReadSketcher};
 pub use read_sample::{ReadContent, ReadName, ReadPlace, ReadSample, ReadSampler};
 pub use refusal::*;
 pub use request::*;

@@ -11,7 +11,7 @@ use super::trailer::{decode, encode};
 use super::{Members, Schema, Summarizes, malformed};
 use crate::{Accumulators, ContentHash, FileReads, KeyRange, Result};
 use serde::{Deserialize, Serialize};
-use sluice_protocol::MemberId;
+use sluice_protocol::{MemberId, PackedSample, ReadSample};
 use std::collections::BTreeSet;
 
 /// What some splits of one file have shown.
@@ -46,6 +46,7 @@ impl FileFacts {
             sketch,
             anchors,
         } = reads;
+        let drawn = (PackedSample::from(sample), sketch, anchors);
         encode(&Entry {
             name: &self.name,
             labelling_key: labelling_key.id().0,
@@ -53,7 +54,7 @@ impl FileFacts {
             notes: &encode(&self.notes),
             counters: &encode(counters),
             marks: &encode(marks),
-            reads: &encode(&(lanes, named_after_file, sample, sketch, anchors)),
+            reads: &encode(&(lanes, named_after_file, ReadSample::default(), drawn)),
             is_renamed: false,
         })
     }
@@ -146,9 +147,13 @@ impl<'a> Entry<'a> {
             [] => Default::default(),
             _ => postcard::take_from_bytes(rest).map_err(|_| malformed())?,
         };
-        // One of version 7 ends here.
-        let (sketch, anchors) = if rest.is_empty() { Default::default() } else { decode(rest)? };
-        Ok(FileReads { lanes, named_after_file, sample, sketch, anchors, ..FileReads::default() })
+        let reads = FileReads { lanes, named_after_file, sample, ..FileReads::default() };
+        // One of version 7 ends here. In a later one that sample is empty.
+        if rest.is_empty() {
+            return Ok(reads);
+        }
+        let (sample, sketch, anchors): (PackedSample, _, _) = decode(rest)?;
+        Ok(FileReads { sample: sample.into(), sketch, anchors, ..reads })
     }
 }
 

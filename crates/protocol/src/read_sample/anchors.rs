@@ -15,7 +15,7 @@ use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64;
 
 const BASES: usize = 20;
-/// How many tokens each tally keeps. A bare one takes about 2.5 bytes, and a marked one 4.
+/// How many tokens each tally keeps. A bare one takes about 2 bytes, and a marked one 3.
 const BARE_TOKENS: usize = 1024;
 const QUALITY_TOKENS: usize = 128;
 const NAME_TOKENS: usize = 64;

@@ -21,6 +21,8 @@ mod anchors;
 mod keys;
 mod name;
 mod overlap;
+pub(crate) mod packed_sample;
+mod packing;
 mod sketch;
 mod suspects;
 mod tally;
@@ -32,6 +34,7 @@ pub use anchors::{AnchorSampler, Anchors};
 pub use keys::KeyKind;
 pub use name::ReadName;
 pub(crate) use overlap::find_overlap;
+pub use packed_sample::PackedSample;
 pub use sketch::{ReadSketch, ReadSketcher};
 
 use crate::RecordTotals;
@@ -40,7 +43,7 @@ use std::cell::Cell;
 use std::collections::{BTreeMap, BTreeSet};
 use xxhash_rust::xxh3::xxh3_64;
 
-/// So many contents are chosen by rank. Each takes about 30 bytes in a map output's report and in a ledger.
+/// So many contents are chosen by rank. Each takes about 20 bytes when it is sent or stored.
 const BY_RANK: usize = 128;
 /// So many are taken from the start of each contig and owner, and of at most so many of those.
 const FIRST: usize = 3;
@@ -57,7 +60,7 @@ const MAX_CORELESS_BYTES: usize = 256 << 10;
 const DISTINCTIVE_CHANGES: usize = 12;
 
 /// Where a read lies.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct ReadPlace {
     /// A number for the contig. Those that are likeliest to have a file of their own get the lowest.
     pub contig: u32,
@@ -94,7 +97,7 @@ impl ReadContent {
 }
 
 /// Stands for all reads of one owner that have one content.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 struct SampledRead {
     rank: u64,
     place: ReadPlace,

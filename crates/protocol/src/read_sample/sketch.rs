@@ -1,4 +1,4 @@
-//! Three or four bytes for each of up to 2,048 reads, by which two files of one sample are compared thoroughly.
+//! About three bytes for each of up to 2,048 reads, by which two files of one sample are compared thoroughly.
 //!
 //! Each position has a *level*: 1 for every second one, 2 for every fourth, and so on. A read's *probe* is the position of
 //! the highest level that it covers, and a sketch has the reads of the highest probes. That choice needs neither names nor
@@ -10,6 +10,7 @@
 //!
 //! As with a [`ReadSample`](super::ReadSample), a file's sketch is the same however the file is split.
 
+use super::packing::{Packer, Unpacker};
 use super::{ABSENT, ReadContent, ReadName, ReadPlace, SMALL_FILE_BYTES, trimmed};
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64;
@@ -81,8 +82,7 @@ pub(super) struct Marks {
     pub limit: Priority,
     /// The lowest level among them.
     shift: u8,
-    /// For each probe, twice the step from the last one, and then its marks. If those are several, the step has one
-    /// added and is followed by their number. Only suspects are ever unpacked.
+    /// The probes and the marks, and then which of those are plain. Only suspects are ever unpacked.
     #[serde(with = "as_bytes")]
     packed: Vec<u8>,
 }
@@ -91,21 +91,11 @@ impl Marks {
     fn pack(mut draft: Draft) -> Marks {
         draft.reads.sort_unstable();
         let shift = draft.reads.iter().map(|read| read.probe.trailing_zeros()).min().unwrap_or(0);
-        let mut packed = Vec::new();
-        let mut last_probe = 0;
-        for stack in draft.reads.chunk_by(|one, next| one.probe == next.probe) {
-            let step = (stack[0].probe - last_probe) >> shift;
-            let head = match stack.len() {
-                1 => postcard::to_extend(&(2 * step), packed),
-                reads => postcard::to_extend(&(2 * step + 1, reads), packed),
-            };
-            packed = head.expect("a vector can grow");
-            for read in stack {
-                packed.extend(&read.mark.to_le_bytes()[..3]);
-            }
-            last_probe = stack[0].probe;
-        }
-        Marks { limit: draft.limit, shift: shift as u8, packed }
+        let pair = |read: &MarkedRead| (read.probe >> shift, read.mark >> 1);
+        let mut out = Packer::default();
+        out.stacks(&Vec::from_iter(draft.reads.iter().map(pair)), MARK_BITS - 1);
+        out.column(draft.reads.iter().map(|read| read.is_plain().into()));
+        Marks { limit: draft.limit, shift: shift as u8, packed: out.finish() }
     }
 
     /// Whether no read of the file was left out for want of room.
@@ -115,32 +105,17 @@ impl Marks {
 
     /// Its reads, by probe. Bytes that no mapper writes are passed over.
     pub fn unpack(&self) -> Vec<MarkedRead> {
-        let mut reads = Vec::new();
-        let mut rest = &self.packed[..];
-        let mut probe = 0u64;
-        while let Some((step, marks)) = take_stack(&mut rest) {
-            probe = probe.saturating_add(step.wrapping_shl(self.shift.into()));
-            if probe.trailing_zeros() < POSITION_BITS {
-                for &[low, middle, high] in marks {
-                    let mark = u32::from_le_bytes([low, middle, high, 0]);
-                    reads.push(MarkedRead { probe, mark });
-                }
-            }
-        }
+        let mut input = Unpacker::new(&self.packed);
+        let read = |(probe, mark): (u64, u32)| MarkedRead {
+            probe: probe.wrapping_shl(self.shift.into()),
+            mark: mark << 1,
+        };
+        let pairs = input.stacks(MARK_BITS - 1).unwrap_or_default();
+        let mut reads = Vec::from_iter(pairs.into_iter().map(read));
+        input.column(&mut reads, |read, is_plain| read.mark |= is_plain as u32 & PLAIN);
+        reads.retain(|read| read.probe.trailing_zeros() < POSITION_BITS);
         reads
     }
-}
-
-/// Takes the step to the next probe, and its marks.
-fn take_stack<'a>(packed: &mut &'a [u8]) -> Option<(u64, &'a [[u8; 3]])> {
-    let (head, rest) = postcard::take_from_bytes::<u64>(packed).ok()?;
-    let (reads, rest) = match head % 2 {
-        0 => (1, rest),
-        _ => postcard::take_from_bytes::<usize>(rest).ok()?,
-    };
-    let marks = rest.as_chunks().0.get(..reads)?;
-    *packed = &rest[size_of_val(marks)..];
-    Some((head / 2, marks))
 }
 
 /// Serde would copy a vector byte by byte, and a night decodes every file's.

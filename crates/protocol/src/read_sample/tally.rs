@@ -6,6 +6,7 @@
 //! for any mixture of those n₁² ≤ 2 n₀ n₂. That holds whatever the depth, the variants and the errors are, and even if the qualities
 //! follow from the bases. The original of a copy has them all, and most of them once.
 
+use super::packing::{Packer, Unpacker};
 use super::sketch::as_bytes;
 use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
@@ -57,7 +58,7 @@ pub struct Tally {
     limit: Token,
     /// Whether any token has a mark.
     is_marked: bool,
-    /// For each token, four times the step from the last rank plus its count. Its mark and its read follow, if it has them.
+    /// The tokens, their counts, and the reads of those that it has once.
     #[serde(with = "as_bytes")]
     packed: Vec<u8>,
 }
@@ -65,36 +66,37 @@ pub struct Tally {
 impl Tally {
     fn pack(limit: Token, tokens: &[(Token, Count)]) -> Tally {
         let is_marked = tokens.iter().any(|(token, _)| token.mark() != Token::UNMARKED);
-        let mut packed = Vec::new();
-        let mut last_rank = 0;
-        for (token, count) in tokens {
-            let head = u64::from(token.rank() - last_rank) << 2 | u64::from(count.times);
-            packed = postcard::to_extend(&head, packed).expect("a vector can grow");
-            if is_marked {
-                packed.extend(token.mark().to_le_bytes());
-            }
-            packed.extend((count.times == 1).then_some(count.read));
-            last_rank = token.rank();
+        let mut out = Packer::default();
+        if is_marked {
+            let pair = |(token, _): &(Token, Count)| (token.rank().into(), token.mark().into());
+            out.stacks(&Vec::from_iter(tokens.iter().map(pair)), u16::BITS);
+        } else {
+            out.ascending(tokens.iter().map(|(token, _)| token.rank().into()));
         }
-        Tally { limit, is_marked, packed }
+        let counts = tokens.iter().map(|(_, count)| count);
+        out.column(counts.clone().map(|count| count.times.into()));
+        out.column(counts.filter(|count| count.times == 1).map(|count| count.read.into()));
+        Tally { limit, is_marked, packed: out.finish() }
     }
 
-    /// Its tokens, in their order. Bytes that no mapper writes are passed over.
-    fn unpack(&self) -> impl Iterator<Item = (Token, Count)> {
-        let mut rest = &self.packed[..];
-        let mut rank = 0u32;
-        std::iter::from_fn(move || {
-            let head: u32;
-            (head, rest) = postcard::take_from_bytes(rest).ok()?;
-            rank = rank.checked_add(head >> 2)?;
-            let mut mark = Token::UNMARKED;
-            if self.is_marked {
-                mark = u16::from_le_bytes(rest.split_off(..2)?.try_into().ok()?);
-            }
-            let times = head as u8 % 4;
-            let read = if times == 1 { *rest.split_off_first()? } else { 0 };
-            Some((Token::new(rank, mark), Count { times, read }))
-        })
+    /// Its tokens, in their order. Bytes that no mapper writes stand for none.
+    fn unpack(&self) -> std::vec::IntoIter<(Token, Count)> {
+        self.try_to_unpack().unwrap_or_default().into_iter()
+    }
+
+    fn try_to_unpack(&self) -> Option<Vec<(Token, Count)>> {
+        let mut input = Unpacker::new(&self.packed);
+        let uncounted = |rank: u64, mark| (Token::new(rank as u32, mark), Count { times: 0, read: 0 });
+        let mut tokens: Vec<_> = if self.is_marked {
+            let pairs = input.stacks(u16::BITS)?.into_iter();
+            pairs.map(|(rank, mark)| uncounted(rank, mark as u16)).collect()
+        } else {
+            input.ascending()?.into_iter().map(|rank| uncounted(rank, Token::UNMARKED)).collect()
+        };
+        input.column(&mut tokens, |(_, count), times| count.times = OFTEN.min(times as u8))?;
+        let singles = tokens.iter_mut().filter(|(_, count)| count.times == 1);
+        input.column(singles, |(_, count), read| count.read = read as u8)?;
+        tokens.is_sorted_by_key(|(token, _)| *token).then_some(tokens)
     }
 
     /// The tally of all these splits of one file.
