@@ -673,7 +673,7 @@ pub const MAX_ROUNDS_AT_ONCE: usize = 8;
 pub const ROOM_FOR_ROUNDS: u64 = 8;
 /// An adoption's segments are passed on to their second homes this often. Each time costs a transfer for each range.
 pub const FORWARD_SEGMENTS_EVERY: Duration = Duration::from_secs(3);
-/// While a night goes on appending, the third copies of its batches wait for so long at most.
+/// The third copies of a night's batches wait for its commit, but for so long at most.
 pub const MAX_WAIT_FOR_ROUNDS: Duration = Duration::from_secs(120);
 /// A store that has more small batches than this has them merged even while jobs run.
 pub const MAX_SMALL_BATCHES: usize = 16;

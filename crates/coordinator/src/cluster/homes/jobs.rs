@@ -4,9 +4,10 @@ use crate::cluster::Cluster;
 use crate::cluster::holdings::RangeId;
 use crate::tuning::MAX_WAIT_FOR_ROUNDS;
 use rustc_hash::FxHashMap;
+use sluice_catalog::MetaState;
 use sluice_catalog::blobs::Maker;
 use sluice_catalog::cohort::{Batch, BatchId, MemberKey, Source, StoreId};
-use sluice_protocol::{BlobId, JobId, Lanes, MemberId, Members, Partition};
+use sluice_protocol::{BlobId, JobId, Lanes, MemberId, Members, Partition, Time};
 use sluice_slots::{Flow, NodeId};
 use std::ops::Range;
 use std::sync::Arc;
@@ -20,19 +21,26 @@ pub(super) struct StoreJob {
     /// The batches whose place its blobs are to take.
     replaced: Vec<Arc<Batch>>,
     is_cache: bool,
-    /// Whether it appends files for a night.
-    is_round: bool,
+}
+
+/// The night that has last begun to append to a store.
+#[derive(Clone, Copy)]
+pub(super) struct Rounds {
+    night: JobId,
+    since: Time,
+    /// How many layers the store had then.
+    older_layers: usize,
+}
+
+impl Rounds {
+    fn is_running(self, meta: &MetaState) -> bool {
+        meta.jobs.get(&self.night).is_some_and(|record| record.end.is_none())
+    }
 }
 
 impl StoreJob {
     fn on(store: StoreId) -> StoreJob {
-        StoreJob {
-            store,
-            ranges: FxHashMap::default(),
-            replaced: Vec::new(),
-            is_cache: false,
-            is_round: false,
-        }
+        StoreJob { store, ranges: FxHashMap::default(), replaced: Vec::new(), is_cache: false }
     }
 }
 
@@ -71,9 +79,10 @@ impl Cluster {
         let first = state.next_member.max(self.meta.stores[&store].next_member());
         let members = first..first.saturating_add(files.len() as MemberId);
         state.next_member = members.end;
-        if let Source::Files(Some(_)) = source {
-            state.rounds_began.get_or_insert((self.now, state.layers.len()));
-            self.homes.jobs.insert(flow, StoreJob { is_round: true, ..StoreJob::on(store) });
+        if let Source::Files(Some(night)) = source
+            && !state.rounds.is_some_and(|rounds| rounds.is_running(&self.meta))
+        {
+            state.rounds = Some(Rounds { night, since: self.now, older_layers: state.layers.len() });
         }
         let lanes = self.meta.lanes_of_keys(store, files, source);
         self.begin_store_job(flow, store, &members.clone().into(), lanes, None);
@@ -168,19 +177,17 @@ impl Cluster {
     }
 
     pub(in crate::cluster) fn end_store_job(&mut self, flow: Flow) {
-        let Some(StoreJob { store, .. }) = self.homes.jobs.remove(&flow) else { return };
-        if !self.homes.jobs.values().any(|job| job.store == store && job.is_round) {
-            self.homes.stores.entry(store).and_modify(|state| state.rounds_began = None);
-        }
+        self.homes.jobs.remove(&flow);
     }
 
-    /// Whether a worker lacks only the batches of a night that is still appending. Their third copies would take a
-    /// third of the switch from it.
+    /// Whether a worker lacks only the batches of a night that has yet to commit. Their third copies would take a
+    /// third of the switch from its rounds, and then keep the copies of its sums from the homes' ports.
     pub(super) fn lacks_only_rounds(&self, id: RangeId, worker: NodeId) -> bool {
         let Some(state) = self.homes.stores.get(&id.store) else { return false };
-        state.rounds_began.is_some_and(|(since, older_layers)| {
-            self.now - since < MAX_WAIT_FOR_ROUNDS
-                && self.lacks(id, worker) <= state.layers.len().saturating_sub(older_layers)
+        state.rounds.is_some_and(|rounds| {
+            rounds.is_running(&self.meta)
+                && self.now - rounds.since < MAX_WAIT_FOR_ROUNDS
+                && self.lacks(id, worker) <= state.layers.len().saturating_sub(rounds.older_layers)
         })
     }
 

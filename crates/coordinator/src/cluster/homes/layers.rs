@@ -39,7 +39,7 @@ impl Cluster {
                 loads,
                 sets: FxHashMap::default(),
                 next_member,
-                rounds_began: None,
+                rounds: None,
             },
         );
         for (range, placement) in (0..).zip(&known.placements) {

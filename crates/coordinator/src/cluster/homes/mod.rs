@@ -78,8 +78,7 @@ struct StoreState {
     /// The sets of homes that each worker is then in, each in ascending order and with the number of its ranges.
     sets: FxHashMap<NodeId, BTreeMap<HomeSet, u32>>,
     next_member: MemberId,
-    /// Since when a night has been appending without a pause, and how many layers there were then.
-    rounds_began: Option<(Time, usize)>,
+    rounds: Option<jobs::Rounds>,
 }
 
 type HomeSet = SmallVec<[NodeId; 3]>;
