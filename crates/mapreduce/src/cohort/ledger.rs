@@ -198,4 +198,24 @@ mod tests {
             |new| compare_reads(&[("old", entry.reads().unwrap()), ("new", new)], true).is_ok();
         assert_eq!([file(9, 1), file(8, 1), file(9, 2)].map(passes), [false, false, true]);
     }
+
+    #[test]
+    fn an_entry_of_version_7_and_a_new_one_have_the_same_sample() {
+        let mut sampler = ReadSampler::new(0, 8);
+        for position in 0..500 {
+            let place = ReadPlace { contig: 0, position };
+            let hash = u64::from(position).wrapping_mul(0x9e37_79b9_7f4a_7c15);
+            let read = ReadContent { owner: 7, place, is_reverse: false, hash, bases: 16 };
+            sampler.count(&read);
+            sampler.add(&read, 16, None, &hash.to_le_bytes().repeat(2), None);
+        }
+        let reads = FileReads { sample: sampler.finish(), ..file(500, 1) };
+        let accumulators = Accumulators { reads: reads.clone(), ..Accumulators::default() };
+        let facts = FileFacts { accumulators, ..FileFacts::default() };
+        let record = facts.to_entry(ContentHash::default());
+        let new = Entry::parse(&record).unwrap();
+        let old = Entry { reads: &encode(&(&reads.lanes, None::<String>, &reads.sample)), ..new };
+        assert_eq!(new.reads().unwrap(), reads);
+        assert_eq!(old.reads().unwrap(), reads);
+    }
 }

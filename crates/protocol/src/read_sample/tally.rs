@@ -86,7 +86,8 @@ impl Tally {
 
     fn try_to_unpack(&self) -> Option<Vec<(Token, Count)>> {
         let mut input = Unpacker::new(&self.packed);
-        let uncounted = |rank: u64, mark| (Token::new(rank as u32, mark), Count { times: 0, read: 0 });
+        let uncounted =
+            |rank: u64, mark| (Token::new(rank as u32, mark), Count { times: 0, read: 0 });
         let mut tokens: Vec<_> = if self.is_marked {
             let pairs = input.stacks(u16::BITS)?.into_iter();
             pairs.map(|(rank, mark)| uncounted(rank, mark as u16)).collect()

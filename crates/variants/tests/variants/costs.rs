@@ -4,6 +4,7 @@
 use clap::Command;
 use sluice_cohort::{Growth, GrowthShape};
 use sluice_mapreduce::cohort::{LocalStore, Members, review};
+use sluice_mapreduce::{FileReads, InputSplit, map};
 use sluice_mapreduce::{Host, Job, PartBytes, PartitionContext, ReadAt, Registry, Workspace};
 use sluice_protocol::{Baseline, JobId, Review, ReviewOrder};
 use sluice_variants::Variants;
@@ -40,16 +41,46 @@ impl ReadAt for Counted {
 #[test]
 fn a_new_files_pileups_and_its_record_in_the_ledger_have_not_grown() {
     const FILES: usize = 20;
-    let folder = tempfile::tempdir().unwrap();
-    let (growth, job) = cohort(folder.path(), 40_000, FILES);
-    let workspace = Workspace::new(folder.path().into(), 64 << 20);
-    let mut store = LocalStore::new(&*job, workspace).unwrap();
-    append(&mut store, &*job, &growth.files(FILES));
-    let bytes = store.batch_bytes();
-    let ledger = bytes[0] / FILES;
-    let pileups = bytes[1..].iter().sum::<usize>() / FILES;
-    assert!(ledger <= 19_500, "a record in the ledger has {ledger} bytes");
-    assert!(pileups <= 24_000, "a file's pileups have {pileups} bytes");
+    for (bases, most_of_ledger, most_of_pileups) in [(5000, 13_000, 3500), (40_000, 16_000, 24_000)]
+    {
+        let folder = tempfile::tempdir().unwrap();
+        let (growth, job) = cohort(folder.path(), bases, FILES);
+        let workspace = Workspace::new(folder.path().into(), 64 << 20);
+        let mut store = LocalStore::new(&*job, workspace).unwrap();
+        append(&mut store, &*job, &growth.files(FILES));
+        let bytes = store.batch_bytes();
+        let ledger = bytes[0] / FILES;
+        let pileups = bytes[1..].iter().sum::<usize>() / FILES;
+        assert!(ledger <= most_of_ledger, "a record in the ledger has {ledger} bytes");
+        assert!(pileups <= most_of_pileups, "a file's pileups have {pileups} bytes");
+    }
+}
+
+/// Each of a file's mappers sends these: to the ledger's home in a night, and to the leader in any other job.
+#[test]
+fn what_is_drawn_of_a_files_reads_has_not_grown() {
+    for (bases, most) in [(5000, [4200, 2600, 2700]), (400_000, [4200, 5500, 3300])] {
+        let folder = tempfile::tempdir().unwrap();
+        let (growth, job) = cohort(folder.path(), bases, 3);
+        let workspace = &Workspace::new(folder.path().into(), 64 << 20);
+        let file = &std::fs::read(&growth.files(1)[0]).unwrap();
+        let file_bytes = file.len() as u64;
+        let range = 0..file_bytes;
+        let split = InputSplit { name: "one.bam", file, file_bytes, range, first: None, workspace };
+        let reads = map(&*job, &split, None).unwrap().accumulators.reads;
+
+        let size = |reads: FileReads| postcard::to_stdvec(&reads).unwrap().len();
+        let sent = postcard::to_stdvec(&reads).unwrap();
+        assert_eq!(postcard::from_bytes::<FileReads>(&sent).unwrap(), reads);
+        let FileReads { sample, sketch, anchors, .. } = reads;
+        let sizes = [
+            size(FileReads { sample, ..FileReads::default() }),
+            size(FileReads { sketch, ..FileReads::default() }),
+            size(FileReads { anchors, ..FileReads::default() }),
+        ];
+        let are_within = sizes.iter().zip(most).all(|(size, most)| *size <= most);
+        assert!(are_within, "the sample, the sketch and the anchors have {sizes:?} bytes");
+    }
 }
 
 /// What the review of a night reads, if the store has so many old files.

@@ -181,3 +181,13 @@ fn time_of_100_000_files() {
     let bytes = postcard::to_stdvec(&files[0].1).unwrap().len();
     println!("{:?} for files of {bytes} bytes each", start.elapsed());
 }
+
+#[test]
+fn a_sample_is_the_same_after_it_has_been_packed() {
+    for (owners, genome) in [(1, (1, 5)), (3, (40, 300)), (2100, (2, 1 << 31))] {
+        for (reads, file_bytes) in [(0, 0), (1, 0), (10_000, 0), (10_000, u64::MAX >> 8)] {
+            let sample = sample_of(&lane(reads, owners, reads, genome), file_bytes);
+            assert_eq!(ReadSample::from(PackedSample::from(&sample)), sample);
+        }
+    }
+}
