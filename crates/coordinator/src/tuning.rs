@@ -208,6 +208,8 @@ pub const MAX_SPLIT_GROWTH: f64 = 4.0;
 pub const EFFICIENT_SPLIT_BYTES: f64 = 512e3;
 /// ...as far as a thread can map that in this time.
 pub const EFFICIENT_SPLIT_S: f64 = 0.35;
+/// So are an append's, up to this size. Each piece of a small file sends the ledger a whole record of 11 kB.
+pub const EFFICIENT_APPEND_SPLIT_BYTES: f64 = 2e6;
 
 // Splits of several threads (`journal/gangs.md`).
 

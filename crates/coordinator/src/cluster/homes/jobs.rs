@@ -82,7 +82,8 @@ impl Cluster {
         if let Source::Files(Some(night)) = source
             && !state.rounds.is_some_and(|rounds| rounds.is_running(&self.meta))
         {
-            state.rounds = Some(Rounds { night, since: self.now, older_layers: state.layers.len() });
+            state.rounds =
+                Some(Rounds { night, since: self.now, older_layers: state.layers.len() });
         }
         let lanes = self.meta.lanes_of_keys(store, files, source);
         self.begin_store_job(flow, store, &members.clone().into(), lanes, None);
