@@ -1,5 +1,6 @@
 //! A biobank's night on a sixteenth of its machines. Times are simulated, and so the same on every host.
 
+use sluice_plan::Load;
 use sluice_protocol::{Cause, Purpose};
 use sluice_sim::{Biobank, NightlyJob, NightlyResult};
 
@@ -86,4 +87,29 @@ fn a_home_that_stops_holds_up_only_one_step_of_a_night() {
     let [calm_s, slow_s] =
         [Biobank::Night, Biobank::NightWithSlowHome].map(|what| disturbed_night(what).0.wall_s);
     assert!(slow_s < calm_s + 21.0, "{slow_s} s against {calm_s}");
+}
+
+/// A third copy would take the switch from the rounds, and then the homes' ports from the copies of the sums.
+#[test]
+fn no_third_copy_is_made_before_a_nights_commit() {
+    for name in ["biobank-night", "biobank-night-uncached"] {
+        assert_eq!(night(name, 600).0.third_copies_before_commit, 0, "in {name}");
+    }
+}
+
+#[test]
+fn a_first_count_costs_no_more_for_each_file_when_it_has_more_files() {
+    let count = NightlyJob::named("biobank-three-rounds").unwrap().scaled_to(4);
+    for times in [1.0, 3.0] {
+        let load = Load { input_bytes: times * count.load.input_bytes, ..count.load };
+        let NightlyResult { report, leader_work, .. } =
+            NightlyJob { round_files: 8, load, ..count }.run(1);
+        let files = 48.0 * times;
+        let transfers = report.transfers.values().sum::<u64>() as f64 / files;
+        let events = leader_work.events as f64 / files;
+        let crossings = report.bytes.values().sum::<u64>() as f64 / report.shuffle_bytes as f64;
+        assert!(transfers < 45.0, "{transfers} transfers for each of {files} files");
+        assert!(events < 750.0, "{events} events for each of {files} files");
+        assert!(crossings < 1.85, "its records have crossed the switch {crossings} times");
+    }
 }
