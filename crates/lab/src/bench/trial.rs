@@ -191,6 +191,16 @@ impl<'a> Trial<'a> {
         Ok(trial)
     }
 
+    /// How long the worker that needs longest takes to read each of its copies once.
+    fn adopt_bound_s(&self) -> f64 {
+        let speeds = speeds(self.lab.shape());
+        let mut reading_s = vec![0.0; speeds.len()];
+        for HeldFile { bytes, holders } in &self.files {
+            holders.iter().for_each(|&holder| reading_s[holder] += *bytes as f64 / speeds[holder]);
+        }
+        reading_s.into_iter().fold(0.0, f64::max)
+    }
+
     pub fn client(&self) -> Client<'_> {
         Client { lab: &self.lab, timeout: self.options.timeout, loud: true }
     }
@@ -433,6 +443,7 @@ impl<'a> Trial<'a> {
             "wall_s": job.wall_s, "bound_s": bound_s, "wall_over_bound": job.wall_s / bound_s,
             "map_bound_s": map_bound_s, "wall_over_map_bound": job.wall_s / map_bound_s,
             "delivered_s": outcome.delivered_s, "cpu_s": outcome.cpu_s, "adopt_s": self.adopt_s,
+            "adopt_bound_s": self.adopt_bound_s(),
             "delivered_over_map_bound": outcome.delivered_s.map(|it| it / map_bound_s),
             "network_bound_s": (load.shuffle_bytes + load.output_bytes) / switch.capacity(),
             "mapped_s": report.mapped_s, "shuffled_s": report.shuffled_s,
