@@ -355,6 +355,7 @@ fn any_worker_reads_a_cohort_on_shared_storage_and_a_rewritten_file_is_noticed()
 fn a_night_is_right_with_several_rounds_under_way() {
     let rare = [
         "a round was committed before an earlier one",
+        "a ledger's copy was computed",
         "a night took an adoption's shuffle over",
         "a batch's copy was computed from forwarded segments",
         "members were relabelled",

@@ -5,8 +5,13 @@
 //! the hash of the first, as it would a copy that it was sent. Each worker gets one try. If that
 //! fails or is late, the part is copied as usual. A home to which most of an append's segments have been
 //! [forwarded](super::forwarding) does the same.
+//!
+//! So does the ledger's second home in a large round, whose segments its mappers send again. All of a ledger passes
+//! one port of each home, which is the limit of a first count of small files. Its blob has an index that the segments lack, and
+//! could be sent only while both of those ports are free. See `journal/first-count.md`.
 
 use super::Stage;
+use super::forwarding::second_home;
 use crate::job::context::Context;
 use crate::job::policy::sites;
 use crate::tuning::{COMPUTED_COPY_FACTOR, COMPUTED_COPY_SLACK};
@@ -55,7 +60,10 @@ impl Stage {
         let (cluster, broadcast) = (&*cx.cluster, self.wave(partition).broadcast.as_ref());
         let stored = self.stored_input(cx, partition);
         let forwarded = self.forwarding.of(partition);
-        if stored.is_empty() && forwarded.is_none()
+        let is_ledger_of_round = partition == LEDGER
+            && forwarded.is_none()
+            && cx.job.goal.new_files().len() > cluster.settings().round_files / 2;
+        if stored.is_empty() && forwarded.is_none() && !is_ledger_of_round
             || !sites::should_compute_copy(cx.job, cluster, part, entry.attempts.took)
         {
             return None;
@@ -76,7 +84,10 @@ impl Stage {
                 && spread.would_gain_from(workers[*id].port)
                 && earlier.iter().all(|copy| (copy.worker, copy.blob) != (*id, part.blob))
         };
-        let second_home = forwarded.map(|forwarded| forwarded.to);
+        let second_home = match is_ledger_of_round {
+            true => second_home(cx, partition, from),
+            false => forwarded.map(|forwarded| forwarded.to),
+        };
         let second_home = second_home.filter(|home| cluster.can_work_on(*home, &cx.job.program));
         let to =
             sites::readers(cluster, &cx.job.program, &stored).chain(second_home).find(is_suited)?;
@@ -89,13 +100,22 @@ impl Stage {
         lacking.extend(missed.and_then(|broadcast| broadcast.segment_of(partition)));
         lacking.retain(|(id, _)| has_arrived(*id) != Some(true));
         let bytes = lacking.iter().map(|(_, bytes)| *bytes).fold(0, u64::saturating_add);
-        if bytes > part.bytes / 2 || cluster.replicas().is_copying(part.blob) {
+        let most_bytes = if is_ledger_of_round { part.bytes } else { part.bytes / 2 };
+        if bytes > most_bytes || cluster.replicas().is_copying(part.blob) {
             return None;
         }
         cx.enlist(to);
         for &(map_output, bytes) in lacking.iter().filter(|(id, _)| has_arrived(*id).is_none()) {
+            let workers = cx.cluster.workers();
+            let can_send = |mapper: &NodeId| {
+                is_ledger_of_round
+                    && workers[*mapper].can_work(cx.now())
+                    && !workers[*mapper].is_sick()
+                    && !workers.are_cut_off(cx.now(), *mapper, to)
+            };
+            let sender = self.outputs.holder(map_output).filter(can_send).unwrap_or(from);
             let item = Item::Segment { job: cx.job.id, map_output, partition, bytes };
-            cx.transfer(Purpose::OutputCopy, from, to, item);
+            cx.transfer(Purpose::OutputCopy, sender, to, item);
         }
         let task =
             ReduceTask { expected: Some(part.hash), ..self.last_task(cx, partition, part.blob) };

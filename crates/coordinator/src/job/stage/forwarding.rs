@@ -89,7 +89,8 @@ impl Stage {
     }
 }
 
-fn second_home(cx: &Context, range: Partition, reducer: NodeId) -> Option<NodeId> {
+/// The home that should have the second copy of what this worker reduces.
+pub(super) fn second_home(cx: &Context, range: Partition, reducer: NodeId) -> Option<NodeId> {
     let cluster = &*cx.cluster;
     let spread = cluster.spread([reducer]);
     cluster.homes(cx.job.goal.step()?.store, range).iter().copied().find(|home| {
