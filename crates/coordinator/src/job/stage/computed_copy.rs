@@ -6,9 +6,8 @@
 //! fails or is late, the part is copied as usual. A home to which most of an append's segments have been
 //! [forwarded](super::forwarding) does the same.
 //!
-//! So does the ledger's second home in a large round, whose segments its mappers send again. All of a ledger passes
-//! one port of each home, which is the limit of a first count of small files. Its blob has an index that the segments lack, and
-//! could be sent only while both of those ports are free. See `journal/first-count.md`.
+//! So does the ledger's second home in a large round. All of a ledger passes one port of each home, which limits a first
+//! count of small files, and a fifth of its blob is an index that the segments lack. See `journal/first-count.md`.
 
 use super::Stage;
 use super::forwarding::second_home;
@@ -106,16 +105,8 @@ impl Stage {
         }
         cx.enlist(to);
         for &(map_output, bytes) in lacking.iter().filter(|(id, _)| has_arrived(*id).is_none()) {
-            let workers = cx.cluster.workers();
-            let can_send = |mapper: &NodeId| {
-                is_ledger_of_round
-                    && workers[*mapper].can_work(cx.now())
-                    && !workers[*mapper].is_sick()
-                    && !workers.are_cut_off(cx.now(), *mapper, to)
-            };
-            let sender = self.outputs.holder(map_output).filter(can_send).unwrap_or(from);
             let item = Item::Segment { job: cx.job.id, map_output, partition, bytes };
-            cx.transfer(Purpose::OutputCopy, sender, to, item);
+            cx.transfer(Purpose::OutputCopy, from, to, item);
         }
         let task =
             ReduceTask { expected: Some(part.hash), ..self.last_task(cx, partition, part.blob) };
