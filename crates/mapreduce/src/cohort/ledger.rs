@@ -148,8 +148,8 @@ impl<'a> Entry<'a> {
             _ => postcard::take_from_bytes(rest).map_err(|_| malformed())?,
         };
         let reads = FileReads { lanes, named_after_file, sample, ..FileReads::default() };
-        // One of version 7 ends here. In a later one that sample is empty.
-        if rest.is_empty() {
+        // One of version 7 ends here. In a later one that sample is empty, and a packed one follows.
+        if rest.is_empty() || !reads.sample.is_empty() {
             return Ok(reads);
         }
         let (sample, sketch, anchors): (PackedSample, _, _) = decode(rest)?;
