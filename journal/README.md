@@ -36,7 +36,7 @@ These ten, in this order, explain most of the design. They use today's names and
 - [Convoys](convoys.md): a hand-over without the leader, and why it gained nothing at first
 - [Sweeps](sweeps.md): a slot for a receiver and hundreds of senders, and a new leader that queues as it goes
 - [Kept connections](kept-connections.md): a handshake of 108 bytes, and why a connection must rest
-- [What a small transfer costs](control-traffic.md): compressed sessions, their own threads, and no gain in time
+- [What a small transfer costs](control-traffic.md): compressed sessions, their own threads, no gain in time, and the bytes by kind of message
 - [Large options as attachments](attachments.md), and how a broadcast spreads
 - [A reference of human size](human-reference.md): packing it once, sending it on demand, and sparse reads
 - [Probing the switch](probing-the-switch.md)
@@ -56,7 +56,7 @@ These ten, in this order, explain most of the design. They use today's names and
 - [A hash and a declared number of copies for every file](hashes-and-declared-copies.md), in the place of two inferences
 - [Editing data sets](editing-data-sets.md) while jobs read them, and [counting files that were never seen](first-night.md)
 - [Nights on a cohort store](nights.md): the leader's steps, merging and erasure
-- [A first count, and a night in one pass](first-count.md): rounds that overlap, a shuffle during the adoption, and the review of 100,000
+- [A first count, and a night in one pass](first-count.md): rounds that overlap, a packed ledger, a shuffle during the adoption, and the review of 100,000
 - [What a night does with its files](old-and-new-files.md): one `statx` for an old one, one pass over a new one, and shared storage
 - [Keeping pileups](kept-runs.md) from one night to the next, and [building on last night's output](building-on-last-night.md)
 - [What a worker keeps on disk](store.md), and [resuming an upload](resuming-uploads.md)

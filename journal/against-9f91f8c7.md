@@ -35,4 +35,4 @@ Commit 74d63867 was timed in the same way, with seed 615243. Every answer was ri
 | The peak, of 48 slots | 48, 41, 42 | 41, 42, 41 |
 | The adoption before it, seconds | 1.4, 0.8, 1.1 | 71.9, 71.7, 71.3 |
 
-The adoption now hashes every copy at the speed of the lab's slowed disks, which it did not before. So the first night on new files takes twice as long in all, unless it is adopted lazily.
+The adoption now hashes every copy at the speed of the lab's slowed disks, which it did not before. So the first night on new files takes twice as long in all, unless it is adopted lazily. That is [what reading each copy once needs](control-traffic.md#the-account-again-with-samples-of-reads).

@@ -74,3 +74,37 @@ orders hold secrets that last, so each is compressed by itself.
 | A broadcast that sends to three workers in a round | By arithmetic it saves six round trips in 27, for 200 workers. |
 
 A slot cannot carry more than one transfer in a round trip, since the next may start only when the last byte is known to have come. Beyond that, only fewer transfers help.
+
+## The account again, with samples of reads
+
+At 33f73e0a `congested-400` had 176 MB of control traffic and 38 s of its leader's CPU, against targets of 40 and 12. We logged every message of `congested-400 --workers 48`, which has 239 files, 1,064 map outputs and 2,550 transfers.
+The sizes are before a session's compression, and with the [packed samples](first-count.md#fewer-bytes-through-the-ledgers-ports).
+
+| | Messages | MB |
+|---|---|---|
+| Samples of reads | 1,400 | 7.1 |
+| Checkpoints, which go to two followers uncompressed | 10 | 1.5 |
+| Flushes and their reports | 2,100 | 1.1 |
+| Maps and their reports | 4,500 | 1.0 |
+| Transfers | 17,200 | 0.7 |
+| Stage tasks and reduces, with their reports | 2,400 | 0.4 |
+| Heartbeats | 5,800 | 0.04 |
+| All others, among them the plan, the program and the client's | 2,400 | 0.5 |
+| Packets' headers and Raft's own messages, less what compression saves, by the difference | | 3.2 |
+
+**Packing took the whole from 17.4 and 18.0 MB to 15.5 and 16.0,** in two runs each. Nothing else was changed, and the time stayed at 54 s. No program, plan or list is sent twice to one worker, but for the samples' names in each reduce, which are 0.4% of the bytes.
+
+A file's samples take 30 kB, where one whole has 12.7. Most files have two mappers, and neither knows how many reads the other has, so each must send a whole one. Only files of under 16 MiB are like that.
+Even one for each of the full benchmark's 2,000 files would be 25 MB, and [its transfers](#what-it-gained) take about 50. **So 40 MB is out of reach while the leader compares the reads and grants each transfer.**
+
+| Not built | What it would save, by arithmetic |
+|---|---|
+| Send a sketch only for a sample that has several files | Under a tenth. A file that turns up late would need a second request, and its recovery. |
+| Tell a mapper the limits of what the leader already has | About 5% |
+| Compress the checkpoints | About 3% |
+
+**The leader's CPU has no hot spot.** In a profile of the three schedulers at 33f73e0a, no function of ours had over 1.1%. The kernel had 21%, the runtime 17%, the state machine 12%, zstd and TLS 9%, allocating and copying 9%, Raft 6%, and the comparison of reads 2%.
+Only fewer messages would help, and nothing was gained.
+
+**The adoption is at its roofline.** It took 70.3 s, and the worker that needs longest takes 69.4 s to read each of its copies once. The lab now reports that as `adopt_bound_s`. The disks are slowed so that one copy of the input takes all of them 30 s, and there are two copies.
+9f91f8c7 took 1 s because its lab did not hash.

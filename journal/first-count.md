@@ -26,12 +26,49 @@ A round takes files of every holder, and the next begins when three quarters of 
 | 30,000 samples of 40 kb | **Not measured to its end.** 27,000 were committed after 74 s, on a disturbed host, and the run was stopped before it printed its figures. That rate would give a little over 80 s. |
 | 100,000 samples of 5 kb | 141 s, for 4.7 GB with the third copies |
 
-If that estimate holds, most of the regression is mended, but not all of it. With four rounds on slow ports, the ledger's port was full in most seconds, and the switch then had two or three of its four slots busy. The changes were not timed apart.
+By that estimate, most of the regression was then mended, but not all of it. With four rounds on slow ports, the ledger's port was full in most seconds, and the switch then had two or three of its four slots busy. The changes were not timed apart.
 
-| What stands in the way | |
+### Fewer bytes through the ledger's ports
+
+| A file's bytes | At 33f73e0a | Now |
+|---|---|---|
+| Pileups, in the batch | 22,000 | 22,000 |
+| The ledger, in the batch | 18,800 | 15,600 |
+| of which the sample of reads | 5,700 | 4,000 |
+| the sketch and the anchors | 9,900, by the difference | 5,300 and 3,100 |
+| the index, the sums and the notes, by the difference | 3,200 | 3,200 |
+| **Shuffled**, in runs of 4,000 files | 36,000 | 34,100 |
+| **Sent for the second copies** | 42,300 | 35,900 |
+| The least time for 30,000, through four slots of 11.8 MB/s | 50 s | **44 s** |
+
+The sample, the sketch and the anchors are packed without loss (`read_sample/packing.rs`), so every verdict is what it was. We had guessed that this would save 30% of a record, and it saves 17%. The rest is hashes.
+
+The full cohort needs 20 GB, so the steady state was timed on a model of it: 4,000 files, with rounds and ports that were both 7.5 times smaller. That has the same 30 rounds and the same least time.
+It understates the review, the sums and the delivery, which grow with the files. These are single runs of a lightly optimized build on a busy host. Every answer that we looked at was right. 33f73e0a was not run on the model, and **the full size has not been timed here.**
+
+| Each on top of the last that was kept | MB shuffled | MB for copies | Committed after, s |
+|---|---|---|---|
+| Packed records, and third copies that wait for the commit | 160 | 157 | 62.1 |
+| A small file is mapped in one split | 136 | 156 | 60.5 |
+| Later rounds keep off the ports of an earlier one's last copies (not kept) | 136 | 156 | 63.1 |
+| The same, and a round's copies need not wait for its segments (not kept) | 136 | 156 | 62.7 |
+| The ledger's second home computes its copy, from segments that the mappers send again (not kept) | 136 | 143 | 56.9 |
+| **The same, from segments that the reducer sends on** | 136 | 143 | **53.0** |
+
+The fifth row is the commit "Have the ledger's second home compute its copy of a large round". Its second home happened to have more of the other ranges, so the last two rows may be nearer than they seem. The last is the simpler.
+
+- **Third copies** began as soon as the last round ended, and took the ports that the copies of the sums needed. With 4,000 files at the full rate, those copies took 4.0 s, and now take 0.01 s. Packing alone took that run's bytes from 313 to 293 MB.
+- **Splits.** Each piece of a file that is flushed by itself sends a whole record. Slow ports or a busy host made splits smaller than the files, and the ledger's segments half as large again. On a quiet host at the full rate this should gain little.
+- **The computed copy** leaves the index at home. Before it, a round took 1.8 to 2.0 s: 1.3 s for the ledger's blob, and then 0.5 to 0.7 s in which its two ports did their other work. In the last 12 s, about two slots were busy.
+
+| Where the model's 53 s go | Seconds |
 |---|---|
-| The ledger's one port | Its two first homes both need every record, so taking turns as the reducer gains nothing. Records in the other ranges would need a further step in each night that has a top-up lane. Not built. |
-| The record's size | Packing it without loss would save about 30%, by a count of its fields. Not built. |
+| The bytes, with all four slots full | 44.5 |
+| The first four seconds, with 2.4 slots busy | 1.6 |
+| The next 44, with 3.7 busy | 3.1 |
+| The last round's ledger, the review and the sums | 3.8 |
+
+So the switch is now the limit, and the ledger's second home receives for about 80% of the time. **34 s would need the ledger to shrink to a third of what it now is,** which only a loss of refusals could give.
 
 ## A night in one pass
 
@@ -82,5 +119,5 @@ A sheet is still matched against every file, and the index of version 7's batche
 
 ## What keeps these figures
 
-No clock decides these tests. `costs` in `variants` bounds the bytes of a new file, and those that a review reads of an old one. `biobank` in `sim` bounds the leader's messages for old files,
-the bytes that cross and the wait for the switch, and demands that rounds overlap. `old_files` counts the system calls. The variation `rounds` puts overlapping rounds, the take-over and the computed copy through faults. `untidy::taken_over` in `sluice` changes the data set or the options between an adoption and its night.
+No clock decides these tests. `costs` in `variants` bounds the bytes of a new file and of each thing that is drawn of its reads, at two sizes, and those that a review reads of an old one. `biobank` in `sim` bounds the leader's messages for old files,
+the bytes that cross and the wait for the switch, and demands that rounds overlap and that no third copy comes before the commit. It also bounds a first count's transfers, events and crossings for each file, at two sizes. `old_files` counts the system calls. The variation `rounds` puts overlapping rounds, the take-over and the computed copy through faults. `untidy::taken_over` in `sluice` changes the data set or the options between an adoption and its night.
