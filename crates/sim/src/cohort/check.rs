@@ -52,7 +52,7 @@ pub(crate) struct Stores {
     pub is_on_shared_storage: bool,
     pub(super) storage_speed: Option<f64>,
     /// The steps that have mapped a file as it was hashed, and the one whose batch was committed last.
-    began_ahead: BTreeSet<JobId>,
+    pub began_ahead: BTreeSet<JobId>,
     last_appender: Option<JobId>,
     last_batch: Rc<Records>,
     pub(super) last_summary: Option<MadeSummary>,
