@@ -29,7 +29,8 @@ pub struct Generate {
     // machine). It is off since the reference has 3.1 Gb. Turn it on after a change to how
     // references are read. See journal/human-reference.md.
     #[arg(long, value_name = "ASSAY")]
-    #[arg(conflicts_with_all = ["size", "Variation"])]
+    #[arg(conflicts_with_all = ["size", "file_size", "laned", "unsorted", "mislabeled", "replaced"])]
+    #[arg(conflicts_with_all = ["population", "exome", "min_alt_reads"])]
     human: Option<Assay>,
     /// The length of that reference, such as 100MB for a hundred million bases [default: 3.1GB].
     #[arg(long, value_name = "SIZE", value_parser = parse_bytes, requires = "human")]
@@ -124,7 +125,11 @@ impl Generate {
         let is_wanted = |number| only.is_empty() || only.contains(&number);
         let bases = genome_size.unwrap_or(Human::BASES);
         let cohort = match human {
-            Some(assay) => Human::new(bases, samples, assay, seed).generate(&output)?,
+            Some(assay) => {
+                let human = Human::new(bases, samples, assay, seed);
+                let platform = variation.platform.unwrap_or(human.platform);
+                Human { platform, ..human }.generate(&output)?
+            }
             None => {
                 let shape = variation.of(Shape::new(size, samples, seed));
                 Cohort::generate_some(&output, shape, is_wanted)?
