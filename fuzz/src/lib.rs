@@ -2,6 +2,8 @@
 //!
 //! The engine turns a job's panic into a failure, but the fuzzer's hook sees the panic first.
 
+pub mod cram;
+
 use sluice_mapreduce::*;
 use sluice_protocol::MapOutputId;
 use std::ops::Range;
@@ -98,4 +100,13 @@ pub fn block(deflated: &[u8], text: &[u8]) -> Vec<u8> {
     let (crc, length) = (crc32fast::hash(text), text.len() as u32);
     [BLOCK_START, &last_offset.to_le_bytes(), deflated, &crc.to_le_bytes(), &length.to_le_bytes()]
         .concat()
+}
+
+/// A whole BGZF file of blocks that are not compressed.
+pub fn bgzf(text: &[u8], block_bytes: usize) -> Vec<u8> {
+    let stored = |text: &[u8]| {
+        let length = text.len() as u16;
+        block(&[&[1], &length.to_le_bytes()[..], &(!length).to_le_bytes(), text].concat(), text)
+    };
+    text.chunks(block_bytes).flat_map(stored).chain(block(&[3, 0], &[])).collect()
 }

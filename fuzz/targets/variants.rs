@@ -3,7 +3,7 @@
 
 #![no_main]
 
-use sluice_fuzz::{FOLDER, block, check_reader, program};
+use sluice_fuzz::{FOLDER, bgzf, check_reader, program};
 use sluice_mapreduce::Program;
 use std::sync::LazyLock;
 
@@ -15,19 +15,11 @@ static PROGRAM: LazyLock<Program> = LazyLock::new(|| {
     program(&["variants", "--min-alt-reads", "1", "--reference", reference.to_str().unwrap()])
 });
 
-fn bgzf(text: &[u8]) -> Vec<u8> {
-    let stored = |text: &[u8]| {
-        let length = text.len() as u16;
-        block(&[&[1], &length.to_le_bytes()[..], &(!length).to_le_bytes(), text].concat(), text)
-    };
-    text.chunks(BLOCK_BYTES).flat_map(stored).chain(block(&[3, 0], &[])).collect()
-}
-
 libfuzzer_sys::fuzz_target!(|input: &[u8]| {
     let [file @ .., cut] = input else { return };
     check_reader(
         &PROGRAM,
-        &if file.starts_with(b"BAM\x01") { bgzf(file) } else { file.to_vec() },
+        &if file.starts_with(b"BAM\x01") { bgzf(file, BLOCK_BYTES) } else { file.to_vec() },
         *cut,
     );
 });

@@ -17,6 +17,8 @@ pub mod lookahead;
 mod names;
 mod note;
 mod options;
+#[cfg(any(test, feature = "oracle"))]
+pub mod oracle;
 pub mod pileup;
 pub mod reference;
 pub mod selection;

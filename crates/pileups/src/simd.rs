@@ -32,6 +32,10 @@ impl Simd {
     /// The widest that the processor has and `SLUICE_SIMD` allows. A value that names no width
     /// allows only the portable one.
     pub fn chosen() -> Simd {
+        #[cfg(feature = "oracle")]
+        if let Some(simd) = crate::oracle::SIMD.get() {
+            return simd;
+        }
         static CHOSEN: LazyLock<Simd> = LazyLock::new(|| {
             let cap = std::env::var(CAP_VARIABLE).ok().filter(|name| !name.is_empty());
             Simd::widest_within(cap.as_deref())

@@ -153,6 +153,8 @@ impl Counter<'_> {
     /// Present if the next read may be plain.
     #[inline(always)]
     pub fn precedent(&self) -> Option<Precedent> {
+        #[cfg(any(test, feature = "oracle"))]
+        (!crate::oracle::FORBIDS_PLAIN.get()).then_some(())?;
         let (precedent, last) = self.precedent.zip(self.order.front())?;
         let allows_ungrouped = self.declares_ungrouped && self.saw_ungrouped;
         let start = last.start() as u32;

@@ -1,9 +1,10 @@
 //! Tests what is done only for a large file of CRAM.
 
 use super::container::Container;
-use super::tests::{BASES, FORBIDS_PLAIN, prepare, said, usual_line};
+use super::tests::{BASES, prepare, said, usual_line};
 use super::{END_MARKER, FILE_DEFINITION_BYTES, MIN_BITS_PER_BASE, MIN_ESTIMATED_BYTES};
 use crate::input::split_reader::SplitReader;
+use crate::oracle::FORBIDS_PLAIN;
 use crate::simd::Simd;
 use rand::{Rng, SeedableRng, rngs::StdRng, seq::IndexedRandom};
 use sluice_mapreduce::{FileReads, InputSplit, Workspace};

@@ -8,6 +8,7 @@ use crate::input::bam_tests::Said;
 use crate::input::split_reader::SplitReader;
 use crate::input::{HeaderCache, Mapper};
 use crate::options::tests::Given;
+use crate::oracle::FORBIDS_PLAIN;
 use crate::reference::{LazyReference, Reference};
 use crate::simd::Simd;
 use rand::{Rng, SeedableRng, rngs::StdRng, seq::IndexedRandom};
@@ -16,7 +17,6 @@ use std::cell::Cell;
 use std::path::Path;
 
 thread_local! {
-    pub static FORBIDS_PLAIN: Cell<bool> = const { Cell::new(false) };
     /// How many records were plain, and how many slices' qualities were decoded to marks.
     pub static PLAIN_READS: Cell<usize> = const { Cell::new(0) };
     pub static MARKED_SLICES: Cell<usize> = const { Cell::new(0) };

@@ -112,8 +112,6 @@ fn bits_with_at_most(most: usize, bits: u64) -> usize {
 impl<'a> RecordDecoder<'a> {
     /// Prepares for [`RecordDecoder::next_run`], unless no record of the slice can be plain.
     pub fn plain_records(&self, bases: Bases, simd: Simd) -> Option<PlainRecords> {
-        #[cfg(test)]
-        (!crate::input::cram::tests::FORBIDS_PLAIN.get()).then_some(())?;
         let compression = self.compression;
         (compression.positions_are_deltas && !compression.reads_names).then_some(())?;
         u32::try_from(self.qualities?.len()).ok()?;
