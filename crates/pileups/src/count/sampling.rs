@@ -221,12 +221,15 @@ fn describe(read: &Read<'_>, (contig, position): (u32, u32), rank: u32, owner: u
 
 #[inline(always)]
 pub fn has_equals_sign(read: &Read<'_>) -> bool {
+    #[inline(always)]
+    fn least_code(pair: u8) -> u8 {
+        (pair & 0xf0).min(pair & 0x0f)
+    }
     /// Searches `N` bytes at a time, if there are so many.
     #[inline(always)]
     fn has_zero<const N: usize>(pairs: &[u8]) -> Option<bool> {
-        let has_any = |chunk: &[u8; N]| {
-            chunk.iter().fold(false, |any, pair| any | ((pair & 0xf0).min(pair & 0x0f) == 0))
-        };
+        let has_any =
+            |chunk: &[u8; N]| chunk.iter().fold(false, |any, pair| any | (least_code(*pair) == 0));
         let mut found = has_any(pairs.last_chunk()?);
         for chunk in pairs.as_chunks().0 {
             if found {
@@ -237,9 +240,33 @@ pub fn has_equals_sign(read: &Read<'_>) -> bool {
         Some(found)
     }
     let pairs = &read.packed[..read.length / 2];
-    let among_pairs = match has_zero::<32>(pairs) {
-        Some(found) => found,
-        None => has_zero::<16>(pairs).or_else(|| has_zero::<1>(pairs)).unwrap_or(false),
+    let among_pairs = if (32..=3 * 32).contains(&pairs.len()) {
+        // Three vectors that overlap cover a usual read, without a loop.
+        let chunk = |start: usize| pairs[start..].first_chunk::<32>().expect("it has so many");
+        let last = pairs.len() - 32;
+        let [first, middle, last] = [chunk(0), chunk(last / 2), chunk(last)];
+        (0..32).fold(false, |any, index| {
+            let least = least_code(first[index]).min(least_code(middle[index]));
+            any | (least.min(least_code(last[index])) == 0)
+        })
+    } else {
+        match has_zero::<32>(pairs) {
+            Some(found) => found,
+            None => has_zero::<16>(pairs).or_else(|| has_zero::<1>(pairs)).unwrap_or(false),
+        }
     };
     among_pairs || read.length % 2 == 1 && read.packed[read.length / 2] >> 4 == 0
+}
+
+#[cfg(test)]
+#[test]
+fn an_equals_sign_is_found_at_every_place_of_a_read_and_nowhere_after_it() {
+    for length in 0..300 {
+        for place in 0..length + 2 {
+            let mut packed = [0x18; 160];
+            packed[place / 2] &= if place % 2 == 0 { 0x0f } else { 0xf0 };
+            let read = Read { packed: &packed, ..Read::bare(0, length) };
+            assert_eq!(has_equals_sign(&read), place < length, "{place} of {length}");
+        }
+    }
 }

@@ -221,13 +221,14 @@ fn walk_tags<'a>(
     bytes: &'a [u8],
     mut on_long_cigar: impl FnMut(&'a [[u8; 4]]),
 ) -> Option<GroupTag<'a>> {
-    // This has a whole chunk for just as long as the record has any byte left.
-    let mut tags = &bytes[fixed.layout()[3]..fixed.record_bytes() + TAG_BYTES - 1];
-    let mut group = None;
-    while let Some(tag) = tags.first_chunk::<TAG_BYTES>() {
+    let (mut at, end) = (fixed.layout()[3], fixed.record_bytes());
+    let padded = &bytes[..end + TAG_BYTES - 1];
+    let mut group = 0..0;
+    while at < end {
+        let tag = &padded[at..at + TAG_BYTES];
         // The usual types get branches, so that the next tag can be read before this one has been.
         if tag[2] == b'C' {
-            tags = &tags[4..];
+            at += 4;
         } else if tag[2] == b'Z' {
             let halves = tag[3..].as_chunks().0;
             let length = if let found @ 1.. = zeros(&halves[0]) {
@@ -235,24 +236,27 @@ fn walk_tags<'a>(
             } else if let found @ 1.. = zeros(&halves[1]) {
                 16 + found.trailing_zeros() as usize
             } else {
-                long_value(b'Z', &tags[3..])?.len() - 1
+                long_value(b'Z', &padded[at + 3..])?.len() - 1
             };
-            let (text, rest) = tags.split_at_checked(length + 4)?;
-            if tag.starts_with(b"RG") && group.is_none() {
-                group = Some(&text[3..3 + length]);
+            if tag.starts_with(b"RG") {
+                // It is not rare, but the compiler would otherwise do this for every tag.
+                std::hint::cold_path();
+                if group.end == 0 {
+                    group = at + 3..at + 3 + length;
+                }
             }
-            tags = rest;
+            at += length + 4;
         } else if let size @ 1.. = NUMBER_BYTES[usize::from(tag[2])] {
-            tags = tags.get(3 + usize::from(size)..)?;
+            at += 3 + usize::from(size);
         } else {
-            let value = long_value(tag[2], &tags[3..])?;
+            let value = long_value(tag[2], &padded[at + 3..])?;
             if tag.starts_with(b"CGB") {
                 on_long_cigar(long_cigar(value));
             }
-            tags = &tags[3 + value.len()..];
+            at += 3 + value.len();
         }
     }
-    (tags.len() == TAG_BYTES - 1).then_some(group.into())
+    (at == end).then(|| (group.end > 0).then(|| &padded[group]).into())
 }
 
 /// The operations in the value of a `CG` tag, as BAM and CRAM store it.
