@@ -131,6 +131,8 @@ pub const PIECES_PER_JOB: u64 = 1024;
 pub const MAX_PIECES_PER_JOB: u64 = 16_384;
 /// Smaller pieces would only force smaller splits.
 pub const MIN_PIECE_BYTES: u64 = 8 << 20;
+/// The same on S3. A split takes all of a piece that is a third larger than it wants.
+pub const MIN_OBJECT_PIECE_BYTES: u64 = OBJECT_SLICE_BYTES + OBJECT_SLICE_BYTES / 3;
 /// No slot is refilled while the leader plans, so one plan levels at most this many locality
 /// groups.
 pub const GROUPS_LEVELLED_PER_PLAN: usize = 100_000;
