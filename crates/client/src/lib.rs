@@ -32,7 +32,7 @@ mod transfer;
 
 pub use error::{Error, Result};
 pub use input::attachments::uploaded_first;
-pub use input::s3::{cached_copy, copy_objects};
+pub use input::s3::{ArrivingObject, cached_copy, copy_objects};
 pub use input::{check_as_listed, inputs, inputs_of_kind};
 pub use labels::{Census, Holder, LabelledAs, Relabelled, Unlisted, Withdrawal};
 pub use local_file::LocalFile;

@@ -1,7 +1,7 @@
 //! Finds which of the given files the cohort lacks, and has them counted in [rounds](Round).
 
 use crate::Cohort;
-use crate::input::{Arrival, Source, check_names_differ};
+use crate::input::{Arrival, Incoming, Source, check_names_differ};
 use crate::place::LOG;
 use crate::register::{Entry, Lines, Register, Scope};
 use crate::round::{Culprits, Fate, Round};
@@ -153,12 +153,20 @@ impl Cohort {
                 let total_bytes =
                     *total_bytes.get_or_insert(left.iter().map(|source| source.bytes).sum());
                 let sources = next_round(&left);
-                let (count, arrivals) =
-                    (sources.len(), self.examine(sources, folder.path(), &mut bad.files)?);
+                let count = sources.len();
                 let remarks = if has_committed { &BTreeMap::new() } else { remarks };
-                let round = Round { cohort: self, addition, remarks, arrivals };
+                let round_of = |arrivals| Round { cohort: self, addition, remarks, arrivals };
                 let mapped = |bytes| progress(bytes, total_bytes);
-                let Some(fates) = round.run(snapshot, &settings, &mut bad, &mapped)? else {
+                let incoming = Incoming::new(sources, folder.path())?;
+                // An object whose name the cohort knows may well have the content that it knows.
+                let are_new = sources.iter().all(|source| !entries.contains_key(&source.name));
+                let early = incoming.download(|arriving| {
+                    let foreseen = round_of(are_new.then(|| self.foresee(&incoming))?.ok()?);
+                    // Whatever fails here is tried again, and reported then.
+                    foreseen.map_early(snapshot, &settings, arriving, &mapped).ok()
+                })?;
+                let round = round_of(self.examine(&incoming, &mut bad.files)?);
+                let Some(fates) = round.run(snapshot, &settings, early, &mut bad, &mapped)? else {
                     return Ok(None);
                 };
                 for (Arrival { source, file, .. }, fate) in round.arrivals.iter().zip(fates) {

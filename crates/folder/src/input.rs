@@ -1,15 +1,19 @@
 //! The files that an `add` is given: whether the cohort has seen each as it is, and else its hash and its header.
 
 use crate::Cohort;
-use sluice_mapreduce::{ContentHash, ContentHasher, Failure, Inspection, Opened, Result, disk};
+use sluice_mapreduce::{
+    Arriving, ContentHash, ContentHasher, Failure, Inspection, Opened, ReadAt, Result, disk,
+};
 use sluice_protocol::{
     BadFiles, DataFile, FileLabels, HASH_CHUNK_BYTES, Location, Shown, Sought, Stamp,
 };
-use sluice_storage::{Object, download, is_s3};
+use sluice_storage::{Download, Object, is_s3};
 use sluice_storage::{REQUESTS_AT_ONCE, side_by_side};
+use std::collections::HashMap;
 use std::fs::File;
 use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
+use std::sync::Arc;
 
 /// A file is hashed in pieces of this size, side by side.
 const PIECE_BYTES: u64 = 8 << 20;
@@ -104,52 +108,111 @@ impl Source {
         Ok(hasher.finish())
     }
 
-    /// Copies an object, as one of so many at once.
-    fn download(&self, local: &Path, at_once: usize) -> Result<ContentHash> {
+    /// Prepares to copy an object.
+    fn download(&self, local: &Path) -> Result<Download> {
         let now = Some(Object::parse(&self.path)?.info()?).filter(|now| now.stamp() == self.stamp);
-        let copy = File::create(local).map_err(disk(local))?;
-        download(&now.ok_or_else(|| self.changed())?, (&copy, local), at_once)
+        File::create(local).map_err(disk(local))?;
+        Download::new(now.ok_or_else(|| self.changed())?, local)
+    }
+}
+
+/// The sources of a round, before they are hashed.
+pub struct Incoming<'a>(Vec<Coming<'a>>);
+
+struct Coming<'a> {
+    source: &'a Source,
+    local: PathBuf,
+    /// Present for an object.
+    download: Option<Arc<Download>>,
+}
+
+impl<'a> Incoming<'a> {
+    /// Objects are going to be copied into `folder`.
+    pub fn new(sources: &[&'a Source], folder: &Path) -> Result<Incoming<'a>> {
+        let has_objects = sources.iter().any(|source| is_s3(&source.path));
+        let at_once = if has_objects { REQUESTS_AT_ONCE } else { 1 };
+        let coming = side_by_side(at_once, sources.iter().enumerate(), |(place, &source)| {
+            if !is_s3(&source.path) {
+                return Ok(Coming { source, local: source.path.clone().into(), download: None });
+            }
+            let local = folder.join(place.to_string());
+            let download = Some(source.download(&local)?.into());
+            Ok(Coming { source, local, download })
+        });
+        coming.map(Incoming)
+    }
+
+    /// Copies the objects. If there are no other sources, it also does something `meanwhile`, which is given their readers.
+    pub fn download<T>(
+        &self,
+        meanwhile: impl FnOnce(&HashMap<&str, Arriving>) -> Option<T>,
+    ) -> Result<Option<T>> {
+        let downloads = Vec::from_iter(self.0.iter().filter_map(|one| one.download.as_deref()));
+        let fetch = || Download::fetch_all(&downloads, REQUESTS_AT_ONCE);
+        if downloads.len() < self.0.len() {
+            return fetch().map(|()| None);
+        }
+        let reader =
+            |one: &Coming<'a>| Some((&*one.source.name, one.download.clone()? as Arriving));
+        let readers = self.0.iter().filter_map(reader).collect();
+        let done = std::thread::scope(|scope| {
+            let fetching = std::thread::Builder::new().spawn_scoped(scope, fetch);
+            fetching.ok().and_then(|_| meanwhile(&readers))
+        });
+        // A piece that has failed fails again here.
+        fetch().map(|()| done)
     }
 }
 
 impl Cohort {
-    /// Hashes some sources, and reads their headers. Objects are copied into `folder`. Those that are truncated are added
-    /// to the `bad` ones.
+    /// A source that has this content, unless it is truncated.
+    fn arrival<'a>(
+        &self,
+        &Coming { source, ref local, .. }: &Coming<'a>,
+        content: &dyn ReadAt,
+        hash: ContentHash,
+    ) -> Result<Option<Arrival<'a>>> {
+        let shown = self.registry.search(&source.name, content, source.bytes, Sought::Header)?;
+        let Shown::Header(inspection) = shown else { unreachable!("that is what was sought") };
+        let nowhere = Location::Adopted(Vec::new());
+        let file = DataFile::new(source.name.clone(), source.bytes, Some(hash), nowhere);
+        let file = DataFile { labels: FileLabels::from(&inspection), ..file };
+        Ok((inspection != Inspection::Truncated).then(|| Arrival {
+            source,
+            local: local.clone(),
+            file,
+        }))
+    }
+
+    /// What the objects that are on their way will most likely be. Their hashes are made up, as those of contents that
+    /// nobody has seen, so these must never be recorded.
+    pub(crate) fn foresee<'a>(&self, incoming: &Incoming<'a>) -> Result<Vec<Arrival<'a>>> {
+        let foreseen = side_by_side(REQUESTS_AT_ONCE, &incoming.0, |coming| {
+            let Some(download) = &coming.download else { return Ok(None) };
+            self.arrival(coming, &**download, ContentHash(rand::random()))
+        })?;
+        Ok(foreseen.into_iter().flatten().collect())
+    }
+
+    /// Hashes some sources, and reads their headers. Those that are truncated are added to the `bad` ones.
     pub(crate) fn examine<'a>(
         &self,
-        sources: &[&'a Source],
-        folder: &Path,
+        incoming: &Incoming<'a>,
         bad: &mut BadFiles,
     ) -> Result<Vec<Arrival<'a>>> {
-        let has_objects = sources.iter().any(|source| is_s3(&source.path));
-        let at_once =
-            sources.len().min(if has_objects { REQUESTS_AT_ONCE / 2 } else { self.work.threads });
-        let examined = side_by_side(at_once, sources.iter().enumerate(), |(place, &source)| {
-            let local = if is_s3(&source.path) {
-                folder.join(place.to_string())
-            } else {
-                source.path.clone().into()
+        let at_once = incoming.0.len().min(self.work.threads);
+        let examined = side_by_side(at_once, &incoming.0, |coming| {
+            let source = coming.source;
+            let hash = match &coming.download {
+                Some(download) => download.finish()?,
+                None => source.hash(self.work.threads.div_ceil(at_once))?,
             };
-            let hash = match is_s3(&source.path) {
-                true => source.download(&local, at_once)?,
-                false => source.hash(self.work.threads.div_ceil(at_once))?,
-            };
-            let opened = File::open(&local).map_err(|error| source.unreadable(error))?;
-            let shown = self.registry.search(
-                &source.name,
-                &Opened(&opened),
-                source.bytes,
-                Sought::Header,
-            )?;
-            let Shown::Header(inspection) = shown else { unreachable!("that is what was sought") };
-            if inspection == Inspection::Truncated {
+            let opened = File::open(&coming.local).map_err(|error| source.unreadable(error))?;
+            let Some(arrival) = self.arrival(coming, &Opened(&opened), hash)? else {
                 return Ok(Err(source));
-            }
+            };
             source.check_unchanged()?;
-            let nowhere = Location::Adopted(Vec::new());
-            let file = DataFile::new(source.name.clone(), source.bytes, Some(hash), nowhere);
-            let file = DataFile { labels: FileLabels::from(&inspection), ..file };
-            Ok(Ok(Arrival { source, local, file }))
+            Ok(Ok(arrival))
         })?;
         for Source { name, path, .. } in examined.iter().filter_map(|one| one.as_ref().err()) {
             let advice = "restore it from a good copy, or wait until the writing is complete";

@@ -3,6 +3,9 @@
 //! They are mapped on this machine, with no ticket. Only then does the round reserve its members' numbers, write its batch
 //! and commit. If another writer has changed the register meanwhile, the same function enters the files again, so that
 //! change is judged by the same rules.
+//!
+//! Objects on S3 are mapped while they are downloaded, as if their contents were new. That map is used only if it was
+//! given just the [order](MapOrder) that follows from their true hashes.
 
 use crate::add::Addition;
 use crate::input::{Arrival, Source};
@@ -12,10 +15,12 @@ use crate::settings::Settings;
 use crate::{Cohort, Snapshot};
 use sluice_catalog::cohort::MemberKey;
 use sluice_mapreduce::{
-    Description, Failure, Job, LocalOptions, MappedFiles, Naming, Result, Sheet, Workspace, tails,
+    Arriving, Description, Failure, Job, LocalOptions, MappedFiles, Naming, Result, Sheet,
+    Workspace, tails,
 };
-use sluice_protocol::{BadFiles, DataFile, MemberId, Members, equal_inputs};
+use sluice_protocol::{BadFiles, DataFile, LabelRules, MemberId, Members, equal_inputs};
 use std::collections::{BTreeMap, BTreeSet, HashMap};
+use std::path::PathBuf;
 
 /// What becomes of a file that is given.
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -47,6 +52,21 @@ impl Culprits {
             }
         }
     }
+}
+
+/// All that decides what a round's map gives, besides the cohort's settings and the files' contents.
+#[derive(PartialEq)]
+struct MapOrder {
+    rules: LabelRules,
+    sheet: Sheet,
+    /// The names and the paths of the new files.
+    files: Vec<(String, PathBuf)>,
+}
+
+/// A map that was made before its files had been hashed.
+pub struct EarlyMap {
+    order: MapOrder,
+    mapped: MappedFiles,
 }
 
 /// Some files that are counted together.
@@ -211,38 +231,78 @@ impl Round<'_> {
         Ok(())
     }
 
+    /// Enters its files, and says which are to be mapped, and how.
+    fn plan(&self, register: &mut Register) -> Result<(Vec<Fate>, Vec<&Arrival<'_>>, MapOrder)> {
+        let (fates, sheet) = self.enter(register)?;
+        let new = self.arrivals.iter().zip(&fates).filter(|(_, fate)| **fate == Fate::New);
+        let new = Vec::from_iter(new.map(|(arrival, _)| arrival));
+        let files = new.iter().map(|new| (new.file.name.clone(), new.local.clone())).collect();
+        Ok((fates, new, MapOrder { rules: register.rules(), sheet, files }))
+    }
+
+    fn open_job(
+        &self,
+        snapshot: &Snapshot<'_>,
+        settings: &Settings,
+        order: &MapOrder,
+    ) -> Result<Box<dyn Job>> {
+        let description = Description {
+            sheet: Some(order.sheet.clone()).filter(|sheet| !sheet.0.is_empty()),
+            refuses_unknown: !self.addition.skips_unknown,
+            ..Default::default()
+        };
+        self.cohort.open_job(snapshot, settings, order.rules.clone(), description)
+    }
+
+    fn local_options(&self) -> LocalOptions {
+        let work = &self.cohort.work;
+        let workspace = Workspace::new(work.scratch.clone(), work.memory_bytes);
+        LocalOptions { threads: work.threads, workspace, split_bytes: None }
+    }
+
+    /// Maps files that are only [foreseen](Cohort::foresee). It records nothing.
+    pub fn map_early(
+        &self,
+        snapshot: &Snapshot<'_>,
+        settings: &Settings,
+        arriving: &HashMap<&str, Arriving>,
+        progress: &(dyn Fn(u64) + Sync),
+    ) -> Result<EarlyMap> {
+        let (_, _, order) = self.plan(&mut snapshot.register_to_edit(&self.scope())?)?;
+        let job = &*self.open_job(snapshot, settings, &order)?;
+        let options = &self.local_options();
+        let mapped =
+            MappedFiles::map(job, &order.files, arriving, &settings.bounds, options, progress)?;
+        Ok(EarlyMap { order, mapped })
+    }
+
     /// Returns nothing if it must begin again. It adds to the `bad` files, and commits only if it may do without them.
     pub fn run(
         &self,
         snapshot: &Snapshot<'_>,
         settings: &Settings,
+        early: Option<EarlyMap>,
         bad: &mut Culprits,
         progress: &(dyn Fn(u64) + Sync),
     ) -> Result<Option<Vec<Fate>>> {
-        let Cohort { work, .. } = self.cohort;
         let mut register = snapshot.register_to_edit(&self.scope())?;
         let is_known = |Arrival { file, .. }: &&Arrival<'_>| {
             register.files.get(&file.name).is_some_and(|entry| Some(entry.hash) == file.hash)
         };
         let known =
             Vec::from_iter(self.arrivals.iter().filter(is_known).map(|known| &known.file.name));
-        let (fates, sheet) = self.enter(&mut register)?;
-        let new = self.arrivals.iter().zip(&fates).filter(|(_, fate)| **fate == Fate::New);
-        let new = Vec::from_iter(new.map(|(arrival, _)| arrival));
-        let description = Description {
-            sheet: Some(sheet).filter(|sheet| !sheet.0.is_empty()),
-            refuses_unknown: !self.addition.skips_unknown,
-            ..Default::default()
-        };
-        let job = &*self.cohort.open_job(snapshot, settings, register.rules(), description)?;
+        let (fates, new, order) = self.plan(&mut register)?;
+        let job = &*self.open_job(snapshot, settings, &order)?;
         let key = |new: &&Arrival<'_>| {
             MemberKey::of(&register.files[&new.file.name].as_file(&new.file.name))
         };
-        let named =
-            Vec::from_iter(new.iter().map(|new| (new.file.name.clone(), new.local.clone())));
-        let workspace = Workspace::new(work.scratch.clone(), work.memory_bytes);
-        let options = LocalOptions { threads: work.threads, workspace, split_bytes: None };
-        let mapped = MappedFiles::map(job, &named, &settings.bounds, &options, progress);
+        let mapped = match early.filter(|early| early.order == order) {
+            Some(early) => Ok(early.mapped),
+            None => {
+                let (whole, options) = (&HashMap::new(), &self.local_options());
+                MappedFiles::map(job, &order.files, whole, &settings.bounds, options, progress)
+            }
+        };
         new.iter().try_for_each(|new| new.source.check_unchanged())?;
         let mapped = mapped?;
         bad.files.absorb(&mapped.bad_files);

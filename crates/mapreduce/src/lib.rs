@@ -57,8 +57,7 @@ pub use kept::Reusable;
 pub use labels::OutputLabels;
 pub use layout::{Layout, Placement, Shards};
 pub use local::{
-    AFTER_A_PAUSE, LocalOptions, LocalOutput, MappedFiles, run_locally, run_locally_as,
-    run_setting_aside,
+    AFTER_A_PAUSE, Arriving, LocalOptions, LocalOutput, MappedFiles, run_locally, run_locally_as,
 };
 pub use look_up::{Answer, Holders, LocalHolders, LookUp};
 pub use output::{

@@ -8,8 +8,7 @@ use anyhow::{Context, Result, bail};
 use serde_json::json;
 use sluice_client::{Deliver, LocalFile, check_as_listed, copy_objects};
 use sluice_mapreduce::{
-    Failure, LocalOptions, Registry, Workspace, assemble_in_shards, run_locally_as,
-    run_setting_aside, write_set_aside,
+    Failure, LocalOptions, Registry, Workspace, assemble_in_shards, run_locally_as, write_set_aside,
 };
 use sluice_protocol::units::show_bytes;
 use sluice_protocol::{Input, JobReport, JobState};
@@ -37,16 +36,16 @@ pub async fn run(mut submission: Submission, registry: &Registry) -> Result<Outc
         staging.identify(&(token, &submission.program, &submission.args.inputs));
     }
     let subfolders = submission.args.subfolders_or(sluice_protocol::Subfolders::Read);
-    let (urls, paths): (Vec<_>, Vec<_>) = copy_objects(
+    let (objects, paths) = copy_objects(
         &submission.args.inputs,
         &submission.file_kind,
         subfolders,
         &staging.scratch(),
-    )?
-    .into_iter()
-    .unzip();
+    )?;
     let files = LocalFile::list(&paths)?;
-    let input_bytes = files.iter().map(|file| file.bytes).sum();
+    let sizes =
+        files.iter().map(|file| file.bytes).chain(objects.iter().map(|object| object.bytes));
+    let input_bytes = sizes.sum();
 
     let job = registry.open(&submission.program, &staging.host())?;
     let (format, shard_bytes) = (job.output_format(), destination.shard_bytes());
@@ -61,13 +60,13 @@ pub async fn run(mut submission: Submission, registry: &Registry) -> Result<Outc
     check_as_listed(&submission.inputs, |_| true)?;
     let published = staging.publish(move |folder| {
         // A job knows each file by the name that it would have on a cluster.
-        let named = urls.into_iter().zip(files).map(|(url, LocalFile { path, .. })| {
-            (url.unwrap_or_else(|| path.display().to_string()), path)
-        });
+        let named = files.into_iter().map(|file| (file.path.display().to_string(), file.path));
+        let copies = objects.iter().map(|object| (object.url.clone(), object.path.clone()));
+        let named = Vec::from_iter(named.chain(copies));
+        let arriving = objects.iter().map(|object| (&*object.url, object.reader.clone())).collect();
         let mapped = AtomicU64::new(0);
-        let run =
-            if submission.args.set_aside_bad_files { run_setting_aside } else { run_locally_as };
-        let output = run(&*job, &Vec::from_iter(named), &options, &|more| {
+        let sets_aside = submission.args.set_aside_bad_files;
+        let output = run_locally_as(&*job, &named, &arriving, &options, sets_aside, &|more| {
             shown.bytes("mapped", mapped.fetch_add(more, Relaxed) + more, input_bytes);
         })?;
         // The run vouches only for the time since it opened the files, and their folder may have

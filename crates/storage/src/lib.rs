@@ -5,6 +5,7 @@
 //! step that no worker could. Every call blocks its thread.
 
 mod aws_settings;
+mod download;
 mod if_match;
 mod lease;
 mod listing_pages;
@@ -17,9 +18,10 @@ mod sink;
 mod step;
 mod threads;
 
+pub use download::Download;
 pub use lease::Lease;
 pub use outage::{trust_the_endpoint, wait_out_outages};
-pub use read_ahead::{ReadAhead, download};
+pub use read_ahead::ReadAhead;
 pub use read_back::{Stretch, WrittenRange, crc_of, crc_of_joined};
 pub use renderings::{RenderingKey, Renderings};
 pub use s3::{ExpiringDeletion, Object, ObjectInfo, etag_of_chunks, is_s3};

@@ -1,47 +1,17 @@
 //! Reads an object by many requests at once. One alone waits for tens of milliseconds, and then gets under 100 MB/s.
 
-use crate::{Object, ObjectInfo, REQUESTS_AT_ONCE, side_by_side};
-use sluice_mapreduce::{Failure, Result, disk};
-use sluice_protocol::{ContentHash, ContentHasher, HASH_CHUNK_BYTES};
+use crate::Object;
+use sluice_mapreduce::Result;
 use std::collections::VecDeque;
-use std::fs::File;
 use std::ops::Range;
-use std::os::unix::fs::FileExt;
-use std::path::Path;
 use std::thread::JoinHandle;
 
-const DOWNLOAD_PIECE_BYTES: u64 = 4 << 20;
 /// The first pieces of a range are small, so that its reader soon has something. They grow to the second size.
 const PIECE_BYTES: [u64; 2] = [512 << 10, 2 << 20];
 const PIECES_AHEAD: usize = 12;
 
 /// The thread that fetches one piece.
 type Request = JoinHandle<Result<Vec<u8>>>;
-
-/// Copies an object into an empty file, and returns its hash. So many objects are being copied at once.
-pub fn download(
-    object: &ObjectInfo,
-    (file, path): (&File, &Path),
-    objects: usize,
-) -> Result<ContentHash> {
-    let source = Object::parse(&object.url)?;
-    let copy = |start: u64| {
-        let range = start..object.bytes.min(start + DOWNLOAD_PIECE_BYTES);
-        let piece = source.read(Some(range.clone()), object.etag.clone())?;
-        if piece.len() as u64 != range.end - start {
-            return Err(Failure::Fatal(format!("{} has changed since it was listed", object.url)));
-        }
-        file.write_all_at(&piece, start).map_err(disk(path))?;
-        let hash = |chunk: &[u8]| (ContentHash::of_chunk(chunk), chunk.len() as u64);
-        Ok(Vec::from_iter(piece.chunks(HASH_CHUNK_BYTES).map(hash)))
-    };
-    let starts = (0..object.bytes).step_by(DOWNLOAD_PIECE_BYTES as usize);
-    let mut hasher = ContentHasher::default();
-    for (hash, bytes) in side_by_side(REQUESTS_AT_ONCE / objects.max(1), starts, copy)?.concat() {
-        hasher.add_chunk(&hash, bytes);
-    }
-    Ok(hasher.finish())
-}
 
 /// A range that will be read in order, and whose next pieces are on their way.
 ///

@@ -7,16 +7,18 @@ use crate::output::s3::success::check_listed_whole;
 use crate::output::s3::{
     changed_between, half_published, is_being_published, success_of, unless_refused,
 };
+use sluice_mapreduce::Arriving;
 use sluice_mapreduce::folder::{HEAD_BYTES, RECEIPT, is_hidden, is_input, is_left_by_overwrite};
 use sluice_protocol::{
     ContentHash, DataFile, FileKind, Location, PlainFile, Rendering, Subfolders,
 };
-use sluice_storage::{Object, ObjectInfo, REQUESTS_AT_ONCE, download, is_s3, side_by_side};
+use sluice_storage::{Download, Object, ObjectInfo, REQUESTS_AT_ONCE, is_s3};
 use std::collections::HashSet;
 use std::fs;
 use std::io;
 use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
+use std::sync::Arc;
 use tempfile::NamedTempFile;
 
 /// As many as a job may read.
@@ -150,24 +152,48 @@ pub(crate) fn input_files(
     Ok(list(urls, kind, subfolders)?.into_iter().map(file).collect())
 }
 
-/// Copies the objects among these inputs into `folder`, and returns the inputs as ordinary files.
-/// Each copy comes with its object's URL.
-pub fn copy_objects(
-    inputs: &[PathBuf],
+/// An object whose copy is being made.
+pub struct ArrivingObject {
+    /// Its name, as `s3://bucket/key`.
+    pub url: String,
+    /// Its length.
+    pub bytes: u64,
+    /// Where the copy lies.
+    pub path: PathBuf,
+    /// The only way to read that.
+    pub reader: Arriving,
+}
+
+/// Begins to copy the objects among these inputs into `folder`, which ends early if that is deleted. Also returns the
+/// other inputs.
+pub fn copy_objects<'a>(
+    inputs: &'a [PathBuf],
     kind: &FileKind,
     subfolders: Subfolders,
     folder: &Path,
-) -> Result<Vec<(Option<String>, PathBuf)>> {
+) -> Result<(Vec<ArrivingObject>, Vec<&'a Path>)> {
     let (urls, files): (Vec<_>, Vec<_>) =
-        inputs.iter().map(PathBuf::as_path).partition(|it| is_s3(it));
-    let objects = list(&urls, kind, subfolders)?;
-    let at_once = objects.len().min(REQUESTS_AT_ONCE / 2);
-    let copy = |object: &ObjectInfo| match copy(object, folder, at_once) {
-        Ok(path) => Ok((Some(object.url.clone()), path)),
-        Err(error) => Err(sluice_protocol::Failure::Fatal(error.to_string())),
-    };
-    let copies = side_by_side(at_once, &objects, copy)?.into_iter().map(Ok);
-    files.into_iter().map(|file| Ok((None, file.to_owned()))).chain(copies).collect()
+        inputs.iter().map(PathBuf::as_path).partition(|input| is_s3(input));
+    let mut objects = Vec::new();
+    let mut downloads = Vec::new();
+    for (number, object) in list(&urls, kind, subfolders)?.into_iter().enumerate() {
+        let path = folder.join(format!("object-{number}"));
+        fs::create_dir_all(folder).and_then(|()| fs::File::create(&path)).map_err(at(&path))?;
+        let download = Arc::new(Download::new(object.clone(), &path)?);
+        let ObjectInfo { url, bytes, .. } = object;
+        objects.push(ArrivingObject { url, bytes, path, reader: download.clone() });
+        downloads.push(download);
+    }
+    if !downloads.is_empty() {
+        // This only saves time. Whoever reads a piece fetches it if need be, and hears of its failure.
+        _ = std::thread::Builder::new().spawn(move || {
+            Download::fetch_all(
+                &Vec::from_iter(downloads.iter().map(Arc::as_ref)),
+                REQUESTS_AT_ONCE,
+            )
+        });
+    }
+    Ok((objects, files))
 }
 
 /// A copy of an object in the user's cache, which is downloaded only if it is not there yet, or is
@@ -176,12 +202,12 @@ pub fn cached_copy(url: &str) -> Result<PathBuf> {
     let cache = std::env::var_os("XDG_CACHE_HOME").map(PathBuf::from);
     let cache = cache.or_else(|| Some(std::env::home_dir()?.join(".cache")));
     let cache = cache.ok_or_else(|| Error::Local("set XDG_CACHE_HOME or HOME".into()))?;
-    copy(&Object::parse(url)?.info()?, &cache.join("sluice/s3"), 1)
+    copy(&Object::parse(url)?.info()?, &cache.join("sluice/s3"))
 }
 
 /// Each version of an object gets a folder of its own, so that the copy can keep its name. Beside that
 /// folder lies the hash of what was downloaded, without which no copy is used again.
-fn copy(object: &ObjectInfo, folder: &Path, at_once: usize) -> Result<PathBuf> {
+fn copy(object: &ObjectInfo, folder: &Path) -> Result<PathBuf> {
     let folder = folder.join(ContentHash::of(format!("{object:?}").as_bytes()).to_string());
     let path = folder.join(object.url.rsplit('/').next().unwrap_or_default());
     let hash_path = folder.with_extension("hash");
@@ -192,8 +218,9 @@ fn copy(object: &ObjectInfo, folder: &Path, at_once: usize) -> Result<PathBuf> {
     }
     let made = fs::create_dir_all(&folder).and_then(|()| NamedTempFile::new_in(&folder));
     let file = made.map_err(at(&folder))?;
-    let hash = download(object, (file.as_file(), &path), at_once)?;
-    let content = Rendering { bytes: object.bytes, hash };
+    let download = Download::new(object.clone(), file.path())?;
+    Download::fetch_all(&[&download], REQUESTS_AT_ONCE)?;
+    let content = Rendering { bytes: object.bytes, hash: download.finish()? };
     fs::write(&hash_path, content.hash.0).map_err(at(&hash_path))?;
     put_in_place(file, &path, content).map_err(at(&path))?;
     Ok(path)

@@ -3,11 +3,11 @@
 use crate::{ContentHash, Failure, ReadAt, Result, shows_next_write};
 use sluice_protocol::Stamp;
 use std::collections::HashMap;
-use std::fs::File;
+use std::fs::{File, Metadata};
 use std::io;
 use std::os::unix::fs::{FileExt, MetadataExt};
 use std::path::PathBuf;
-use std::sync::Mutex;
+use std::sync::{Arc, Mutex};
 
 pub struct InputFile {
     pub name: String,
@@ -18,12 +18,21 @@ pub struct InputFile {
     identity: (u64, u64),
     /// Present if a write might leave the stamp as it is.
     reads: Option<Reads>,
+    arriving: Option<Arriving>,
 }
+
+/// Reads a file that has its length but is still being filled, and waits for what it lacks. It answers for all reads
+/// being of one content.
+pub type Arriving = Arc<dyn ReadAt + Send>;
 
 /// The offset, the length and the hash of all that has been read of a file.
 type Reads = Mutex<Vec<(u64, usize, ContentHash)>>;
 
-pub fn open_all(paths: &[(String, PathBuf)]) -> Result<Vec<InputFile>> {
+/// The files of some names may still be `arriving`.
+pub fn open_all(
+    paths: &[(String, PathBuf)],
+    arriving: &HashMap<&str, Arriving>,
+) -> Result<Vec<InputFile>> {
     let mut seen = HashMap::new();
     let mut files = Vec::new();
     for (name, path) in paths.iter().cloned() {
@@ -40,8 +49,17 @@ pub fn open_all(paths: &[(String, PathBuf)]) -> Result<Vec<InputFile>> {
             )));
         }
         let file = File::open(&path).map_err(|error| unreadable(&name, error))?;
-        let reads = (!shows_next_write(&file)).then(Reads::default);
-        files.push(InputFile { name, bytes: metadata.len(), path, stamp, identity, reads });
+        let arriving = arriving.get(&*name).cloned();
+        let reads = (arriving.is_none() && !shows_next_write(&file)).then(Reads::default);
+        files.push(InputFile {
+            name,
+            bytes: metadata.len(),
+            path,
+            stamp,
+            identity,
+            reads,
+            arriving,
+        });
     }
     Ok(files)
 }
@@ -56,10 +74,10 @@ impl InputFile {
         let file = File::open(&self.path).map_err(|error| unreadable(&self.name, error))?;
         // Its folder may have been replaced, and be put back before the last check.
         let now = file.metadata().map_err(|error| unreadable(&self.name, error))?;
-        if Stamp::of(&now) != self.stamp {
+        if Stamp::of(&now) != self.stamp && self.arriving.is_none() {
             return Err(self.changed());
         }
-        Ok(OpenFile { name: &self.name, inode: self.identity, file, reads: self.reads.as_ref() })
+        Ok(OpenFile { input: self, file })
     }
 
     /// Whether each read would give the same bytes now. Then the job has seen one version of the file.
@@ -75,11 +93,9 @@ impl InputFile {
     }
 
     pub fn check_unchanged(&self) -> Result<()> {
-        if self
-            .path
-            .metadata()
-            .is_ok_and(|now| (Stamp::of(&now), now.len()) == (self.stamp, self.bytes))
-            && self.reads_the_same()
+        let is_as_listed = |now: Metadata| (Stamp::of(&now), now.len()) == (self.stamp, self.bytes);
+        if self.arriving.is_some()
+            || self.path.metadata().is_ok_and(is_as_listed) && self.reads_the_same()
         {
             return Ok(());
         }
@@ -95,17 +111,18 @@ impl InputFile {
 }
 
 pub struct OpenFile<'a> {
-    name: &'a str,
-    inode: (u64, u64),
+    input: &'a InputFile,
     file: File,
-    reads: Option<&'a Reads>,
 }
 
 impl ReadAt for OpenFile<'_> {
     fn read_at(&self, offset: u64, buffer: &mut [u8]) -> Result<usize> {
-        let bytes =
-            self.file.read_at(buffer, offset).map_err(|error| unreadable(self.name, error))?;
-        if let Some(reads) = self.reads {
+        let InputFile { name, reads, arriving, .. } = self.input;
+        if let Some(reader) = arriving {
+            return reader.read_at(offset, buffer);
+        }
+        let bytes = self.file.read_at(buffer, offset).map_err(|error| unreadable(name, error))?;
+        if let Some(reads) = reads {
             let hash = ContentHash::of(&buffer[..bytes]);
             reads.lock().unwrap().push((offset, bytes, hash));
         }
@@ -113,7 +130,8 @@ impl ReadAt for OpenFile<'_> {
     }
 
     fn identity(&self) -> Option<u128> {
-        Some(u128::from(self.inode.0) << 64 | u128::from(self.inode.1))
+        let (device, inode) = self.input.identity;
+        Some(u128::from(device) << 64 | u128::from(inode))
     }
 
     fn stamp(&self) -> Option<(u64, i64)> {
@@ -138,7 +156,7 @@ mod tests {
                 .and_then(|()| std::fs::write(folder.join("a"), "word"))
                 .unwrap();
         }
-        let files = open_all(&[("a".into(), current.join("a"))]).unwrap();
+        let files = open_all(&[("a".into(), current.join("a"))], &HashMap::new()).unwrap();
         assert!(files[0].open().is_ok());
         std::fs::rename(&current, top.path().join("aside")).unwrap();
         std::fs::rename(&other, &current).unwrap();
@@ -149,8 +167,10 @@ mod tests {
     fn a_write_that_keeps_the_length_and_the_time_is_a_change() {
         let file = tempfile::NamedTempFile::new().unwrap();
         file.as_file().write_all_at(b"old", 0).unwrap();
-        let (listed, before) =
-            (open_all(&[("reads".into(), file.path().into())]).unwrap(), file.path().metadata());
+        let (listed, before) = (
+            open_all(&[("reads".into(), file.path().into())], &HashMap::new()).unwrap(),
+            file.path().metadata(),
+        );
         std::thread::sleep(std::time::Duration::from_millis(30));
         file.as_file().write_all_at(b"new", 0).unwrap();
         file.as_file().set_modified(before.unwrap().modified().unwrap()).unwrap();

@@ -1,12 +1,13 @@
 //! The map and the shuffle of an [append](crate::cohort::append) on one machine.
 
 use super::mapping::OnBadFile;
-use super::{BATCHES_PER_THREAD, Executor, LocalOptions, files};
+use super::{Arriving, BATCHES_PER_THREAD, Executor, LocalOptions, files};
 use crate::cohort::{self, FileFacts, FileRecords, Labelling};
 use crate::{
     BadFiles, Failure, FlushInput, Job, MapResult, PartitionBounds, Result, Run, Workspace,
 };
 use sluice_protocol::{Member, MemberId, Partition, compare_reads};
+use std::collections::HashMap;
 use std::io::Write;
 use std::path::PathBuf;
 
@@ -21,18 +22,19 @@ pub struct MappedFiles {
 }
 
 impl MappedFiles {
-    /// Maps files, each given by its name and its path, under a store's ranges. Each call of `progress` tells of so
-    /// many more bytes mapped.
+    /// Maps files, each given by its name and its path, under a store's ranges. Some may still be `arriving`, by
+    /// their names. Each call of `progress` tells of so many more bytes mapped.
     pub fn map(
         job: &dyn Job,
         files: &[(String, PathBuf)],
+        arriving: &HashMap<&str, Arriving>,
         ranges: &PartitionBounds,
         options: &LocalOptions,
         progress: &(dyn Fn(u64) + Sync),
     ) -> Result<MappedFiles> {
         let mut executor = Executor::new(job, options.threads, &options.workspace)?;
         executor.bounds = Some(ranges);
-        let files = files::open_all(files)?;
+        let files = files::open_all(files, arriving)?;
         let mapped = executor.map_files(&files, options.split_bytes, OnBadFile::ReadOn, progress);
         // A file that changed explains whatever else went wrong.
         executor.each(&files, files::InputFile::check_unchanged)?;

@@ -9,6 +9,7 @@ mod files;
 mod for_store;
 mod mapping;
 
+pub use files::Arriving;
 pub use for_store::MappedFiles;
 
 use crate::tasks::catching_panics;
@@ -19,7 +20,7 @@ use crate::{
 use executor::Executor;
 use mapping::OnBadFile;
 use sluice_protocol::{FileReads, MapOutputId, compare_reads};
-use std::collections::BTreeSet;
+use std::collections::{BTreeSet, HashMap};
 use std::fs::File;
 use std::path::{Path, PathBuf};
 
@@ -74,33 +75,15 @@ pub fn run_locally(
     progress: &(dyn Fn(u64) + Sync),
 ) -> Result<LocalOutput> {
     let named = Vec::from_iter(files.iter().map(|path| (path.display().to_string(), path.clone())));
-    run_locally_as(job, &named, options, progress)
+    run_locally_as(job, &named, &HashMap::new(), options, false, progress)
 }
 
 /// As [`run_locally`], with the name by which the job is to know each file, such as the URL of
-/// which it is a copy.
+/// which it is a copy. Those of some names may still be `arriving`. If it `sets_aside`, it does without bad files.
 pub fn run_locally_as(
     job: &dyn Job,
     files: &[(String, PathBuf)],
-    options: &LocalOptions,
-    progress: &(dyn Fn(u64) + Sync),
-) -> Result<LocalOutput> {
-    run(job, files, options, false, progress)
-}
-
-/// The same, but it does without the files that are bad.
-pub fn run_setting_aside(
-    job: &dyn Job,
-    files: &[(String, PathBuf)],
-    options: &LocalOptions,
-    progress: &(dyn Fn(u64) + Sync),
-) -> Result<LocalOutput> {
-    run(job, files, options, true, progress)
-}
-
-fn run(
-    job: &dyn Job,
-    files: &[(String, PathBuf)],
+    arriving: &HashMap<&str, Arriving>,
     options: &LocalOptions,
     sets_aside: bool,
     progress: &(dyn Fn(u64) + Sync),
@@ -111,7 +94,7 @@ fn run(
         None => OnBadFile::Fail,
     };
     let executor = Executor::new(job, options.threads, &options.workspace)?;
-    let files = files::open_all(files)?;
+    let files = files::open_all(files, arriving)?;
     let checked =
         if job.refuses_equal_inputs() { executor.refuse_equal_files(&files) } else { Ok(()) };
     let mapped = checked

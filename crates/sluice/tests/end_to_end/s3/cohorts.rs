@@ -259,6 +259,68 @@ fn changes_that_appear_after_an_erasure_have_the_next_ask_for_the_withdrawals_si
 }
 
 #[test]
+fn objects_are_mapped_while_they_arrive_and_one_that_is_replaced_meanwhile_is_refused() {
+    if !has_tool(&format!("{WEED} version")) {
+        return;
+    }
+    let mut sandbox = Sandbox::new();
+    let server = Server::start(&mut sandbox);
+    five_people(&sandbox, "study", "");
+    // Unmapped reads make three pieces of Ann's file, and her other reads lie in the middle one.
+    let script = r#"pad() { printf 'u%d\t4\t*\t0\t0\t*\t*\t0\t0\tC\tI\n' $(seq $1 $2); }
+        { grep ^@ ann.sam; pad 1 200000; grep -v ^@ ann.sam; pad 200001 400000; } >long
+        s3 /reads/ann.sam -T long; s3 /reads/bea.sam -T bea.sam"#;
+    s3(&sandbox, script);
+    assert!((9 << 20..12 << 20).contains(&sandbox.path("long").metadata().unwrap().len()));
+    let add = "cohort add study s3://lab/reads/";
+    let middle = ["GET", "bytes=4194304-"];
+    let replace = |sandbox: &Sandbox, old: u32, new: u32| {
+        s3(
+            sandbox,
+            &format!(r"sed -i 's/\tc\t{old}\t/\tc\t{new}\t/' long; s3 /reads/ann.sam -T long"),
+        )
+    };
+
+    let run =
+        "run variants --reference reference.fa --set-aside-bad-files -o counts s3://lab/reads/";
+    for (command, old, new) in [(add, 100, 120), (run, 120, 150)] {
+        let (paused, resume) = held_at(&mut sandbox, &server, command, middle);
+        replace(&sandbox, old, new);
+        drop(resume);
+        let failure = paused.ends_with(1).to_string();
+        assert!(failure.contains("ann.sam has changed"), "{failure}");
+    }
+    sandbox.ok(run);
+    assert_eq!(sandbox.shell(r"bcftools query -f '%POS ' counts/variants.vcf.gz"), "150 200 ");
+
+    let (paused, resume) = held_at(&mut sandbox, &server, add, middle);
+    drop(resume);
+    assert_eq!(paused.ends_with(0)["new_files"], 2);
+    changes(&sandbox, "study");
+    assert_eq!(carriers(&sandbox, "study"), "Ann@150 Bea@200");
+    // The cohort has the true hashes.
+    assert_eq!(sandbox.ok("cohort add study bea.sam")["known_files"], 1);
+}
+
+#[test]
+fn an_object_whose_hash_shows_it_to_be_withdrawn_stays_out_though_it_was_mapped_before_that() {
+    if !has_tool(&format!("{WEED} version")) {
+        return;
+    }
+    let mut sandbox = Sandbox::new();
+    let _server = Server::start(&mut sandbox);
+    five_people(&sandbox, "study", "");
+    sandbox.write("sheet.csv", "file,sample\nann.sam,Zoe\nbea.sam,Bea\n");
+    sandbox.ok("cohort add study --sample-sheet sheet.csv ann.sam bea.sam");
+    sandbox.ok("cohort withdraw study Zoe");
+    s3(&sandbox, "s3 /reads/a-copy.sam -T ann.sam; s3 /reads/cleo.sam -T cleo.sam");
+    let added = sandbox.ok("cohort add study s3://lab/reads/");
+    assert_eq!(added["withdrawn_files"][0], "s3://lab/reads/a-copy.sam");
+    changes(&sandbox, "study");
+    assert_eq!(carriers(&sandbox, "study"), "Bea@200 Cleo@300");
+}
+
+#[test]
 fn a_large_batch_is_uploaded_in_chunks() {
     if !has_tool(&format!("{WEED} version")) {
         return;
