@@ -14,7 +14,7 @@ use sluice_mapreduce::cohort::{Index, IndexLayer, Version, sort_by_label};
 use sluice_mapreduce::{PartBytes, Result};
 use sluice_pileups::pileup::{Allele, Counts};
 use sluice_pileups::window::{WIDTH, Window};
-use std::ops::Range;
+use std::ops::{Range, RangeInclusive};
 use std::sync::OnceLock;
 
 /// What the index has of one part of a version.
@@ -160,7 +160,11 @@ impl<'a> CallIndex<'a> {
             self.layers.iter().filter_map(|layer| Some((layer, layer.entry(rows[0].window)?)));
         let entries = Vec::from_iter(entries.filter(|(_, (entry, _))| entry.heads_bytes > 0));
         let numbers = FxHashMap::from_iter(rows.iter().map(|row| &row.allele).zip(0..));
-        let open = |&(layer, entry): &(&'i Layer<'a>, _)| LayerWindow::open(layer, entry, &numbers);
+        let offsets = rows.iter().map(|row| row.allele.offset);
+        let offsets = offsets.clone().min().unwrap_or(0)..=offsets.max().unwrap_or(0);
+        let open = |&(layer, entry): &(&'i Layer<'a>, _)| {
+            LayerWindow::open(layer, entry, &numbers, &offsets)
+        };
         let layers = entries.par_iter().map(open).collect::<Result<Vec<_>>>()?;
         let mut heads = vec![Vec::new(); rows.len()];
         for (layer, number) in layers.iter().zip(0..) {
@@ -219,6 +223,7 @@ impl<'i, 'a> LayerWindow<'i, 'a> {
         layer: &'i Layer<'a>,
         (entry, [near, far]): &(Entry, [u64; 2]),
         numbers: &FxHashMap<&Allele, usize>,
+        offsets: &RangeInclusive<u16>,
     ) -> Result<Self> {
         let near_bytes = u64::from(entry.heads_bytes) + u64::from(entry.rare_bytes);
         let near = read(layer.stored.body(), *near..near + near_bytes)?;
@@ -229,10 +234,16 @@ impl<'i, 'a> LayerWindow<'i, 'a> {
         for _ in 0..count {
             let head: Head;
             (head, unread) = postcard::take_from_bytes(unread).map_err(|_| unreadable())?;
+            // An exon is a small part of its window, and the heads ascend.
+            if head.allele.offset > *offsets.end() {
+                break;
+            }
             let end = if head.is_rare() { &mut rare } else { &mut common };
             let start = *end;
             *end += head.bytes() as usize;
-            if let Some(row) = numbers.get(&head.allele) {
+            if head.allele.offset >= *offsets.start()
+                && let Some(row) = numbers.get(&head.allele)
+            {
                 heads.push((*row, head, start));
             }
         }
