@@ -47,6 +47,15 @@ pub struct Extent {
     pub listed: Listed,
 }
 
+impl Extent {
+    /// What a task reads first of its layer, which is all of a small one.
+    fn tail(&self) -> Range<u64> {
+        let Listed { bytes, .. } = self.listed;
+        let end = self.start + bytes;
+        end - if bytes <= SMALL_BYTES { bytes } else { PAGE_BYTES }..end
+    }
+}
+
 /// The layers that one task reads, as one file.
 pub struct Joined<'a> {
     reader: &'a Reader<'a>,
@@ -84,14 +93,14 @@ impl<'a> Reader<'a> {
             let (pack, extent) = self.find(layers, range)?;
             // A task begins with the end of each layer, one after another.
             if self.place.is_remote() && extent.listed.bytes > 0 {
-                let Listed { bytes, .. } = extent.listed;
-                let tail_bytes = if bytes <= SMALL_BYTES { bytes } else { PAGE_BYTES };
-                let end = extent.start + bytes;
-                self.load(&pack, end - tail_bytes..end, end)?;
+                self.load(&pack, extent.tail(), extent.tail().end)?;
             }
             Ok((pack, extent))
         };
-        let layers = side_by_side(self.threads_or(1), all, find)?;
+        // A small pack has come whole for an earlier range, and its layer is then not worth a thread.
+        let all = Vec::from_iter(all);
+        let lacking = all.iter().filter(|layers| !self.has_tail(layers, range)).count();
+        let layers = side_by_side(self.threads_or(1).min(lacking), all, find)?;
         let mut sum = 0;
         let end_of = |(_, extent): &(Pack, Extent)| {
             sum += extent.listed.bytes;
@@ -99,6 +108,19 @@ impl<'a> Reader<'a> {
         };
         let ends = layers.iter().map(end_of).collect();
         Ok(Joined { reader: self, layers, ends })
+    }
+
+    /// Whether the [tail](Extent::tail) of a layer can be read without a request.
+    fn has_tail(&self, layers: &Layers, range: Partition) -> bool {
+        let Some(pack) = layers.pack_of(range) else { return false };
+        let index = locked(&self.cache.indexes).get(&pack.nonce).cloned();
+        let place = (range - pack.first_range) as usize;
+        let Some(tail) = index.and_then(|index| index.get(place).map(Extent::tail)) else {
+            return false;
+        };
+        let pages = locked(&self.cache.pages);
+        let mut wanted = tail.start / PAGE_BYTES..tail.end.div_ceil(PAGE_BYTES);
+        wanted.all(|number| pages.by_id.contains_key(&(pack.nonce, number)))
     }
 
     /// Reads the indexes of some packs side by side, before several threads ask for each.
