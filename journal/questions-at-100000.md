@@ -31,7 +31,7 @@ These were not timed one by one. The `.pgen` of 542 rows had taken the holders 6
 
 ## Where the time goes
 
-[The figures](../docs/reference/performance.md#rare-carriers-among-100000-samples) miss the targets for the gene and for one allele. These are the means of ten questions on the idle cluster, in two runs at `535c3770`.
+At first the gene and one allele missed their targets. These are the means of ten questions on the idle cluster, in two runs at `535c3770`.
 Each line does what the one above it does, and more. A shell's start, of 1.5 ms, is in all.
 
 | Command | Milliseconds | What it adds |
@@ -47,9 +47,9 @@ Each line does what the one above it does, and more. A shell's start, of 1.5 ms,
 
 Under load the median was 0.20 s and 95% took 0.26 s. The least that this host needs is about 35 ms: 17 to start and connect, 5 to read and hash a range's 4 MB of index, and about 10 to write the text.
 
-**What stands in the way** is a range's fixed cost of 40 ms, and the 28 ms before it. Neither is waiting for a disk or for the network. I had guessed 10 to 20 ms for the range. Its profile is flat, and it has 5,000 page faults,
+**What stood in the way** was a range's fixed cost of 40 ms, and the 28 ms before it. Neither is waiting for a disk or for the network. I had guessed 10 to 20 ms for the range. Its profile is flat, and it has 5,000 page faults,
 since a new process builds 16 MB of names and heads in order to answer once. With `glibc.malloc.hugetlb=1` the faults fell to a third, but the CPU time did not move on our busy machine, so we left that.
-The next step is an executor that stays, and keeps a version's list of samples, which is the same in every range. It would have to forget them at an erasure. Larger layers would help too, once they can be merged without their pileups.
+[The second pass](#the-second-pass-a-ranges-fixed-cost) took most of that away.
 
 The frequencies were slower than the carriers, though their answer is small. Their plan listed all samples, and no longer does. The list of samples is now also sorted only if it has to be. Neither change has been timed.
 
@@ -67,11 +67,78 @@ It does nothing for the benchmark's exomes, where it left out 2 windows of 45. T
 
 Leaving such stretches out would bring the index to about 6%. But `AN` on X and Y needs them, and so does a `.pgen`, so those would read an exome's pileups. We kept the speed. Indexing only the deep blocks of a window would give both, and is not built.
 
-## Not measured
+## The second pass: a range's fixed cost
 
-- 200 genes of 100,000 exomes. They would touch about 190 ranges on as many machines, at about 60 ms each, and send the client eight times the gene's lines. That suggests about 0.5 s.
-- The relatives of 100 among 100,000. The gene has too few markers. Among 1,000 exomes the nodes took 19 CPU seconds, which would be 1,900 for 100,000, and the client [about 11](questions.md#kinship).
-- What the index adds to a night's CPU time.
+All figures from here on are from a host of 32 cores with a load of 60 to 200, so they are CPU time and counts. CPU time itself moved by half with that load, and page faults did not.
+The new builds inline nothing across their units of compilation, which the old one does. The cohort has 10,000 generated people, each under several names. So the gene has the benchmark's 205,000 lines, but in 1,950 rows, and they pack better.
+The store has two copies.
+
+A profile of the frequencies had 45% in the kernel, nearly all for 65,000 page faults, and a quarter in listing and sorting the names. We had guessed that names rise from one layer to the next and need no sort. In this cohort they did not.
+
+| For one question, on the workers | Frequencies: CPU ms | faults | Rare carriers: CPU ms | faults | One allele: CPU ms | faults |
+|---|---|---|---|---|---|---|
+| before | 660 to 700 | 65,000 | 800 to 900 | 70,000 | 1,030 to 1,110 | 23,000 |
+| only the doubtful names are decoded | 540 | 36,000 | 690 | 43,000 | 1,100 | 20,000 |
+| and executors serve any user | 250 | 2,200 | 390 | 4,700 | 930 | 20,000 |
+| and they keep their freed memory | 220 | 240 to 540 | 350 | 1,600 | 650 to 760 | 3,800 to 13,000 |
+
+The second line is the new build after a pause of ten seconds, and the third is the new build with too little memory for the last change. The allele's faults vary, since a call of over half a second loses its executor.
+In the one calmer minute, the old and the new build took these medians of ten, in turn.
+
+| Milliseconds | One base's sites | A window's carriers | The gene's carriers | Its frequencies | One allele |
+|---|---|---|---|---|---|
+| before | 53 | 113 | 296 | 256 | 350 |
+| after | 22 | 43 | 114 | 68 | 266 |
+
+**Only doubtful names are decoded.** One pass hashes each layer's names where they lie. A name goes through the old comparison only if its hash repeats, if one of its members has left, or if a member without a layer has it.
+Carriers are sorted by name within their row, and only a `.pgen` still orders all samples. We also designed a rule on sets of members, for which a layer would store the head that it was made under.
+That costs nothing in a cohort without a top-up, but the same as the hashes in any other, and changes the stored form.
+
+**Executors of look-ups serve any user,** and wait ten seconds. They keep no name and no byte of a part between calls, so a withdrawal, a revoked right or a new version has nothing to clear.
+An executor is replaced after a minute, which also wipes what it has freed. The list of samples that we had meant to keep there would now save a quarter of a step, and was not built.
+
+These smaller changes were each measured by themselves.
+
+| Change | Gain |
+|---|---|
+| The client checks a small answer on its own thread. | It starts 32 threads fewer, and makes about 1,000 calls of `sched_yield` fewer. The sites at one base took 19 ms of its CPU, and now 13. |
+| The client's allocator takes memory in larger steps. | 3,700 faults in place of 5,100 for the gene, and 76 ms of CPU in place of 82. |
+| A part's names are one string. | One allele from a folder takes 26,600 faults in place of 33,000, and 820 ms of CPU in place of 940. That includes the change above. |
+| A window's heads are decoded only up to the last row that is asked for. | 280 ms of CPU in place of 340 for 200 genes of 300 exomes. |
+| A range starts no thread for a layer that has come from S3 already. | 123 threads in place of 1,130 for the gene. |
+| Eight threads make the text, in place of four. | It takes no less CPU, and its time was lost in the noise. |
+
+**What stands in the way** is in three places. A range still takes about 15 ms of CPU, since it opens and hashes 98 layers and passes over their names. Only larger layers would change that, and each withdrawal would then index more samples again.
+The gene's 13 answers are too large for the control connections, so they reach the client's port one after another, each with a handshake. We left the bound of 16 kB alone, since it is a promise.
+And no text is made until the last has come. For one allele, 40% of the holder's time is the decoding of 100,000 pileups, and the client writes their cells on one thread.
+
+### From a folder
+
+The same cohort was exported. From a disk the gene took 0.10 to 0.14 s in that calmer minute, and 0.29 s at a load of 70, with 450 to 650 ms of CPU. The old build took 600 to 790 ms. The faults fell from 36,000 to 16,000.
+
+From a stand-in for S3, with 40 ms a request and 80 MB/s a connection, it took 0.8 to 1.1 s at a load of 60. It makes 118 requests for 46 MB, which is all of the index. About nine rounds of them follow one another, so the least is 0.4 s.
+
+### 200 genes and the relatives, at two sizes
+
+These are exomes of 13.6 Mb in a folder. The genes have 1,600 exons and 833 kb. Each figure is scaled along the line through the two sizes, which is far, but a layer has at most 1,024 samples and shares nothing with the next.
+
+| CPU seconds | 100 exomes | 300 exomes | Scaled to 100,000 | On 32 cores | Target |
+|---|---|---|---|---|---|
+| the carriers under 1% in 200 genes | 0.21 | 0.36 | 72, for 4.5 million lines | 2.3 s | 1 s |
+| the relatives of 100 samples | 2.2 | 7.5 | 2,600 | 82 s | 60 s |
+
+So the first needs about 70 cores and the second about 45, besides the client's share. Neither holds on one machine of 32. The first is from before the change to the heads. Most heads in an exon's window are the errors of single reads beside it.
+
+### What the index costs now
+
+| In a folder | Batches | Index | Share | Mapping and sums | Indexing | Share |
+|---|---|---|---|---|---|---|
+| 1,000 genomes of 48 kb | 46 MB | 0.49 MB | 1.1% | 15 CPU s | 0.6 | 4% |
+| 400 exomes of 679 kb | 51 MB | 7.4 MB | 15% | 14 CPU s | 2.8 | 20% |
+| 300 exomes of 13.6 Mb | 616 MB | 111 MB | 18% | | | |
+
+The batches include the ledger, which the earlier table left out. The CPU time of an update was divided at the first sample of a profile that lay in the index's writer.
+Exomes miss both targets, of 3% and 10%. Their cost is in the windows of about one read's depth, and leaving those out would send a question about a gene's whole span to the pileups. We kept the speed again.
 
 ## Two answers that differed
 
