@@ -588,6 +588,9 @@ pub const MAX_SHARED_READERS: usize = 3;
 /// The storage then answers about 300 questions a second at most. So do the workers about their own deleted copies.
 pub const SEEK_DELETED_EVERY: Duration = Duration::from_secs(10);
 pub const SEEK_DELETED_PAUSE_PER_FILE: Duration = Duration::from_millis(3);
+/// A worker with so many copies of a data set is asked about their list, and by name only if it has not vouched for that in this time.
+pub const MIN_VOUCHED_COPIES: usize = 64;
+pub const VOUCH_WITHIN: Duration = Duration::from_secs(5);
 /// About the largest order to look at adopted copies.
 pub const MAX_LOOK_BYTES: usize = 256 << 10;
 /// One step of the leader goes over so many files for that, which takes some tens of milliseconds.

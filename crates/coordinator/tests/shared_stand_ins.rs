@@ -6,8 +6,8 @@ use rig::{happen, hello};
 use sluice_catalog::StandIn;
 use sluice_coordinator::{Change, Command, Event, Leader, SessionId};
 use sluice_protocol::{
-    ContentHash, CopyState, DataFile, Dataset, Finding, FromLeader, Inventory, Location, PlainFile,
-    Question, Role, StampsChecked, Time, ToLeader,
+    ContentHash, CopyState, DataFile, Dataset, Finding, FromLeader, Inventory, Location, LookFor,
+    PlainFile, Question, Role, StampsChecked, Time, ToLeader,
 };
 use std::collections::VecDeque;
 use std::time::Duration;
@@ -53,7 +53,7 @@ impl Scenario {
         let find = |question: &Question| match question {
             Question::Soundness(copy) if copy.drain.is_some() => Finding::Soundness(when_read),
             Question::Soundness(_) => Finding::Soundness(at_a_look),
-            Question::StampCheck(check) if check.seeks_deleted => {
+            Question::StampCheck(check) if check.look_for == LookFor::Deletion => {
                 let (suspects, has_blind_spots) = (Vec::new(), false);
                 Finding::StampCheck(StampsChecked::Looked { suspects, has_blind_spots })
             }

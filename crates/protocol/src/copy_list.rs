@@ -56,8 +56,19 @@ pub struct StampCheck {
     pub update: ListUpdate,
     /// The digest that it must then have.
     pub digest: ListDigest,
-    /// Whether to name only the files that have been deleted. None is then read.
-    pub seeks_deleted: bool,
+    /// What to look for.
+    pub look_for: LookFor,
+}
+
+/// What a [`StampCheck`] looks for.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub enum LookFor {
+    /// The files that have other content, for a night.
+    Rewriting,
+    /// Those that have been deleted. None is read.
+    Deletion,
+    /// Any copy that would not be called [sound](crate::Question::Soundness). That is a blind spot, and none is named or read.
+    Doubt,
 }
 
 /// A change to a list. A long one comes in several.

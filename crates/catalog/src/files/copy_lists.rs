@@ -109,6 +109,10 @@ impl Entry {
         self.lists().keys()
     }
 
+    pub fn list_len(&self, name: &ListName) -> usize {
+        self.lists().get(name).map_or(0, |list| list.entries)
+    }
+
     pub fn list_digest(&self, name: &ListName) -> ListDigest {
         self.lists().get(name).map(|list| list.digest).unwrap_or_default()
     }

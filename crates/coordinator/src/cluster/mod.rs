@@ -53,6 +53,7 @@ pub(crate) mod kept;
 mod labels;
 mod lapses;
 mod links;
+pub(crate) mod list_checks;
 mod making_room;
 pub(crate) mod mapping_ahead;
 mod memo_quorum;
@@ -76,6 +77,7 @@ pub(crate) mod spare_runs;
 mod stand_ins;
 mod stray_stand_ins;
 mod term;
+mod vouched_lists;
 pub(crate) mod workers;
 
 pub(crate) use flows::Moved;

@@ -10,8 +10,8 @@ use rand::Rng;
 use rand::seq::IteratorRandom;
 use sluice_coordinator::{Change, Ending};
 use sluice_protocol::{
-    AdoptOptions, Alteration, ContentHash, Edit, Failure, FileId, FoundFile, JobId, MapTask,
-    PlainFile, Request, RollCall, Source, StampCheck, StampsChecked, ToLeader,
+    AdoptOptions, Alteration, ContentHash, Edit, Failure, FileId, FoundFile, JobId, LookFor,
+    MapTask, PlainFile, Request, RollCall, Source, StampCheck, StampsChecked, ToLeader,
 };
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -155,7 +155,7 @@ impl World {
     pub(crate) fn check_stamps(
         &mut self,
         node: usize,
-        StampCheck { list, update, digest, seeks_deleted }: StampCheck,
+        StampCheck { list, update, digest, look_for }: StampCheck,
     ) -> (usize, StampsChecked) {
         if update.clears || !update.added.is_empty() {
             self.marks.note(if update.clears { "a list was sent" } else { "a list was updated" });
@@ -167,7 +167,8 @@ impl World {
             return (0, StampsChecked::OtherList(list.digest()));
         }
         let has_blind_spots = folder.unmounted.contains(&node);
-        let shows = folder.rewritten_for.is_some() && !has_blind_spots && !seeks_deleted;
+        let shows =
+            folder.rewritten_for.is_some() && !has_blind_spots && look_for == LookFor::Rewriting;
         let names = list.entries().iter().map(|entry| &entry.listed.name);
         let rewritten = names.filter(|name| shows && name.starts_with(FIRST_FILE));
         let suspects = rewritten.map(|name| (name.clone(), Alteration::Rewritten)).collect();

@@ -53,7 +53,7 @@ fn a_night_makes_one_call_for_each_old_file_and_still_notices_a_rewritten_one() 
     if !has_tool("strace true") {
         return;
     }
-    for size in [10, 100] {
+    for size in [10, 200] {
         let sandbox = traced_cluster();
         write_files(&sandbox, "old-file-", size);
         sandbox.shell("sluice data adopt reads $PWD/reads --shared");
@@ -226,4 +226,22 @@ fn a_stand_in_serves_for_a_file_that_was_moved_to_shared_storage_until_that_is_s
     assert!(sandbox.vcf("night") == sandbox.vcf("here"));
     sandbox.shell("cp reads/a.sam cohort/new");
     until("it has gone", || stand_ins().is_empty());
+}
+
+#[test]
+fn one_of_many_copies_on_a_workers_disk_is_missed_when_it_is_rewritten() {
+    let sandbox = crate::stand_ins::cluster(&["x", "y", "z"]);
+    write_files(&sandbox, "old-file-", 150);
+    sandbox.shell("for root in root-1 root-2; do cp reads/old* $root/reads; done");
+    sandbox.shell("sluice data adopt reads reads --copies 2");
+    let listed = || sandbox.ok("data ls")["datasets"][0].take();
+    night(&sandbox);
+    let rewrite = "f=root-1/reads/old-file-99.sam; sed s/7777/7778/ $f > other; cat other > $f";
+    sandbox.shell(rewrite);
+    let run = format!("run {VARIANTS} --deliver changes -o refused data:reads");
+    sandbox.fails(&run, "old-file-99.sam has changed");
+    until("it has a stand-in", || listed()["stand_ins"] == 1);
+    sandbox.shell("cat reads/old-file-99.sam > root-1/reads/old-file-99.sam");
+    until("that has gone", || listed()["stand_ins"] == 0);
+    assert_eq!(listed()["copies"], 2);
 }

@@ -5,6 +5,7 @@
 //! done afterwards, and the leader asks again. A copy on which a drain relies is read in the same
 //! way, but it counts meanwhile.
 
+use super::watch;
 use crate::files::doubts;
 use crate::files::file_hashes::FileState;
 use crate::files::findings::{Finding, note, recall};
@@ -30,6 +31,35 @@ pub fn judge(worker: &Worker, copy: &AdoptedCopy) -> (CopyState, bool) {
         Some(state) => (state, state == CopyState::Unchanged && copy.drain.is_some()),
         None => (CopyState::Unsound, true),
     }
+}
+
+/// Whether [`judge`] would call all of these copies sound. Those that it has come to are then watched.
+///
+/// To open a file by a checked path takes dozens of system calls. So that is done only for the first in each folder, and for
+/// those that have been touched or read.
+pub fn are_all_sound<'a>(
+    worker: &Worker,
+    mut copies: impl Iterator<Item = &'a AdoptedCopy>,
+    beat: &dyn Fn(),
+) -> bool {
+    let mut last_folder = None;
+    copies.all(|copy| {
+        beat();
+        let path = &copy.listed.path;
+        let Ok(state) = std::fs::metadata(path).map(|now| FileState::of(&now)) else {
+            return false;
+        };
+        let folder = path.rsplit_once('/').map_or("", |(folder, _)| folder);
+        let is_plain = last_folder.replace(folder) == Some(folder)
+            && state.is_as_listed(copy.listed.stamp, copy.bytes)
+            && recall(path).is_none()
+            && !doubts::is_doubted(path);
+        let is_sound = is_plain || judge(worker, copy).0.is_sound();
+        if is_sound {
+            watch::add_in(path, Some(state));
+        }
+        is_sound
+    })
 }
 
 /// Reads copies that are in doubt, unless others are being read.

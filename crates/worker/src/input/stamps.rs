@@ -7,13 +7,15 @@ use super::examination::{is_cut_short, is_deleted, is_relinked, is_rewritten};
 use super::objects;
 use crate::lock;
 use crate::worker::Worker;
-use rustix::fs::{AtFlags, CWD, StatxFlags, StatxTimestamp, statx};
+use rustix::fs::{AtFlags, CWD, Mode, OFlags, StatxFlags, StatxTimestamp, statx};
 use rustix::io::Errno;
 use sluice_protocol::{
-    Alteration, KeptCopy, KeptList, ListedCopy, MAX_SUSPECTS, Stamp, StampCheck, StampsChecked,
+    Alteration, KeptCopy, KeptList, ListedCopy, LookFor, MAX_SUSPECTS, Stamp, StampCheck,
+    StampsChecked,
 };
 use sluice_storage::{ObjectInfo, REQUESTS_AT_ONCE, is_s3, side_by_side};
 use std::collections::{BTreeMap, BTreeSet};
+use std::os::fd::{AsFd, BorrowedFd, OwnedFd};
 use std::path::{Path, PathBuf};
 use std::sync::{Arc, Mutex};
 use std::time::{Duration, Instant};
@@ -56,7 +58,7 @@ enum Sight {
 
 pub fn check(
     worker: &Worker,
-    StampCheck { list, update, digest, seeks_deleted }: StampCheck,
+    StampCheck { list, update, digest, look_for }: StampCheck,
     beat: &dyn Fn(),
 ) -> StampsChecked {
     // No lock is held while files are looked at, since a mount may hang.
@@ -70,6 +72,12 @@ pub fn check(
         list.entries().to_vec()
     };
     let mut suspects = Vec::new();
+    if look_for == LookFor::Doubt {
+        let copies = entries.iter().map(|entry| &entry.listed.copy);
+        let has_blind_spots = !super::look::are_all_sound(worker, copies, beat);
+        return StampsChecked::Looked { suspects, has_blind_spots };
+    }
+    let seeks_deleted = look_for == LookFor::Deletion;
     let search = seeks_deleted.then(|| Search::begin(list));
     if let Some(None) = search {
         return StampsChecked::Looked { suspects, has_blind_spots: true };
@@ -78,9 +86,10 @@ pub fn check(
     let mut folders_in_use = BTreeMap::new();
     let (on_s3, files): (Vec<&Arc<KeptCopy>>, Vec<_>) =
         entries.iter().partition(|entry| is_s3(&entry.listed.copy.listed.path));
+    let mut folder = OpenFolder::default();
     let sights = files.into_iter().map(|entry| match seeks_deleted {
         true => (entry, seek(entry, worker, &mut folders_in_use)),
-        false => (entry, look(entry, worker, &mut folders_in_use, beat)),
+        false => (entry, look(entry, worker, (&mut folder, &mut folders_in_use), beat)),
     });
     // Each look at an object is a request that costs money, so only a night makes it.
     let on_s3 = if seeks_deleted { Vec::new() } else { on_s3 };
@@ -129,10 +138,10 @@ fn seek(entry: &KeptCopy, worker: &Worker, folders_in_use: &mut BTreeMap<PathBuf
     }
 }
 
-fn look(
-    entry: &KeptCopy,
+fn look<'a>(
+    entry: &'a KeptCopy,
     worker: &Worker,
-    folders_in_use: &mut BTreeMap<PathBuf, bool>,
+    (folder, folders_in_use): (&mut OpenFolder<'a>, &mut BTreeMap<PathBuf, bool>),
     beat: &dyn Fn(),
 ) -> Sight {
     let ListedCopy { copy, link, .. } = &entry.listed;
@@ -141,6 +150,9 @@ fn look(
         && is_relinked(worker, copy, link, beat)
     {
         return Sight::Changed(Alteration::Rewritten);
+    }
+    if folder.state_of(&copy.listed.path).is_some_and(|now| is_untouched(entry, &now)) {
+        return Sight::Unchanged;
     }
     let path = Path::new(&copy.listed.path);
     let now = match State::at(path) {
@@ -193,17 +205,49 @@ struct State {
     stamp: Stamp,
 }
 
+/// The folder of the last file. Walking the whole path takes as long as all else that `statx` does.
+#[derive(Default)]
+struct OpenFolder<'a> {
+    path: &'a str,
+    /// How many files in a row have been in it.
+    files: usize,
+    opened: Option<OwnedFd>,
+}
+
+impl<'a> OpenFolder<'a> {
+    /// Opening a folder is worth it after so many files. It is opened anew as often, since another may have taken its place.
+    const AFTER_FILES: usize = 64;
+
+    /// The state of a file, unless it must be asked for by its whole path.
+    fn state_of(&mut self, path: &'a str) -> Option<State> {
+        let (folder, name) = path.rsplit_once('/')?;
+        if folder != self.path {
+            *self = OpenFolder { path: folder, files: 0, opened: None };
+        }
+        self.files += 1;
+        if self.files.is_multiple_of(Self::AFTER_FILES) {
+            let flags = OFlags::PATH | OFlags::DIRECTORY | OFlags::CLOEXEC;
+            self.opened = rustix::fs::open(folder, flags, Mode::empty()).ok();
+        }
+        State::below(self.opened.as_ref()?.as_fd(), name.as_ref()).ok()
+    }
+}
+
 impl State {
-    /// The server of a network file system is asked. A plain `stat` may answer from a cache that is a minute old.
     fn at(path: &Path) -> std::io::Result<State> {
-        let wanted = StatxFlags::SIZE | StatxFlags::INO | StatxFlags::MTIME | StatxFlags::CTIME;
-        let found = match statx(CWD, path, AtFlags::STATX_FORCE_SYNC, wanted) {
+        match State::below(CWD, path) {
             Err(Errno::NOSYS) => {
                 let metadata = path.metadata()?;
-                return Ok(State { bytes: metadata.len(), stamp: Stamp::of(&metadata) });
+                Ok(State { bytes: metadata.len(), stamp: Stamp::of(&metadata) })
             }
-            found => found?,
-        };
+            found => Ok(found?),
+        }
+    }
+
+    /// The server of a network file system is asked. A plain `stat` may answer from a cache that is a minute old.
+    fn below(folder: BorrowedFd<'_>, path: &Path) -> Result<State, Errno> {
+        let wanted = StatxFlags::SIZE | StatxFlags::INO | StatxFlags::MTIME | StatxFlags::CTIME;
+        let found = statx(folder, path, AtFlags::STATX_FORCE_SYNC, wanted)?;
         let ns = |time: StatxTimestamp| {
             time.tv_sec.saturating_mul(1_000_000_000).saturating_add(time.tv_nsec.into())
         };

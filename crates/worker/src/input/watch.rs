@@ -36,7 +36,11 @@ static WATCHED: Mutex<BTreeMap<String, (Option<FileState>, Instant)>> = Mutex::n
 
 /// Watches a copy that has just been called sound.
 pub fn add(path: &str) {
-    let state = std::fs::metadata(path).ok().map(|metadata| FileState::of(&metadata));
+    add_in(path, std::fs::metadata(path).ok().map(|metadata| FileState::of(&metadata)));
+}
+
+/// The same for one that was in this state then.
+pub fn add_in(path: &str, state: Option<FileState>) {
     lock(&WATCHED).insert(path.into(), (state, Instant::now()));
 }
 

@@ -7,19 +7,13 @@
 //! storage is looked at by [one worker](crate::cluster::shared_storage), or by the next if that cannot see them all.
 
 use crate::cluster::Cluster;
-use crate::cluster::examinations::Examined;
-use crate::tuning::{MAX_LOOK_BYTES, MAX_SHARED_READERS};
+use crate::cluster::list_checks::{ListCheck, ListChecked};
+use crate::tuning::MAX_SHARED_READERS;
 use sluice_catalog::cohort::Store;
 use sluice_catalog::{Entry, ListName};
-use sluice_protocol::{
-    Alteration, Finding, JobId, ListDigest, ListUpdate, ListedCopy, MAX_SUSPECTS, Members,
-    Question, Refusal, StampCheck, StampsChecked, encoded_size,
-};
+use sluice_protocol::{Alteration, JobId, LookFor, MAX_SUSPECTS, Members, Refusal};
 use sluice_slots::NodeId;
-use std::collections::{BTreeMap, BTreeSet, VecDeque};
-
-/// A list may be edited, or sent by another night, while it is brought up to date. That is tried so often.
-const MAX_UPDATES: u32 = 8;
+use std::collections::{BTreeMap, BTreeSet};
 
 /// The names of the files that have changed, each with how, and with a worker that says so.
 pub(super) type Suspects = BTreeMap<String, (Alteration, NodeId)>;
@@ -32,25 +26,15 @@ pub(super) struct StampChecks {
     suspects: Suspects,
     /// Whether there may be more than those.
     is_inconclusive: bool,
-    /// Whether it asks only which files on shared storage have been deleted.
-    seeks_deleted: bool,
+    look_for: LookFor,
 }
 
 #[derive(Default)]
 struct Progress {
-    asking: Option<Asking>,
+    asking: Option<ListCheck>,
     /// The workers that have answered, or have given no answer in time.
     tried: BTreeSet<NodeId>,
     is_answered: bool,
-    updates: u32,
-}
-
-struct Asking {
-    worker: NodeId,
-    examination: u64,
-    /// The digest that the worker's list is to get, and the entries that have yet to be sent for that.
-    digest: ListDigest,
-    unsent: VecDeque<ListedCopy>,
 }
 
 impl StampChecks {
@@ -61,13 +45,13 @@ impl StampChecks {
             mounted: BTreeSet::new(),
             suspects: Suspects::new(),
             is_inconclusive: false,
-            seeks_deleted: false,
+            look_for: LookFor::Rewriting,
         }
     }
 
     /// Checks whose suspects are the files that have been deleted from shared storage.
     pub fn for_deleted(entry: &Entry) -> StampChecks {
-        StampChecks { seeks_deleted: true, ..StampChecks::new(entry) }
+        StampChecks { look_for: LookFor::Deletion, ..StampChecks::new(entry) }
     }
 
     /// Takes the answers in, and asks whoever is next. Says whether no answer is awaited.
@@ -76,7 +60,8 @@ impl StampChecks {
         for name in
             cluster.meta().datasets.get(&self.dataset).iter().flat_map(|entry| entry.list_names())
         {
-            if !lists.contains_key(name) && (name.is_shared || !self.seeks_deleted) {
+            if !lists.contains_key(name) && (name.is_shared || self.look_for == LookFor::Rewriting)
+            {
                 lists.insert(name.clone(), Progress::default());
             }
         }
@@ -88,7 +73,8 @@ impl StampChecks {
                 && !progress.is_answered
                 && let Some(worker) = self.next_to_ask(cluster, name, &progress.tried)
             {
-                progress.asking = Some(self.ask(cluster, name, worker, None));
+                let list = (self.dataset.as_str(), name);
+                progress.asking = Some(ListCheck::begin(cluster, list, worker, self.look_for));
             }
         }
         self.lists = lists;
@@ -132,30 +118,15 @@ impl StampChecks {
     }
 
     fn take_answer(&mut self, cluster: &mut Cluster, name: &ListName, progress: &mut Progress) {
-        let Some(asking) = &progress.asking else { return };
-        let Some(examined) = cluster.take_examined(asking.examination) else { return };
-        let Asking { worker, digest, unsent, .. } = progress.asking.take().expect("it was there");
-        let finding = match examined {
-            Examined::Done(mut findings) => findings.pop(),
-            Examined::Interrupted => return,
-            Examined::Stuck => None,
-        };
-        match finding {
-            Some(Finding::StampCheck(StampsChecked::OtherList(_))) if !unsent.is_empty() => {
-                let update = ListUpdate::default();
-                progress.asking = Some(self.send(cluster, name, worker, update, digest, unsent));
-            }
-            Some(Finding::StampCheck(StampsChecked::OtherList(_)))
-                if progress.updates == MAX_UPDATES =>
-            {
-                self.is_inconclusive = true;
-                progress.tried.insert(worker);
-            }
-            Some(Finding::StampCheck(StampsChecked::OtherList(held))) => {
-                progress.updates += 1;
-                progress.asking = Some(self.ask(cluster, name, worker, Some(held)));
-            }
-            Some(Finding::StampCheck(StampsChecked::Looked { suspects, has_blind_spots })) => {
+        let Some(asking) = &mut progress.asking else { return };
+        let Some(checked) = asking.advance(cluster) else { return };
+        let worker = asking.worker;
+        progress.asking = None;
+        match checked {
+            ListChecked::Interrupted => return,
+            ListChecked::Stuck | ListChecked::Failed => {}
+            ListChecked::OutOfDate => self.is_inconclusive = true,
+            ListChecked::Looked { suspects, has_blind_spots } => {
                 self.is_inconclusive |= suspects.len() >= MAX_SUSPECTS;
                 for (file, how) in suspects {
                     let worst = self.suspects.entry(file).or_insert((how, worker));
@@ -163,57 +134,9 @@ impl StampChecks {
                 }
                 progress.is_answered = !(name.is_shared && has_blind_spots);
                 self.mounted.extend((name.is_shared && !has_blind_spots).then_some(worker));
-                progress.tried.insert(worker);
             }
-            _ => _ = progress.tried.insert(worker),
         }
-    }
-
-    /// Asks a worker to look at a list, of which it has said that it `held` another version.
-    fn ask(
-        &self,
-        cluster: &mut Cluster,
-        name: &ListName,
-        worker: NodeId,
-        held: Option<ListDigest>,
-    ) -> Asking {
-        let entry = cluster.meta().datasets.get(&self.dataset);
-        let digest = entry.map(|entry| entry.list_digest(name)).unwrap_or_default();
-        let mut update = match (entry, held) {
-            (Some(entry), Some(held)) => entry.list_update(name, held),
-            (None, _) => ListUpdate { clears: true, ..ListUpdate::default() },
-            (_, None) => ListUpdate::default(),
-        };
-        let unsent = std::mem::take(&mut update.added).into();
-        self.send(cluster, name, worker, update, digest, unsent)
-    }
-
-    /// Sends an update with as many of the `unsent` entries as fit a message.
-    fn send(
-        &self,
-        cluster: &mut Cluster,
-        name: &ListName,
-        worker: NodeId,
-        mut update: ListUpdate,
-        digest: ListDigest,
-        mut unsent: VecDeque<ListedCopy>,
-    ) -> Asking {
-        let mut size = 0;
-        while size < MAX_LOOK_BYTES
-            && let Some(entry) = unsent.pop_front()
-        {
-            size += encoded_size(&entry) as usize;
-            update.added.push(entry);
-        }
-        let list = name.number(&self.dataset);
-        let question = Question::StampCheck(StampCheck {
-            list,
-            update,
-            digest,
-            seeks_deleted: self.seeks_deleted,
-        });
-        let examination = cluster.examine(worker, None, vec![question]);
-        Asking { worker, examination, digest, unsent }
+        progress.tried.insert(worker);
     }
 
     /// A folder that was removed looks like one that is not mounted, so only a few are tried. Unless one of
