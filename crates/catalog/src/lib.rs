@@ -598,6 +598,7 @@ impl MetaState {
                     absences: absences.clone(),
                     ..Entry::new(dataset.clone(), owner, origin)
                 });
+                self.datasets.get(&dataset.name).into_iter().for_each(Entry::index_if_large);
             }
             Change::Requested(requested) => self.apply_requested(requested),
             Change::Reread(files) => self.note_reread(files),
@@ -974,7 +975,11 @@ impl MetaState {
                 attachment.block = self.attachment_block(attachment).ok().cloned();
             }
         }
-        let (reads, files) = self.reads_of(spec).unwrap_or_default();
+        let with_sheet = |(mut reads, files): (Reads, _)| {
+            reads.sheet = self.sheet_to_record(spec);
+            (reads, files)
+        };
+        let (reads, files) = self.reads_of(spec).map(with_sheet).unwrap_or_default();
         self.note_late_lanes(spec);
         let mut labels = self.label_rules(&spec.program, dataset_names(&spec.inputs));
         Arc::make_mut(&mut labels).files = files;

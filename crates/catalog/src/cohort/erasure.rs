@@ -12,8 +12,7 @@ use crate::{Entry, MetaState};
 use rustc_hash::{FxHashMap, FxHashSet};
 use serde::{Deserialize, Serialize};
 use sluice_protocol::{
-    BasePart, BlobId, IdMap, JobId, LabelRules, Lanes, MemberId, Members, Naming, id_ranges,
-    name_hash,
+    BasePart, BlobId, IdMap, JobId, LabelRules, Lanes, MemberId, Members, id_ranges, name_hash,
 };
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -258,9 +257,8 @@ impl MetaState {
         if persons.withdrawn_names().is_empty() {
             return Lanes::default();
         }
-        let sheet = night.and_then(|job| self.unrecorded_sheet(job)).cloned();
-        let naming = Naming { sheet, chosen: None };
-        let Ok(reading) = persons.reading(&entry.dataset.files, Some(&naming)) else {
+        let sheet = night.and_then(|job| self.unrecorded_sheet(job));
+        let Ok(reading) = entry.reading(sheet, None) else {
             return Lanes::default();
         };
         let unread = persons.present_lanes().difference(&reading.lanes);

@@ -9,14 +9,19 @@
 //! or gzipped files, some without a hash, or some that a withdrawn sample shares.
 
 use crate::bounds::limits::{plan_size, weight};
+use crate::datasets::consent::last_reading::LastReading;
 use crate::files::copy_lists::CopyLists;
 use crate::files::is_paired;
+use rustc_hash::FxHashMap;
 use sluice_protocol::{
     ContentHash, DataFile, DeclaredCopies, FileKind, Location, PlainFile, Unproved,
 };
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::{Arc, OnceLock};
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
+
+/// To index or to copy so many files takes some milliseconds.
+const MANY_FILES: usize = 5000;
 
 #[derive(Clone, Debug, Default)]
 pub(crate) struct FileIndex {
@@ -25,6 +30,7 @@ pub(crate) struct FileIndex {
     /// The places of the files that have copies which are not known to be equal, in ascending order.
     unsettled: OnceLock<Arc<Vec<usize>>>,
     copy_lists: OnceLock<Arc<CopyLists>>,
+    pub last_reading: LastReading,
 }
 
 fn is_unsettled(file: &DataFile) -> bool {
@@ -230,6 +236,17 @@ pub(crate) fn folder_of(copy: &PlainFile) -> &str {
     copy.path.rsplit_once('/').map_or("", |(folder, _)| folder)
 }
 
+/// A file's adopted copies, without those that have the path of the one before.
+fn copies_by_path(file: &DataFile) -> impl Iterator<Item = &PlainFile> {
+    let mut last_path = "";
+    let copies = file.adopted_copies().map(|(_, copy)| copy);
+    copies.filter(move |copy| std::mem::replace(&mut last_path, &copy.path) != copy.path)
+}
+
+fn is_unaligned(copy: &PlainFile) -> bool {
+    !FileKind::Alignments.matches(&copy.path)
+}
+
 fn serials_of<K: Ord + Copy>(set: &BTreeSet<(K, u64)>, key: K) -> impl Iterator<Item = &u64> {
     set.range((key, 0)..=(key, u64::MAX)).map(|(_, serial)| serial)
 }
@@ -247,7 +264,15 @@ impl Places {
             contents,
             ..Places::default()
         };
-        (0..).zip(files).for_each(|(serial, file)| places.list_copies(serial, file));
+        let mut folders = FxHashMap::<&str, Vec<u64>>::default();
+        for (serial, file) in (0..).zip(files) {
+            for copy in copies_by_path(file) {
+                folders.entry(folder_of(copy)).or_default().push(serial);
+                places.unaligned.extend(is_unaligned(copy).then_some(serial));
+            }
+        }
+        let set = |(folder, serials): (&str, _)| (folder.into(), BTreeSet::from_iter(serials));
+        places.folders = folders.into_iter().map(set).collect();
         places
     }
 
@@ -313,17 +338,9 @@ impl Places {
         self.names.insert((name_key(&file.name), serial));
         self.contents.insert((content_key(file.bytes, file.hash), serial));
         self.holders.insert((group_key(file), serial));
-        self.list_copies(serial, file);
-    }
-
-    fn list_copies(&mut self, serial: u64, file: &DataFile) {
-        let mut last_path = "";
-        for (_, copy) in file.adopted_copies() {
-            if std::mem::replace(&mut last_path, &copy.path) != copy.path {
-                self.folders.entry(folder_of(copy).into()).or_default().insert(serial);
-                self.unaligned
-                    .extend((!FileKind::Alignments.matches(&copy.path)).then_some(serial));
-            }
+        for copy in copies_by_path(file) {
+            self.folders.entry(folder_of(copy).into()).or_default().insert(serial);
+            self.unaligned.extend(is_unaligned(copy).then_some(serial));
         }
     }
 
@@ -361,6 +378,20 @@ impl crate::Entry {
 
     pub(crate) fn places(&self) -> &Places {
         self.index.places(&self.dataset.files)
+    }
+
+    /// Does now what the first edit of a large data set would wait for.
+    pub(crate) fn index_if_large(&self) {
+        if self.dataset.files.len() >= MANY_FILES {
+            self.places();
+        }
+    }
+
+    /// Copies the list of a large data set now, if another replica in this process shares it. The first edit would have to.
+    pub fn unshare_if_large(&mut self) {
+        if self.dataset.files.len() >= MANY_FILES {
+            Arc::make_mut(&mut self.dataset);
+        }
     }
 
     /// Its files that have copies which are not known to be equal, without the retired ones.

@@ -10,11 +10,11 @@ use super::{Persons, Place};
 use sluice_protocol::{
     DataFile, FilePart, FileRule, Header, Lanes, Naming, Refusal, Sheet, Whose, name_hash,
 };
-use std::cell::LazyCell;
+use std::cell::{LazyCell, OnceCell};
 use std::collections::{BTreeMap, BTreeSet};
 
 /// What a job reads of one data set.
-#[derive(Debug, Default, PartialEq)]
+#[derive(Clone, Debug, Default, PartialEq)]
 pub struct Reading {
     pub lanes: Lanes,
     /// Whether it may leave out some reads of those lanes, which the table cannot tell from the others.
@@ -34,7 +34,7 @@ pub(super) struct Lines<'a> {
     pub path: Option<&'a str>,
     pub groups: BTreeMap<FilePart, &'a str>,
     pub rest: Option<&'a str>,
-    names: BTreeSet<NameHash>,
+    names: OnceCell<BTreeSet<NameHash>>,
     /// Whether the file may have further groups that the sheet names, since its own are not known.
     pub is_incomplete: bool,
     /// The groups that it names, and that have no lanes in such a file.
@@ -53,7 +53,7 @@ impl<'a> Lines<'a> {
         let is_incomplete =
             lines.has_groups_of_any_file() && Detail::of(&file.labels.header) < Detail::Groups;
         let rest = lines.of_rest();
-        let names = groups.values().chain(&rest).map(|name| name_hash(name)).collect();
+        let names = OnceCell::new();
         Lines { path: lines.path, groups, rest, names, is_incomplete, unknown_groups: Vec::new() }
     }
 
@@ -68,7 +68,8 @@ impl<'a> Lines<'a> {
     }
 
     fn gives_reads_to(&self, name: NameHash) -> bool {
-        self.names.contains(&name)
+        let names = self.groups.values().chain(&self.rest);
+        self.names.get_or_init(|| names.map(|name| name_hash(name)).collect()).contains(&name)
     }
 
     /// Whether they may say something else of a lane's reads than they seem to.
@@ -104,11 +105,28 @@ impl Persons {
     /// What a job reads of these files, which are all that the data set has. A job without a `naming` reads whole
     /// files. It goes over the files only if it has a sheet or chooses samples.
     pub fn reading(&self, files: &[DataFile], naming: Option<&Naming>) -> Result<Reading, Refusal> {
+        match naming {
+            Some(Naming { sheet, chosen }) => {
+                self.reading_by(files, sheet.as_ref(), chosen.as_ref())
+            }
+            None => Ok(Reading { lanes: self.present_lanes.clone(), ..Reading::default() }),
+        }
+    }
+
+    /// The same for the parts of a [`Naming`].
+    pub(crate) fn reading_by(
+        &self,
+        files: &[DataFile],
+        sheet: Option<&Sheet>,
+        chosen: Option<&BTreeSet<NameHash>>,
+    ) -> Result<Reading, Refusal> {
         let mut reading = Reading { lanes: self.present_lanes.clone(), ..Reading::default() };
-        let Some(Naming { sheet, chosen }) = naming else { return Ok(reading) };
         let mut lines = BTreeMap::new();
         if let Some(sheet) = sheet {
-            let named = self.named_by(sheet, files);
+            let named = match chosen {
+                Some(_) => self.named_by(sheet, files),
+                None => self.newly_named_by(sheet, files.iter()),
+            };
             reading.renames = !self.renames_in(&named)?.is_empty();
             let mut records = named.iter().map(|named| self.record(named.place));
             reading.names_new_reads =
@@ -267,6 +285,45 @@ impl Persons {
         files.into_iter().filter_map(|file| self.named(sheet, file)).collect()
     }
 
+    /// The same without those of which it only [repeats the record](Self::is_repeated), unless it renames a column. A night's
+    /// sheet mostly does.
+    fn newly_named_by<'a>(
+        &self,
+        sheet: &'a Sheet,
+        files: impl Iterator<Item = &'a DataFile> + Clone,
+    ) -> Vec<Named<'a>> {
+        let named = files.clone().filter_map(|file| self.named(sheet, file));
+        let news = Vec::from_iter(named.filter(|named| !self.is_repeated(named)));
+        match self.renames_in(&news) {
+            Ok(renames) if renames.is_empty() => news,
+            _ => self.named_by(sheet, files),
+        }
+    }
+
+    /// Whether all of a present file's lanes are settled as those of the very persons whom its lines name, and no withdrawal bears
+    /// on it. A job then reads all of it, and there is nothing to record.
+    fn is_repeated(&self, Named { place, lines, .. }: &Named<'_>) -> bool {
+        let record = self.record(*place);
+        let mut last_name = None;
+        let is_as_recorded = |lane: &Lane| {
+            let Some(holder) = lane.holder.filter(|_| lane.is_settled()) else { return false };
+            if last_name.is_none_or(|(last, _)| last != holder) {
+                last_name = self.name_of(holder).map(|name| (holder, name));
+            }
+            let is_named_so = |(_, name)| match self.line_for(record, lane, lines) {
+                Some(given) => given == name,
+                None => !lane.is_certain(),
+            };
+            last_name.is_some_and(is_named_so)
+                && !self.is_withheld(lane)
+                && lane.came_withheld.is_none()
+        };
+        record.is_present
+            && !lines.are_vague()
+            && !self.special.contains(place)
+            && record.lanes.iter().all(is_as_recorded)
+    }
+
     fn named<'a>(&self, sheet: &'a Sheet, file: &'a DataFile) -> Option<Named<'a>> {
         let mut lines = Lines::new(sheet, file);
         if !lines.name_the_file() && !lines.is_incomplete {
@@ -321,7 +378,9 @@ impl Persons {
         let is_overruled = |lane: &&Lane| {
             lane.is_settled() && !self.is_withheld(lane) && lane.holder != lane.declared
         };
-        for file in files.iter().filter(|file| self.named(sheet, file).is_none()) {
+        // Most files have a line for all of their reads, which tells without their records.
+        let doubtful = files.iter().filter(|file| sheet.lines_for(&file.name).of_rest().is_none());
+        for file in doubtful.filter(|file| self.named(sheet, file).is_none()) {
             let lanes = self.place_of(file).into_iter().flat_map(|at| self.record(at).certain());
             if let Some(holder) = lanes.filter(is_overruled).find_map(|lane| lane.holder) {
                 return Err(Refusal::conflict(format!(
@@ -392,7 +451,7 @@ impl Persons {
         is_trial: bool,
         numbering: &mut Numbering,
     ) -> BTreeSet<NameHash> {
-        let named = self.named_by(sheet, files.iter().copied());
+        let named = self.newly_named_by(sheet, files.iter().copied());
         // Another sheet may have been recorded since the job was accepted.
         let renames = self.renames_in(&named);
         let is_trial = is_trial || renames.is_err();

@@ -222,7 +222,10 @@ impl Cluster {
             self.stand_ins.wake();
         }
         match change {
-            Change::Add { dataset, .. } => self.copy_chunk_hashes(&dataset.files),
+            Change::Add { dataset, .. } => {
+                self.meta.datasets.get_mut(&dataset.name).map(Entry::unshare_if_large);
+                self.copy_chunk_hashes(&dataset.files)
+            }
             Change::Edit(edit) => self.copy_chunk_hashes(&edit.added.files),
             _ => {}
         }

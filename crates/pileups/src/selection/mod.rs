@@ -7,6 +7,7 @@ mod region_strings;
 mod regions;
 mod sample_lists;
 mod sample_sheet;
+mod sorted_map;
 mod subset;
 mod table;
 

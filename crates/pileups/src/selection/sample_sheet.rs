@@ -1,5 +1,6 @@
 //! A sample sheet assigns files and read groups to samples. It overrides the files' headers.
 
+use super::sorted_map::SortedMap;
 use super::table::{Column, Row, Shape, Table, at, letters, marks_a_missing_value, read_table};
 use crate::input::ReadGroup;
 use serde::{Deserialize, Serialize};
@@ -19,11 +20,11 @@ const ADVICE: &str =
 
 /// Samples by file, and then by read group. An empty file or group stands for any.
 #[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct SampleSheet(BTreeMap<String, BTreeMap<Vec<u8>, String>>);
+pub struct SampleSheet(SortedMap<String, SortedMap<Vec<u8>, String>>);
 
 impl From<sluice_mapreduce::Sheet> for SampleSheet {
     fn from(lines: sluice_mapreduce::Sheet) -> SampleSheet {
-        SampleSheet(lines.0)
+        SampleSheet(SortedMap::of(lines.0, |groups| SortedMap::of(groups, |sample| sample)))
     }
 }
 
@@ -68,14 +69,14 @@ impl SampleSheet {
             );
             return Err(at(path, *line, &why));
         }
-        let mut sheet = SampleSheet(BTreeMap::new());
+        let mut sheet = sluice_mapreduce::Sheet::default();
         for (line, (sample, file, group)) in rows {
             let groups = sheet.0.entry(file).or_default();
             if *groups.entry(group).or_insert_with(|| sample.clone()) != sample {
                 return Err(at(path, line, "it gives the same reads a second sample; remove one"));
             }
         }
-        Ok(sheet)
+        Ok(sheet.into())
     }
 
     /// The sample of a read group, or of reads without one. A line that names the group wins.
@@ -87,11 +88,16 @@ impl SampleSheet {
 
     /// Its lines, for the catalog.
     pub fn lines(&self) -> sluice_mapreduce::Sheet {
-        sluice_mapreduce::Sheet(self.0.clone())
+        let owned = |groups: &SortedMap<Vec<u8>, String>| {
+            BTreeMap::from_iter(groups.iter().map(|(id, sample)| (id.clone(), sample.clone())))
+        };
+        sluice_mapreduce::Sheet(
+            self.0.iter().map(|(file, groups)| (file.clone(), owned(groups))).collect(),
+        )
     }
 
     /// A file's lines are those with the longest tail of its path. Shorter ones may be another's.
-    fn lines_of(&self, file: &str) -> Option<&BTreeMap<Vec<u8>, String>> {
+    fn lines_of(&self, file: &str) -> Option<&SortedMap<Vec<u8>, String>> {
         tails(file).find_map(|tail| self.0.get(tail))
     }
 
@@ -109,7 +115,7 @@ impl SampleSheet {
 
     /// The sample of each line.
     pub fn samples(&self) -> impl Iterator<Item = &String> {
-        self.0.values().flat_map(BTreeMap::values)
+        self.0.values().flat_map(SortedMap::values)
     }
 
     /// The files that it names.
@@ -119,7 +125,7 @@ impl SampleSheet {
 
     /// The read groups that are named together with this file, or with none.
     pub fn groups_of(&self, file: &str) -> impl Iterator<Item = &[u8]> {
-        let groups = self.0.get(file).into_iter().flat_map(BTreeMap::keys);
+        let groups = self.0.get(file).into_iter().flat_map(SortedMap::keys);
         groups.map(Vec::as_slice).filter(|group| !group.is_empty())
     }
 

@@ -6,6 +6,7 @@
 
 mod carrying;
 mod descendants;
+pub(crate) mod last_reading;
 mod recall;
 mod recording;
 

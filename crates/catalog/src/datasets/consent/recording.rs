@@ -2,7 +2,7 @@
 
 use crate::cohort::may_write;
 use crate::persons::{NameHash, Numbering, Persons};
-use crate::{Entry, JobRecord, MetaState, Origin, Resource, dataset_names};
+use crate::{Entry, MetaState, Origin, Resource, dataset_names};
 use serde::{Deserialize, Serialize};
 use sluice_protocol::{
     Attachment, Fact, FileRule, Input, JobId, JobSpec, Lanes, Naming, Refusal, Sheet, name_hash,
@@ -60,7 +60,7 @@ impl MetaState {
         all.filter(|lanes| !lanes.is_empty()).fold(Lanes::default(), |all, lanes| all.union(lanes))
     }
 
-    /// What a job would read if it were accepted now, and the rules for its files.
+    /// What a job would read if it were accepted now, and the rules for its files. That still lacks [its sheet](Self::sheet_to_record).
     pub(crate) fn reads_of(
         &self,
         spec: &JobSpec,
@@ -70,14 +70,15 @@ impl MetaState {
         let mut reads = Reads { has_recorded_names: has_sheet, ..Reads::default() };
         let mut rules = BTreeMap::new();
         for entry in dataset_names(&spec.inputs).filter_map(|name| self.datasets.get(name)) {
-            if let Resource::Job(earlier) = Resource::in_catalog(&entry.dataset.name)
-                && let Some(JobRecord { reads: earlier, .. }) = self.jobs.get(&earlier)
-            {
+            if let Some(earlier) = self.reads_behind(entry) {
                 reads.lanes = reads.lanes.union(&earlier.lanes);
                 reads.is_partial |= earlier.is_partial;
                 continue;
             }
-            let reading = entry.persons.reading(&entry.dataset.files, naming)?;
+            let reading = match naming {
+                Some(Naming { sheet, chosen }) => entry.reading(sheet.as_ref(), chosen.as_ref())?,
+                None => entry.persons.reading(&entry.dataset.files, None)?,
+            };
             reads.lanes = reads.lanes.union(&reading.lanes);
             reads.is_partial |= reading.is_partial;
             // It may choose any of the files that are yet to be listed.
@@ -86,25 +87,36 @@ impl MetaState {
             reads.has_recorded_names &=
                 !reading.renames && (is_recorded || !reading.names_new_reads);
             rules.extend(reading.rules);
-            if may_write(spec, &entry.owner) {
-                reads.sheet = naming.and_then(|naming| naming.sheet.clone());
-            }
         }
         self.check_rules_are_unambiguous(spec, &rules)?;
         reads.unresolved = spec.program.labels.naming.clone().filter(|_| reads.is_partial);
         Ok((reads, rules))
     }
 
+    /// The sheet of a job that is being accepted, if that may write one of the data sets whose files it reads.
+    pub(crate) fn sheet_to_record(&self, spec: &JobSpec) -> Option<Sheet> {
+        let sheet = spec.program.labels.naming.as_ref()?.sheet.as_ref()?;
+        let mut entries = dataset_names(&spec.inputs).filter_map(|name| self.datasets.get(name));
+        let is_own =
+            |entry: &Entry| self.reads_behind(entry).is_none() && may_write(spec, &entry.owner);
+        entries.any(is_own).then(|| sheet.clone())
+    }
+
+    /// What the job has read whose output this is.
+    fn reads_behind(&self, entry: &Entry) -> Option<&Reads> {
+        let Resource::Job(job) = Resource::in_catalog(&entry.dataset.name) else { return None };
+        self.jobs.get(&job).map(|record| &*record.reads)
+    }
+
     /// Follows the acceptance of a job. Only one with a sheet can count a lane that is withheld by name. On a store it
     /// does so also if it chooses other samples.
     pub(crate) fn note_late_lanes(&mut self, spec: &JobSpec) {
-        let sheet = spec.program.labels.naming.as_ref().and_then(|naming| naming.sheet.clone());
+        let sheet = spec.program.labels.naming.as_ref().and_then(|naming| naming.sheet.as_ref());
         let Some(sheet) = sheet else { return };
-        let naming = Naming { sheet: Some(sheet), chosen: None };
         for name in dataset_names(&spec.inputs) {
             let entry = self.datasets.get(name).filter(|entry| entry.persons.has_late_lanes());
-            let Some(Entry { persons, dataset, .. }) = entry else { continue };
-            let counted = match persons.reading(&dataset.files, Some(&naming)) {
+            let Some(entry @ Entry { persons, .. }) = entry else { continue };
+            let counted = match entry.reading(Some(sheet), None) {
                 Ok(reading) => reading.lanes,
                 Err(_) => persons.present_lanes().clone(),
             };
