@@ -14,7 +14,7 @@ use crate::settings::{Settings, spec_of};
 use crate::{Cohort, Snapshot};
 use serde::Serialize;
 use sluice_catalog::cohort::MemberKey;
-use sluice_mapreduce::cohort::{self, Changes, carve, review, summarize};
+use sluice_mapreduce::cohort::{self, Changes, carve, review, summarize, summarize_ledger};
 use sluice_mapreduce::{Failure, Job, PartBytes, PartitionContext, Result, unwritable};
 use sluice_plan::merging::MAX_BATCH_MEMBERS;
 use sluice_plan::stacking::worth_keeping;
@@ -254,7 +254,9 @@ impl<'a> Night<'a> {
         let changes = summary.map(|summary| summary.changes()).transpose()?.flatten();
         let mut stored_ledger = Vec::new();
         match changes.as_ref().is_some_and(|changes| !changes.withdrawn.is_empty()) {
-            true => _ = self.review(earlier, Vec::new(), &mut stored_ledger)?,
+            true => self.in_range(LEDGER, |range| {
+                summarize_ledger(&*self.job, range, &manifest.current, &mut stored_ledger)
+            })?,
             false => stored_ledger.clone_from(&ledger),
         }
         let head = manifest.head().map(|(id, _)| id);

@@ -3,7 +3,7 @@
 use crate::Job;
 use crate::pseudonyms::{KnownPaths, is_pseudonym, masked_path};
 use std::borrow::Cow;
-use std::cell::OnceCell;
+use std::sync::OnceLock;
 
 /// What the ledger keeps of a file's name. A member without labels has only withheld reads. No erasure waits for it,
 /// and so it must tell of nobody.
@@ -14,12 +14,12 @@ pub fn name_to_store(name: &str, has_labels: bool) -> String {
 /// Gives a job the stored names as far as its options know them.
 pub struct FileNames<'a> {
     job: &'a dyn Job,
-    known: OnceCell<KnownPaths>,
+    known: OnceLock<KnownPaths>,
 }
 
 impl<'a> FileNames<'a> {
     pub fn of(job: &'a dyn Job) -> FileNames<'a> {
-        FileNames { job, known: OnceCell::new() }
+        FileNames { job, known: OnceLock::new() }
     }
 
     pub fn reveal<'n>(&self, stored: &'n str) -> Cow<'n, str> {

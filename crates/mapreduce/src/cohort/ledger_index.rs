@@ -271,16 +271,38 @@ impl<'a> LedgerIndex<'a> {
         members: &Members,
         visit: impl Fn(&mut T, MemberId, Keys<'_>) + Sync,
     ) -> Result<Vec<T>> {
+        let gathered =
+            self.gather(members, |(gathered, buffer): &mut (T, Vec<u8>), batch, own| {
+                batch.keys(kind, own, buffer, |member, keys| {
+                    visit(gathered, member, keys);
+                    Ok(())
+                })
+            })?;
+        Ok(gathered.into_iter().map(|(gathered, _)| gathered).collect())
+    }
+
+    /// Visits the [facts](Self::facts) in that way.
+    pub fn gather_facts<T: Default + Send>(
+        &self,
+        members: &Members,
+        visit: impl Fn(&mut T, MemberId, &Entry<'_>) -> Result<()> + Sync,
+    ) -> Result<Vec<T>> {
+        self.gather(members, |gathered, batch, own| {
+            batch.facts(own, |member, entry| visit(gathered, member, entry))
+        })
+    }
+
+    fn gather<T: Default + Send>(
+        &self,
+        members: &Members,
+        visit: impl Fn(&mut T, &BatchIndex<'a>, &Members) -> Result<()> + Sync,
+    ) -> Result<Vec<T>> {
         let batches = Vec::from_iter(self.batches_of(members));
         let next = AtomicUsize::new(0);
         let gather = || {
             let mut gathered = T::default();
-            let mut buffer = Vec::new();
             while let Some((batch, own)) = batches.get(next.fetch_add(1, Ordering::Relaxed)) {
-                batch.keys(kind, own, &mut buffer, |member, keys| {
-                    visit(&mut gathered, member, keys);
-                    Ok(())
-                })?;
+                visit(&mut gathered, batch, own)?;
             }
             Ok(gathered)
         };

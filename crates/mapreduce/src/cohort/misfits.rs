@@ -24,13 +24,11 @@ pub fn find_misfits(
     let job = summarizer(job)?;
     let key = job.labelling_key();
     let stored = batches.members(members)?;
-    let mut unfit = Vec::new();
-    let mut renamed = Vec::new();
-    let mut mixed = Vec::new();
-    index.facts(members, |member, entry| {
+    let found = index.gather_facts(members, |misfits: &mut [Vec<_>; 3], member, entry| {
         if !entry.was_labelled_by(key) {
             let place = stored.binary_search_by_key(&member, |own| own.id);
             let labels = &stored[place.map_err(|_| malformed())?].labels;
+            let [unfit, renamed, mixed] = misfits;
             match job.fit(&names.reveal(entry.name), &entry.notes()?, labels)? {
                 Fit::AsItIs => {}
                 Fit::Mixed => mixed.push(member),
@@ -40,6 +38,8 @@ pub fn find_misfits(
         }
         Ok(())
     })?;
-    let [unfit, renamed, mixed] = [unfit, renamed, mixed].map(Members::from_iter);
+    let [unfit, renamed, mixed] = std::array::from_fn(|kind| {
+        Members::from_iter(found.iter().flat_map(|of_thread| &of_thread[kind]).copied())
+    });
     Ok(Misfits { unfit, renamed, mixed })
 }

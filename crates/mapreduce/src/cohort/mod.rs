@@ -59,7 +59,7 @@ pub use ledger::FileFacts;
 pub use local::{LocalStore, LocalVersion};
 pub use provisional::Settled;
 pub use recall::recall;
-pub use review::review;
+pub use review::{review, summarize_ledger};
 pub use scan::{labels_of, merge_batches, renumber};
 pub use sluice_protocol::{BatchesRead, Changes, CohortSpec, Labelling, Members, Remarks, Subset};
 pub use version::{Update, Version, summarize, summarize_again};

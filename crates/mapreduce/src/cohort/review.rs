@@ -14,10 +14,11 @@ use super::{Changes, Members, Subset, Summarizes, Update, Version, malformed, su
 use crate::tasks::catching_panics;
 use crate::{Job, PartBytes, PartitionContext, Result};
 use rustc_hash::{FxBuildHasher, FxHashMap, FxHashSet};
-use sluice_protocol::{Baseline, Findings, FormerMember, Review, ReviewOrder, name_hash};
+use sluice_protocol::{Baseline, Findings, FormerMember, Review, ReviewOrder};
 use std::collections::BTreeSet;
 use std::io::Write;
 use std::ops::ControlFlow;
+use xxhash_rust::xxh3::xxh3_64;
 
 /// Reviews a version by the ledger's blobs of its batches, and writes the ledger's summary. The
 /// [`ReviewOrder::baseline_blobs`] come before those. Up to so many `threads` seek the keys of new members.
@@ -77,6 +78,19 @@ pub fn review(
         let update = Update::without_records(schema, &members, fresh);
         write_summary(job, partition, &update, &except, changes, out)?;
         Ok(Review::Sound(Box::new(findings)))
+    })
+}
+
+/// Writes the summary that a [`review`] of these members would, if it had no baselines and the job chose no labels.
+pub fn summarize_ledger(
+    job: &dyn Job,
+    partition: &PartitionContext<'_>,
+    members: &Members,
+    out: &mut dyn Write,
+) -> Result<()> {
+    catching_panics(|| {
+        let update = Update::without_records(summarizer(job)?.schema(), members, None);
+        write_summary(job, partition, &update, &BTreeSet::new(), None, out)
     })
 }
 
@@ -147,6 +161,11 @@ impl<'a> OpenBaseline<'a> {
     }
 }
 
+/// Every label is hashed in every review. Two with one hash would only have more members read, and be counted as one.
+fn quick_hash(label: &str) -> u64 {
+    xxh3_64(label.as_bytes())
+}
+
 /// The hashes of the labels that may have other members in some version, unless any may. These are all the members that are read.
 fn labels_in_question(
     members: &[StoredMember<'_>],
@@ -159,12 +178,12 @@ fn labels_in_question(
         steady = steady.intersection(baseline.members().filter(|_| !is_vague)?);
         if let Baseline::Remembered { former, .. } = baseline {
             let names = former.iter().flat_map(|gone| gone.labels.iter().chain(&gone.presumed));
-            labels.extend(names.map(|name| name_hash(name)));
+            labels.extend(names.map(|name| quick_hash(name)));
             steady = steady.difference(&former.iter().filter_map(|gone| gone.again).collect());
         }
     }
     let others = members.iter().filter(|member| !steady.contains(member.id));
-    labels.extend(others.flat_map(|member| &member.labels).map(|name| name_hash(name)));
+    labels.extend(others.flat_map(|member| &member.labels).map(|name| quick_hash(name)));
     Some(labels)
 }
 
@@ -195,7 +214,7 @@ impl<'a> Census<'a> {
             let is_present = order.members.contains(member.id);
             let mut is_kept = member.labels.is_empty();
             for name in &member.labels {
-                let hash = name_hash(name);
+                let hash = quick_hash(name);
                 present.extend(is_present.then_some(hash));
                 is_kept |= wanted.as_ref().is_none_or(|wanted| wanted.contains(&hash))
                     || baselines.iter().any(|baseline| (baseline.has_other_remark)(name));
