@@ -234,7 +234,10 @@ fn one_of_many_copies_on_a_workers_disk_is_missed_when_it_is_rewritten() {
     write_files(&sandbox, "old-file-", 150);
     sandbox.shell("for root in root-1 root-2; do cp reads/old* $root/reads; done");
     sandbox.shell("sluice data adopt reads reads --copies 2");
-    let listed = || sandbox.ok("data ls")["datasets"][0].take();
+    let listed = || {
+        let all = sandbox.ok("data ls")["datasets"].take();
+        all.as_array().unwrap().iter().find(|set| set["name"] == "reads").unwrap().clone()
+    };
     night(&sandbox);
     let rewrite = "f=root-1/reads/old-file-99.sam; sed s/7777/7778/ $f > other; cat other > $f";
     sandbox.shell(rewrite);
