@@ -287,7 +287,7 @@ impl Persons {
 
     /// The same without those of which it only [repeats the record](Self::is_repeated), unless it renames a column. A night's
     /// sheet mostly does.
-    fn newly_named_by<'a>(
+    pub(super) fn newly_named_by<'a>(
         &self,
         sheet: &'a Sheet,
         files: impl Iterator<Item = &'a DataFile> + Clone,

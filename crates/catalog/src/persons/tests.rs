@@ -164,3 +164,30 @@ fn after_a_recall_a_job_needs_the_sheet_that_corrected_a_swap() {
         assert!(!read_with(Some(sheet(lines))).unwrap().lanes.is_empty());
     }
 }
+
+#[test]
+fn of_a_nightly_sheet_only_the_lines_for_new_and_withdrawn_reads_are_gone_into() {
+    for size in [10, 1000] {
+        let mut cohort = Cohort::default();
+        let names = Vec::from_iter((0..=size).map(|number| format!("s{number}")));
+        let files = Vec::from_iter(names.iter().map(|name| file(name, name, &[name, name])));
+        let lines = sheet(names.iter().map(|name| [name.as_str(), "", name.as_str()]));
+        cohort.set(files[..size].into());
+        cohort.record(&lines);
+        cohort.set(files);
+        let gone_into = |cohort: &Cohort, lines: &Sheet| {
+            let named = cohort.table.newly_named_by(lines, cohort.files.iter());
+            Vec::from_iter(named.iter().map(|named| named.file.name.clone()))
+        };
+        assert_eq!(gone_into(&cohort, &lines), [&*names[size]]);
+        cohort.record(&lines);
+        assert_eq!(gone_into(&cohort, &lines), [""; 0]);
+
+        // Whether a new name divides a person takes all lines to tell.
+        let mut renaming = lines.clone();
+        renaming.0.extend(sheet([["s2", "", "other"]]).0);
+        assert_eq!(gone_into(&cohort, &renaming), names);
+        cohort.withdraw("s3");
+        assert_eq!(gone_into(&cohort, &lines), ["s3"]);
+    }
+}
