@@ -114,7 +114,7 @@ A profile at 30,000 showed the `statx` calls, the scan of the old keys, and thre
 
 The genome has an eighth of the benchmark's length, so the new files cost less, and the ratios are higher than they would be there. The answers were right.
 
-Most of the growth now lies outside the job, and **has not been traced.** The leader's periodic look at all adopted copies is a suspect for the CPU time. The `statx` calls need about 0.9 CPU seconds, by the profile at 30,000.
+Most of the growth now lies outside the job, and [has since been traced](what-grew-with-the-cohort.md). The leader's periodic look at all adopted copies is a suspect for the CPU time. The `statx` calls need about 0.9 CPU seconds, by the profile at 30,000.
 A sheet is still matched against every file, and the index of version 7's batches is still made in each night.
 
 ## What keeps these figures

@@ -33,7 +33,7 @@ The target is 1.3 at `--large 100000`, which has not been run. One test counts t
 **What failed.** The first version dropped what the lists had found whenever a night had to ask by name too. If the worker that was then asked lacked the mount, the rewritten file went unnoticed.
 One of the first 1,000 seeds of the new variation `shared-cohort` found that.
 
-**Not done.** A job with a sample sheet still has the leader match every file against the sheet. The look at all copies on workers' disks, every five minutes, still opens them.
+**Not done.** A job with a sample sheet still has the leader match every file against the sheet. The look at all copies on workers' disks [no longer opens them](what-grew-with-the-cohort.md#vouching).
 
 ## Shared storage
 
