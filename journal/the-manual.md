@@ -11,9 +11,9 @@ if it loses data, leaves something unerased, or changes a count in silence. Any 
 
 | Part | Words before | After |
 |---|---|---|
-| README | 906 | 633 |
+| README | 906 | 622 |
 | Start | 958 | 767 |
-| Guide | 26,701 | 4,704 |
+| Guide | 26,701 | 4,734 |
 | Recipes | none | 1,562 |
 | Reference of counting, formats and answers | 1,557 | 2,672 |
 
