@@ -213,7 +213,8 @@ fn ask_the_index(samples: usize) -> [usize; 2] {
 #[test]
 fn extremes_stay_within_the_budget() {
     // Every range pays this in every question, mostly in page faults. A layer stores 9 bytes for each of these samples.
-    let [few, many] = [1000, 4000].map(ask_the_index);
+    // The first cohort only starts the threads, whose number depends on the machine.
+    let [_, few, many] = [10, 1000, 4000].map(ask_the_index);
     for (few, many) in few.into_iter().zip(many) {
         assert!(
             many < few + 30 * 3000,
