@@ -10,7 +10,7 @@ use crate::job::context::Context;
 use crate::tuning::FORWARD_SEGMENTS_EVERY;
 use sluice_protocol::{Item, MapOutputId, Partition, Purpose, Time};
 use sluice_slots::{NodeId, Outcome, Route};
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 #[derive(Default)]
 pub(super) struct Forwarding {
@@ -62,6 +62,7 @@ impl Stage {
             return;
         }
         self.forwarding.due_at = cx.now() + FORWARD_SEGMENTS_EVERY;
+        self.stop_forwarding_to_sick(cx);
         for partition in self.partitions.ids() {
             let entry = &self.partitions[partition];
             let Some(from) = entry.reducer.filter(|_| entry.delivered_bytes > 0) else { continue };
@@ -87,6 +88,18 @@ impl Stage {
             }
         }
     }
+
+    /// What has queued for a slow port would hold its senders' ports when the night needs them.
+    fn stop_forwarding_to_sick(&mut self, cx: &mut Context) {
+        let is_sick = |forwarded: &mut Forwarded| cx.cluster.workers()[forwarded.to].is_sick();
+        let ended =
+            self.forwarding.partitions.values_mut().filter_map(|entry| entry.take_if(is_sick));
+        for home in BTreeSet::from_iter(ended.map(|forwarded| forwarded.to)) {
+            cx.cluster.withdraw(cx.job.flow(), home, |route, _| {
+                (route.purpose, route.to.node) != (Purpose::OutputCopy, home)
+            });
+        }
+    }
 }
 
 /// The home that should have the second copy of what this worker reduces.
@@ -95,6 +108,7 @@ pub(super) fn second_home(cx: &Context, range: Partition, reducer: NodeId) -> Op
     let spread = cluster.spread([reducer]);
     cluster.homes(cx.job.goal.step()?.store, range).iter().copied().find(|home| {
         cluster.can_work_on(*home, &cx.job.program)
+            && !cluster.workers()[*home].is_sick()
             && !cluster.workers().are_cut_off(cluster.now(), reducer, *home)
             && spread.would_gain_from(cluster.workers()[*home].port)
     })
