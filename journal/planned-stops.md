@@ -27,7 +27,7 @@ first, and saved no reading in the benchmark, where the fault comes before any f
 
 **Archived files kept the leader busy.** Its review of files that are short of copies hashed each copy's key about five times, and paused by the number of files, which left no pause with four copies of each.
 It now hashes each once, and pauses by the number of copies. With 20,000 deleted files on four workers, a development build on a busy machine took 7.5 s of CPU in 40 s in place of 26.1, and was held up once in place of 38 times.
-The rest still grows with the number of such files, whose holders are asked again every few seconds.
+The rest grew with the number of such files, until they were [sought less often](what-a-fault-costs.md#archived-files).
 
 ## What was measured
 
@@ -53,8 +53,6 @@ These are single runs of 18 s on a busy machine, with `--untimed --hold 15s`. Th
 **A lost range is not rebuilt alone.** The plan was to read only its part of each file, and to prove the result by the blob's hash. But a batch that has been merged or carved is not what an append would write, and the range's sums would have to be made again too.
 So three lost homes still cost a count of all files. Homes in [a few sets](homes.md#sets) make that rarer.
 
-**A rolling restart** still costs 17 s. The log shows an adoption that hashes until the last worker has been restarted. Why that takes so long was not found.
-
-**A slow disk** is given 5 s for a reduce before another home tries too.
+**A rolling restart and a slow disk** were [traced later](what-a-fault-costs.md).
 
 **Slots idle as long as before** when workers are lost with the leader. Their kernels may hold a buffer for each transfer, and nobody is left who knows which had any. Stating the racks' uplinks bounds what is held.

@@ -75,7 +75,7 @@ The processors were slower too, and some lacked AVX-512. So the columns cannot b
 The job's trace shows all 48 slots taken from 31 s until about 110 s, and a remote read takes only an idle slot. The whole shuffle has 4 GB, which is 0.7 s of the switch. It went in 764,000 transfers of 5 kB, so a slot was held for round trips, late first packets and cut routes, and hardly for bytes.
 We did not separate those three. We had guessed that one idle worker was keeping the busy ones from helping; the trace shows that none was idle.
 
-Two things follow, and neither is built. A read from a lagging holder should go before the shuffle of a wave that cannot close without it. And the plan should count what a transfer costs a slot on the network that it has.
+Two things follow. A read from a lagging holder should go before the shuffle of a wave that cannot close without it, which [it now does](what-a-fault-costs.md#holders-of-only-copies). And the plan should count what a transfer costs a slot on the network that it has.
 
 **Through the store, the first count is bound by the switch.** Its account has 187 of the 235 s waiting for shuffles, reduces and second copies after the maps. We estimate the pileups at 140 GB, from the planner's sample, which need 47 s of the switch in two copies.
 A second night could not be timed: `data add` of a whole folder was refused, rightly, since two workers had just been lost.

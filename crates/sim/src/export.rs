@@ -531,7 +531,9 @@ impl World {
                 }
                 _ => {
                     world.store(node, selected);
-                    let bytes = if answer_bytes > 0 { answer_bytes.into() } else { 20_000 };
+                    // Some would fit a larger room, and may be asked for again.
+                    let is_small = answer_bytes > 0 && order.number.is_multiple_of(4);
+                    let bytes = if is_small { answer_bytes.into() } else { 20_000 };
                     Ok(Exported::Selected(Some((selected, bytes, ContentHash::default()))))
                 }
             };
