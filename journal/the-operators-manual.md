@@ -5,12 +5,12 @@ had a table of eight reasons for which a drain may not end, and the guarantees n
 
 | Part | Words before | After |
 |---|---|---|
-| Operating, with access | 14,544 | 3,750 |
-| Guarantees, limits, command line and HTTP API | 10,350 | 2,933 |
-| Internals | 8,581 | none; the lab's README has 854 |
-| Changelog | 7,106 | 1,710 |
-| Architecture | 6,610 | 3,223 |
-| The checker's list of promises | 7,253 | 8,805 |
+| Operating, with access | 14,544 | 3,784 |
+| Guarantees, limits, command line and HTTP API | 10,350 | 2,960 |
+| Internals | 8,581 | none; the lab's README has 868 |
+| Changelog | 7,106 | 1,749 |
+| Architecture | 6,610 | 3,260 |
+| The checker's list of promises | 7,253 | 8,851 |
 
 Those are the words outside code blocks, without the bars of tables.
 
