@@ -67,4 +67,4 @@ Starting processes had a sixth of the samples, though the profiler inflates that
 ## What keeps these figures
 
 `vouched_lists` in `coordinator` bounds the bytes of the leader's questions at 100 and 10,000 files, and has a damaged copy, a hung disk and a drain met behind a list. `old_files` counts the calls at two sizes, of which the larger opens its folder.
-A test in `persons` shows that a sheet's old lines are passed over at two sizes. The randomized simulation's workers have too few copies to vouch.
+A test in `persons` shows that a sheet's old lines are passed over at two sizes. One scenario of the simulator archives 10,000 files behind lists. No mark shows that its randomized runs reach one.
