@@ -38,8 +38,6 @@ const SAMPLED_BYTES: u64 = 16 << 20;
 /// A map of a copy that was touched fails only after this pause. The leader would order it again and
 /// again until the copy's hash is committed.
 const TOUCHED_PAUSE: Duration = Duration::from_millis(200);
-/// One request for so much of an object's end also brings the end marker that a job looks for.
-const CHECKED_END_BYTES: u64 = 64;
 
 /// Runs a task. A panic fails only that task. A part is not durable until its draft is committed.
 pub fn run(
@@ -94,7 +92,7 @@ impl Runner<'_> {
                 Input::open(self.worker, self.job, source, file_bytes).and_then(|input| {
                     // A key may be good for looking at an object, and not for reading it.
                     if matches!(source, Source::Plain(it, _) | Source::Adopted(it, _) if sluice_storage::is_s3(&it.path)) {
-                        input.read_at(file_bytes.saturating_sub(CHECKED_END_BYTES), &mut [0], None)?;
+                        input.read_at(file_bytes.saturating_sub(1), &mut [0], None)?;
                     }
                     self.read::<()>((file, content), name, &input, Call::Check)
                 });
