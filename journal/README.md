@@ -85,7 +85,7 @@ These ten, in this order, explain most of the design. They use today's names and
 - [Layers](store-layers.md): sums that cost what changed, and the index of calls
 - [A year's sums, and nights with little to do](a-year-of-sums.md): old versions make their sums again, and a delivery keeps its processes
 - [Untidy input](untidy-input.md): bad files, unknown contigs, and a reference that grows
-- [A cohort in a folder or on S3](cohort-in-a-folder.md)
+- [A cohort in a folder or on S3](cohort-in-a-folder.md), and [mapping from S3](mapping-from-s3.md)
 - [Exports, imports and adopted objects](exports.md)
 - [Names after a withdrawal](names-after-a-withdrawal.md): what version 7 stored of withheld reads, and a folder's earlier names
 - [Pileups by person](pileups-by-person.md): pooling when they are read, renaming without the files, and the stored format

@@ -33,9 +33,18 @@ The product with the earlier ratio suggests what that machine would give against
 
 There the map of CRAM 3.0 takes 235 ns a read, or 1.6 ns a base.
 
-**Not measured:** sixteen threads, small files, long reads, reads of 250 bases, and 3.1 whose qualities are packed, which keeps its old decoder.
-`sluice-lab bench genomes` has run with mosdepth, but only with a reference of 100 Mb. The coverage-guided fuzzers have not run on this code.
-In their place 60,000 mutated CRAM files gave the same with and without the plain loop, and the inflater's two property tests passed 3,000 cases each.
+**Small files have not regressed, but their BAM misses its target of 0.9.** These are the same ratios for four files of 60 MB together as BAM, from 33f73e0a, each the median of three races on one busy core.
+
+| | Binned | Unbinned | NovaSeq | 250 bases | HiFi | Nanopore | Unsorted | No read group |
+|---|---|---|---|---|---|---|---|---|
+| CRAM 3.0 | 0.62 | 0.65 | 0.62 | 0.56 | 0.49 | 0.68 | 0.77 | 0.63 |
+| CRAM 3.1 | 0.69 | 0.68 | 0.86 | | 0.54 | 0.71 | | |
+| BAM | **0.95** | 0.90 | **0.94** | **0.94** | 0.69 | 0.81 | **0.97** | **0.91** |
+
+BAM at level 1 took 0.93, and stored BAM 0.95. Files by htsjdk, zlib or ISA-L, with small blocks, or with heavy tags were not timed.
+
+Sixteen threads took 230 MB together on a CRAM of 581 MB, and 3% more CPU than one. Their speed-up needs a quiet machine: `scripts/time-genomes.py` times it, and the table above, for two builds in turn.
+[The fuzzers](fuzzing.md#the-maps-fast-paths) have now run on this code.
 
 ## What each change gained
 
@@ -59,6 +68,9 @@ The two vector kernels were also raced against their old forms in one process, i
 | **The whole map** | **CRAM 3.0** | **2,760** | **2,170** | |
 | | **BAM** | **3,080** | **2,840** | |
 
+Two later changes to BAM took 2.8% of its map's instructions, but only 1.1% of its time in three races. Walking the tags by an index took 2.3% of the instructions, and searching for `=` in three vectors without a loop took 0.4%.
+Whole jobs then took 0.90 of 9f91f8c7 on BAM, and 0.65 on three chromosomes in CRAM, whose path did not change. Those are single races.
+
 Most of this undid what the compiler had done. It kept a loop of four vectors rolled, so that every state lived in memory. Once that was unrolled, it put results off until after the next branch, and spilled their operands.
 It loaded eight bytes of input through a general register, and guarded each variable shift. An empty `asm!` that pins a result, and `black_box` on the state that is meant to stay in memory, made it write what was intended.
 Reading the hot loop's instructions found each of these in minutes, where the profile had shown only that the loop was hot.
@@ -81,12 +93,31 @@ These are shares of the map's time on a large CRAM 3.0 with four levels, on the 
 
 BAM's target of 0.7 would need all but the inflater to be about twice as fast. The floor of 1.8 cycles a base assumed 0.4 for everything after the codecs, but the hashes alone take about 0.25.
 
+A second profile, of whole jobs, found nothing else that a local change could make much faster. These are cycles for each read at the nominal 2.1 GHz, on shared cores of the Intel machine.
+The floors are counted on paper, at three vector operations or four instructions a cycle.
+
+| | Cycles | Floor | |
+|---|---|---|---|
+| A whole job on CRAM of 581 MB | 780 | | 0.55 would be about 670. |
+| The loop of rANS on four levels | 175 | 157 | Each operation that a step loses gives 0.45% of the job. |
+| Hashes, and the search for anchors | 72 | 36 for the hashes | |
+| Logging; tally; code of the holes | 43; 39; 30 | 18 for logging, and 25 for the other two | |
+| Features; columns; laying out | 27; 22; 16 | 20 together | |
+| Compressing the VCF | 21 | | A lower level would make larger files. |
+| Allocating, copying and clearing | about 40 | | No caller has over 0.6% of the job. |
+| A whole job on BAM | about 1,400 | | 0.7 would be about 1,090. |
+| The inflater's lanes | about 540 | 255 | A look-up waits for its gather. |
+| Parsing | about 130 | 90 | A text tag takes 15 cycles before the next can be found. |
+
+With eight levels the loop of rANS is 32% of the job. Its search takes six operations for each key, and halving the keys by one comparison first would, on paper, save no more than it adds.
+
 **The second decoding** is still over its 2% in files of a few hundred megabytes. On the AMD it was 6% of the map at 135 MB of CRAM 3.0, and 16% at 117 MB of 3.1. On the Intel it is about 1.3% at 1 GB, and keeping the checkpoints takes 1% more.
 A name is now found by counting stops, where all of a slice's names were indexed, which had been 1%. The rest is the codec of the names, which cannot begin in the middle, and the excerpts of qualities.
 
 ## What failed, and wrong guesses
 
 - **Unrolling alone** took the step of rANS from 96 instructions only to 88, though it had eight fewer operations.
+- **A walk over the tags by `get(at..at + 35)`** saved only a third of what `at < end` does, since each tag then tested for an overflow. Its time was the old one's.
 - **That fewer instructions would give as much time.** A quarter fewer gave an eighth on Intel, where the three vector ports are the limit.
 - **Finding the starts of a column's integers by masks** is in "Find the starts of a column's integers by masks, and index only the names that are wanted". It broke the chain from one integer to the next, but took the same instructions and time, since mates' positions have long integers and waste the masks. It was taken out.
 - **Anchors once a slice** would have saved only the search of reads without features. Once a run does the same without any state, and a tighter search had already taken most of the cost.

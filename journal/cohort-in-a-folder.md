@@ -101,5 +101,5 @@ These are single runs of a development build, on a machine with a load of about 
 | A job on two workers, from S3 ÷ from a disk | 1.9 and 2.3, with 1.01 times the bytes | 1.2 and 1.05 | One request's wait for each split. 186 MB took 343 requests, so the splits still seem to be a few MB. |
 | An `add` of 500 tiny files, in CPU | 0.28 s on 1,000 samples, and 0.25 s on about 80,000 | 1.5 times | Its own rows. It wrote 0.8 MB there. With a whole register it took 0.9 s and wrote 17.5 MB, on about 55,000. |
 
-**Both targets for the time from S3 are missed.** Lifting the waves' limit on an object's splits changed neither the requests nor the time, so something else still cuts them.
+Both targets for the time from S3 were missed, and [the waits were then sought](mapping-from-s3.md).
 A whole night on 100,000 samples has not been timed. On 3,000 it took 1.1 times that on 100.

@@ -22,3 +22,20 @@ fails the job, and the input is kept as a seed.
 
 These runs are short, and `variants` is slow, as each input is mapped four times and reduced twice. They show that the
 targets work, and not that nothing is left.
+
+## The map's fast paths
+
+No target reached the map [by columns and planes](real-genomes.md): `variants` has no seed of CRAM, and a mutated one would fail its checksums.
+`paths` writes each mutant again with right checksums, and compresses its blocks with one of six forms of rANS. Zeros before the end marker make the file seem to have up to 30 GB, since
+only a large file's reads are passed over by the samples. It then maps the file twice. One map has runs of plain reads and any width of vectors, and the other has neither.
+Both must give the same pileups, counters, fingerprints and samples, or the same error. The coverage of the four seeds showed that they reach the runs of both formats and both decoders of marks.
+
+| target | inputs | seconds of all processes, on a busy machine | found |
+|---|---|---|---|
+| `paths` | 232,762 | 4,200 | nothing |
+| `rans` | 137,681 | 601 | nothing |
+| `inflate` | 90,083 | 201 | nothing |
+| `variants` | 63,452 | 301 | nothing |
+
+Both maps of `paths` share the tally. So 1,624 files of its corpus were also counted by 9f91f8c7: 211 gave the same rows, and both builds refused the other 1,413.
+`paths` takes only about 55 inputs a second, and its files have at most three slices of one contig, so it never fills all sixteen lanes with qualities. `rans` does that, with short blocks.
