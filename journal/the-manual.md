@@ -50,3 +50,18 @@ A genome this small shows only first-degree relatives, and `--kinship` warns of 
 
 - A sheet that names only the two swapped files makes every *other* file's sample unknown, and the next withdrawal is then refused. The old page showed such a sheet. The new one teaches one sheet that names every file.
 - A search that finds no trace of a withdrawn sample proves nothing unless it found one before the sweep. The recipe now searches twice.
+
+## An independent trial of the manual
+
+A model that had not seen the project followed the README, the tutorial and the eight recipes, with only the manual and `--help`. Every command worked and printed what its page shows.
+It then changed each recipe's tables as users do, ran the operator's tasks on one machine, delivered to a local S3 server, and upgraded a cluster of version 7 between two runs.
+The upgraded cluster's table equalled a plain run's, and an imported cohort gave the same table as its restored source. The installer, Slurm, racks and Spark were not tried.
+
+| What it found | Now |
+|---|---|
+| The tutorial ended by removing the data set `cohort`, which is also the manual's name for a real one. On a shared cluster, its owner would have removed that. | The tutorial has names of its own. |
+| The mosaics' `awk` counted on the column `NAME`. With a BED file without names, it printed other columns under the same titles. | It counts those columns from the end. |
+| "The cohort remembers" a sheet, but not its lines for later files. A dropped file comes back with the next `add` of its folder, and an empty folder fails the nightly script. | The pages say so. |
+| Tuesday's job in the tutorial was said to read one file, but reads none, since its pileup is kept. | Corrected. |
+| Facts were missing: the spellings of a sex, the variable for an S3 endpoint, and where a local cluster keeps its credentials. | Added. |
+| The rewrite had lost that a restore ignores the backup if a log is left, that the installer replaces edited settings, the limit on maintenance, and that indexes on S3 are not used. | Put back. |
