@@ -63,7 +63,7 @@ pub struct LocalOutput {
     pub warnings: Vec<String>,
     /// The inodes of the files that it has read.
     pub inodes: BTreeSet<u64>,
-    /// The files that it has [set aside](run_setting_aside).
+    /// The files that it has [set aside](run_locally_as).
     pub bad_files: BadFiles,
 }
 
