@@ -3,9 +3,11 @@
 mod rig;
 
 use rig::{happen, hello};
+use sluice_catalog::DatasetEdit;
 use sluice_coordinator::{Change, Command, Event, Leader, SessionId};
 use sluice_protocol::*;
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::ops::Range;
 use std::time::Duration;
 
 const WORKERS: [SessionId; 3] = [SessionId(1), SessionId(2), SessionId(3)];
@@ -39,6 +41,29 @@ fn content(number: usize) -> ContentHash {
     ContentHash::of(&number.to_le_bytes())
 }
 
+fn dataset(numbers: Range<usize>) -> Dataset {
+    let file = |number| {
+        let listed = PlainFile { path: path(number), ..PlainFile::default() };
+        let copies = ["w1", "w2"].map(|worker| (worker.into(), listed.clone()));
+        let location = Location::Adopted(copies.into());
+        let file = DataFile::new(format!("{number}.bam"), 5, Some(content(number)), location);
+        DataFile { declared_copies: DeclaredCopies::Two, ..file }
+    };
+    Dataset { name: "reads".into(), files: numbers.map(file).collect(), copies: Default::default() }
+}
+
+fn adoption(numbers: Range<usize>) -> Event {
+    let (owner, token, absences) = ("root".into(), format!("{numbers:?}"), Default::default());
+    Event::Applied(Change::Add { dataset: dataset(numbers).into(), owner, token, absences })
+}
+
+fn addition(numbers: Range<usize>) -> Event {
+    let (owner, token) = ("root".into(), format!("{numbers:?}"));
+    let (added, (edit, request, absences, consent)) = (dataset(numbers), Default::default());
+    let edit = DatasetEdit { added, owner, edit, token, request, absences, consent };
+    Event::Applied(Change::Edit(edit.into()))
+}
+
 impl Scenario {
     fn new(files: usize) -> Scenario {
         let (mut leader, now) = (rig::leader(Default::default()), Time(0));
@@ -47,18 +72,7 @@ impl Scenario {
             let hello = hello(&name, &name, Some(Inventory::default()));
             happen(&mut leader, now, Event::Opened(session, hello, Role::Worker));
         }
-        let file = |number| {
-            let listed = PlainFile { path: path(number), ..PlainFile::default() };
-            let copies = ["w1", "w2"].map(|worker| (worker.into(), listed.clone()));
-            let location = Location::Adopted(copies.into());
-            let file = DataFile::new(format!("{number}.bam"), 5, Some(content(number)), location);
-            DataFile { declared_copies: DeclaredCopies::Two, ..file }
-        };
-        let files = (0..files).map(file).collect();
-        let dataset = Dataset { name: "reads".into(), files, copies: Default::default() };
-        let (owner, token, absences) = ("root".into(), "once".into(), Default::default());
-        let add = Change::Add { dataset: dataset.into(), owner, token, absences };
-        happen(&mut leader, now, Event::Applied(add));
+        happen(&mut leader, now, adoption(0..files));
         Scenario { leader, now, lists: BTreeMap::new(), damaged: None, hangs: false }
     }
 
@@ -168,4 +182,40 @@ fn a_drain_has_every_other_copy_read_though_its_worker_vouches_for_it() {
     let drain = Change::Configure(Setting::Drain("w1".into(), true));
     let seen = Scenario::at_rest(200).run(Some(Event::Applied(drain)), 10);
     assert!(seen.read >= 200, "only {} are read", seen.read);
+}
+
+#[test]
+fn a_small_edit_has_only_its_own_files_looked_at() {
+    let seen = Scenario::at_rest(200).run(Some(addition(200..210)), 200);
+    assert_eq!(
+        (seen.looks_at_lists, Vec::from_iter(seen.by_name.into_values())),
+        (0, vec![10, 10])
+    );
+}
+
+#[test]
+fn a_list_does_not_answer_for_the_files_that_an_edit_has_brought_since() {
+    // More than one order holds, and few that come just as a round is due.
+    for (end, meets_a_round) in [(5000, false), (210, true)] {
+        let mut scenario = Scenario::at_rest(200);
+        scenario.damaged = Some(path(end - 1));
+        if meets_a_round {
+            scenario.now = scenario.now + Duration::from_millis(250);
+            // The second doubt must wait for the pause after the first.
+            let doubt = || Event::Received(WORKERS[2], ToLeader::CopiesInDoubt);
+            for event in [doubt(), Event::Tick, doubt(), addition(200..end)] {
+                happen(&mut scenario.leader, scenario.now, event);
+            }
+        }
+        let seen = scenario.run((!meets_a_round).then(|| addition(200..end)), 100);
+        assert_eq!(seen.stand_ins, [content(end - 1)].into(), "with {end} files");
+    }
+}
+
+#[test]
+fn a_list_does_not_answer_for_a_later_data_set_of_its_name() {
+    let mut scenario = Scenario::at_rest(200);
+    scenario.run(Some(Event::Applied(Change::Remove("reads".into()))), 1);
+    scenario.damaged = Some(path(350));
+    assert_eq!(scenario.run(Some(adoption(200..400)), 100).stand_ins, [content(350)].into());
 }

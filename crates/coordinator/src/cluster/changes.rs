@@ -217,6 +217,7 @@ impl Cluster {
         {
             match change {
                 Change::Edit(edit) => self.adopted.look_at_added(&edit.added),
+                Change::Add { dataset, .. } => self.adopted.look_at_dataset(&dataset.name),
                 _ => self.adopted.look_soon(),
             }
             self.stand_ins.wake();

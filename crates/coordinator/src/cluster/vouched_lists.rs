@@ -24,7 +24,7 @@ struct List {
     asked: Time,
     /// The latest answer. The first is given the benefit of the doubt until it is late.
     is_vouched: bool,
-    /// Whether its worker's copies have been in doubt since it was asked.
+    /// Whether its worker's copies have been in doubt since it was asked, or it has gained some that nobody has looked at.
     is_doubted: bool,
 }
 
@@ -36,6 +36,12 @@ impl VouchedLists {
 
     pub fn doubt(&mut self, worker: NodeId) {
         let lists = self.lists.values_mut().filter_map(|lists| lists.get_mut(&worker));
+        lists.for_each(|list| list.is_doubted = true);
+    }
+
+    /// A data set has gained files that nobody has been asked about.
+    pub fn doubt_dataset(&mut self, dataset: &str) {
+        let lists = self.lists.get_mut(dataset).into_iter().flat_map(BTreeMap::values_mut);
         lists.for_each(|list| list.is_doubted = true);
     }
 
