@@ -211,23 +211,69 @@ impl World {
     }
 }
 
-#[test]
-fn many_archived_files_are_sought_at_a_bounded_rate_and_are_found_again() {
-    const FILES: u64 = 10_000;
-    let mut world = cluster(0);
-    world.checks_invariants = false;
+fn files_on_two_workers(count: u64) -> Vec<DataFile> {
     let file = |number: u64| {
         let plain = PlainFile { path: format!("/reads/{number:05}"), ..PlainFile::default() };
         let copies = ["w0", "w1"].map(|worker| (worker.into(), plain.clone()));
         let hash = Some(ContentHash::of(plain.path.as_bytes()));
         DataFile::new(format!("{number:05}"), 1, hash, Location::Adopted(copies.into()))
     };
-    let files = (0..FILES).map(file).collect();
+    (0..count).map(file).collect()
+}
+
+#[test]
+fn the_copies_on_vouched_lists_are_counted_rightly_through_failovers_and_restarts() {
+    for seed in 0..40 {
+        let mut world = cluster(seed);
+        let declared = |file| DataFile { declared_copies: DeclaredCopies::One, ..file };
+        let files = files_on_two_workers(100).into_iter().map(declared).collect();
+        world.wait_a_minute();
+        let dataset = Dataset { name: COHORT.into(), files, copies: Copies::Default };
+        world.add_public(dataset.into());
+        world.depose(LeaderFault::Killed, ms(0));
+        world.wait_a_minute();
+        assert!(!world.worker(0).lists.is_empty());
+        for is_lost in [true, false, true, false] {
+            // Unless a fault has it asked again, or its worker tells, the next round finds it.
+            let mut patience = ms(400_000);
+            world.worker(0).has_lost_adopted_files = is_lost;
+            for _ in 0..world.rng.random_range(0..4) {
+                let (pause, absence) = (world.between(0, 4000), world.between(0, 4000));
+                match world.rng.random_range(0..4) {
+                    0 => world.depose(LeaderFault::Killed, ms(0)),
+                    1 => world.report(0, ToLeader::CopiesInDoubt),
+                    2 => world.restart(0, absence),
+                    _ => {
+                        world.restart(1, absence);
+                        continue;
+                    }
+                }
+                patience = ms(30_000);
+                world.run(pause + absence, |_| false);
+            }
+            world.run(patience, |_| false);
+            let operator = world.operate(Request::Datasets);
+            let copies = world.client(operator).datasets[0].copies;
+            assert_eq!(copies, if is_lost { 1 } else { 2 }, "seed {seed}");
+        }
+    }
+}
+
+#[test]
+fn many_archived_files_are_sought_at_a_bounded_rate_and_are_found_again() {
+    const FILES: u64 = 10_000;
+    let mut world = cluster(0);
+    world.checks_invariants = false;
+    let files = files_on_two_workers(FILES);
+    let by_name = |file: &DataFile| -> u64 {
+        let question = |(_, copy): &(_, _)| Question::Soundness(AdoptedCopy::of(file, copy));
+        file.adopted_copies().map(|copy| encoded_size(&question(copy))).sum()
+    };
+    let round_bytes: u64 = files.iter().map(by_name).sum();
     world.wait_a_minute();
     world.add_public(Arc::new(Dataset { name: COHORT.into(), files, copies: Copies::Default }));
     world.depose(LeaderFault::Killed, ms(0));
     world.wait_a_minute();
-    let round_bytes = std::mem::take(&mut world.checker.stores.folder.asked_bytes);
     let copies = |world: &mut World| {
         let operator = world.operate(Request::Datasets);
         world.client(operator).datasets[0].copies
