@@ -23,7 +23,10 @@ waves --seconds 100 --aim-at waves --analysts 6 --read-rate 200kB/s --port-kbit 
 delivery --seconds 100 --aim-at delivery --analysts 4 --read-rate 20MB/s --port-kbit 200000
 disk --seconds 140 --analysts 4 --also stalling-disk
 partition --seconds 140 --analysts 4 --also lasting-partition
-power --cuts 18
+power --cuts 18 --cohorts
+folder --seconds 90
+bucket --seconds 90 --on s3
+crowd --seconds 150 --cohorts 1 --also crowd stragglers
 nights --seconds 150
 rules --seconds 150 --analysts 4 --also $rules users rollback
 rules-restore --seconds 150 --analysts 4 --workers 12 --schedulers 5 --also $rules edits lazy-adoption restore
@@ -37,7 +40,8 @@ END
 run() {
     local check=(checker "$folder/$2")
     [[ $2 != power ]] || check=(checker.power)
-    [[ $2 != nights && $2 != mornings && $2 != questions ]] || check[0]=checker.nights
+    [[ $2 != nights && $2 != mornings && $2 != questions && $2 != crowd ]] || check[0]=checker.nights
+    [[ $2 != folder && $2 != bucket ]] || check[0]=checker.folders
     if python3 -m "${check[@]}" --programs "$programs" --seed "$1" "${@:3}" >"$folder/$2.json" 2>&1; then
         echo "$2, seed $1: held"
         rm -rf "${folder:?}/$2"

@@ -10,6 +10,8 @@ WEED = Path(__file__).resolve().parents[1] / "target/python/bin/weed"
 PORT = 7402
 KEY, SECRET = "analyst", "a-secret-of-the-check"
 ROOT = "s3://lab"
+SIGNATURE = ["--aws-sigv4", "aws:amz:us-east-1:s3", "-u", f"{KEY}:{SECRET}"]
+SIGNATURE += ["-H", "x-amz-content-sha256: UNSIGNED-PAYLOAD"]
 
 
 def configure():
@@ -22,23 +24,29 @@ def configure():
     )
 
 
+def prepare(folder: Path, s3_port: int, number: int) -> list[str]:
+    """Returns the arguments of a server that runs in this new folder."""
+    folder.mkdir()
+    user = {"name": KEY, "credentials": [{"accessKey": KEY, "secretKey": SECRET}]}
+    users = {"identities": [user | {"actions": ["Admin"]}]}
+    (folder / "users.json").write_text(json.dumps(users))
+    # It puts sockets in /tmp that are named after its ports, so two servers need different numbers.
+    first = 10_000 + number * 4
+    ports = zip(["master", "volume", "filer"], range(first, first + 3))
+    server = f"""server -dir=. -ip=127.0.0.1 -ip.bind=0.0.0.0 -master.peers=none
+        -master.telemetry=false -master.volumeSizeLimitMB=256 -volume.max=64
+        -volume.minFreeSpace=0 -s3 -s3.config=users.json -s3.port={s3_port}
+        -s3.port.iceberg=0 -s3.port.lance=0""".split()
+    server += [f"-{service}.port={port}" for service, port in ports]
+    return server
+
+
 class Bucket:
     def __init__(self, lab):
         """Starts the server, which ends with the lab."""
         self.lab = lab
         folder = lab.folder / "s3"
-        folder.mkdir()
-        user = {"name": KEY, "credentials": [{"accessKey": KEY, "secretKey": SECRET}]}
-        users = {"identities": [user | {"actions": ["Admin"]}]}
-        (folder / "users.json").write_text(json.dumps(users))
-        # It puts sockets in /tmp that are named after its ports, so two labs need different ones.
-        first = 10_000 + os.getpid() % 2000 * 4
-        ports = zip(["master", "volume", "filer"], range(first, first + 3))
-        server = f"""server -dir=. -ip=127.0.0.1 -ip.bind=0.0.0.0 -master.peers=none
-            -master.telemetry=false -master.volumeSizeLimitMB=256 -volume.max=64
-            -volume.minFreeSpace=0 -s3 -s3.config=users.json -s3.port={PORT}
-            -s3.port.iceberg=0 -s3.port.lance=0""".split()
-        server += [f"-{service}.port={port}" for service, port in ports]
+        server = prepare(folder, PORT, os.getpid() % 2000)
         on_client = [lab.program, "exec", "--dir", lab.folder / "lab", "--node", "client-0", "--"]
         with open(folder / "log", "w") as log:
             weed = subprocess.Popen([*on_client, WEED, *server], cwd=folder, stdout=log, stderr=log)
@@ -60,8 +68,6 @@ class Bucket:
                 self._request(prefix + name, "-X", "DELETE")
 
     def _request(self, path, *options):
-        sign = ["--aws-sigv4", "aws:amz:us-east-1:s3", "-u", f"{KEY}:{SECRET}"]
-        sign += ["-H", "x-amz-content-sha256: UNSIGNED-PAYLOAD"]
         url = f"{os.environ['AWS_ENDPOINT_URL']}/lab{path}"
-        done = self.lab.command("exec", "--", "curl", "-sf", *sign, url, *options, check=False)
+        done = self.lab.command("exec", "--", "curl", "-sf", *SIGNATURE, url, *options, check=False)
         return done.returncode == 0

@@ -83,6 +83,10 @@ def slow_syncs(lab, random, node):
     hold(lab, random, ["slow-sync", node, "2s"], ["slow-sync", node, "0"])
 
 
+def slow_reads(lab: Lab, random: Random, node: str) -> None:
+    hold(lab, random, ["read-rate", node, "20kB/s"], ["read-rate", node])
+
+
 def wipe(lab, random, node):
     hold(lab, random, ["wipe", node], ["restart", node])
 

@@ -1,6 +1,6 @@
 """Cuts the power of a whole cluster and its client, on one machine, and sees what is left.
 
-    python3 -m checker.power [--programs DIR] [--cuts N] [--seed N]
+    python3 -m checker.power [--programs DIR] [--cuts N] [--seed N] [--cohorts]
 
 Each node has a file system of its own on a loop device. What a node has written but not synced is
 in the kernel's memory, and has not reached the device's file. So a copy of that file, made while
@@ -13,6 +13,7 @@ with any one sync, it may miss a folder that was not synced.
 
 import argparse
 import filecmp
+import gzip
 import itertools
 import json
 import os
@@ -27,7 +28,9 @@ from contextlib import suppress
 from pathlib import Path
 from random import Random
 
+from . import cohort, pileup
 from .lab import TIMEOUT_S, parse
+from .nights import truth
 from .owners import count_words
 from .workloads import read_files, read_parts
 
@@ -56,9 +59,7 @@ class Machines:
             run("rm", "-rf", self.disk(disk))
             (folder / disk).mkdir()
             self.disk(disk).symlink_to(folder / disk / "data")
-            run("truncate", "--size=96M", self.image(disk))
-            eager = "lazy_itable_init=0,lazy_journal_init=0"
-            run("mkfs.ext4", "-q", "-b", "4096", "-E", eager, self.image(disk))
+            make_image(self.image(disk))
 
     def disk(self, name):
         return self.folder / "cluster" / name
@@ -107,14 +108,7 @@ class Machines:
         stopped = [pid for it in self.processes if it.poll() is None for pid in stop(it.pid)]
         for disk in DISKS:
             (self.folder / disk / "unsynced").write_text("this must be lost")
-            image, copy = self.image(disk), self.image("copy")
-            # If the kernel wrote back meanwhile, the copy is of no single moment.
-            while True:
-                run("cp", "--sparse=always", image, copy)
-                filecmp.clear_cache()
-                if filecmp.cmp(image, copy, shallow=False):
-                    break
-            copy.replace(image)
+            keep_what_was_synced(self.image(disk))
         for pid in stopped:
             with suppress(ProcessLookupError):
                 os.kill(pid, signal.SIGKILL)
@@ -131,6 +125,23 @@ class Machines:
 
 def run(*command):
     subprocess.run(command, check=True, stdout=subprocess.DEVNULL)
+
+
+def make_image(image: Path) -> None:
+    run("truncate", "--size=96M", image)
+    run("mkfs.ext4", "-q", "-b", "4096", "-E", "lazy_itable_init=0,lazy_journal_init=0", image)
+
+
+def keep_what_was_synced(image: Path) -> None:
+    """Puts a copy in the place of a mounted image, which its next mount will use."""
+    copy = image.with_suffix(".copy")
+    # If the kernel wrote back meanwhile, the copy is of no single moment.
+    while True:
+        run("cp", "--sparse=always", image, copy)
+        filecmp.clear_cache()
+        if filecmp.cmp(image, copy, shallow=False):
+            break
+    copy.replace(image)
 
 
 def wait_for(condition, what):
@@ -234,6 +245,54 @@ class Client:
             return reader(Path(scratch) / "out")
 
 
+class Biobank(Client):
+    """Keeps one data set of reads, and counts it on a cohort store after each edit."""
+
+    def __init__(self, *arguments) -> None:
+        super().__init__(*arguments)
+        self.input = self.machines.folder / "input" / self.name
+        self.genome, self.lanes = truth.make_lanes(self.input, self.random)
+        self.truth = truth.Truth(truth.count_lanes(self.input))
+        # The lane of each sample, which has one file. There are two such lists while an edit's outcome is unknown.
+        self.allowed: list[dict[str, str]] = [{}]
+
+    def tell_one_story(self) -> None:
+        (had,), sample, sluice = self.allowed, next(self.names), self.machines.sluice
+        lane, file = self.random.choice(sorted(self.lanes.keys() - set(had.values()))), self.input / f"{sample}.bam"
+        cohort.write_bam(file, self.genome, cohort.in_order([(sample, read) for read in self.lanes[lane]], self.genome))
+        gone = self.random.sample(sorted(had), len(had) > 5)
+        has = {name: had[name] for name in had if name not in gone} | {sample: lane}
+        self.allowed = [had, has]
+        sluice("data", "add" if had else "put", self.name, file, *(f"--remove={name}.bam" for name in gone))
+        self.allowed = [has]
+        self.confirmed("edit")
+        words = ["--reference", self.input / "reference.fa", "--deliver=changes", "--since=none", f"data:{self.name}"]
+        job = sluice("submit", "variants", *words)["job"]
+        self.unfinished[job] = self.truth.digest({name: frozenset([has[name]]) for name in has}, truth.Options())
+        sluice("wait", job)
+        self.outputs[job] = self.unfinished.pop(job)
+        self.confirmed("version")
+        while len(self.outputs) > 4:
+            del self.outputs[oldest := min(self.outputs)]
+            sluice("data", "rm", f"job-{oldest}")
+
+    def check(self) -> None:
+        def digest(folder: Path) -> str:
+            text = gzip.decompress((folder / "variants.vcf.gz").read_bytes()).decode()
+            return truth.digest_of(pileup.table_of_vcf(text))
+
+        sluice = self.machines.sluice
+        is_listed = self.name in {dataset["name"] for dataset in sluice("data", "ls")["datasets"]}
+        files = sluice("data", "ls", self.name)["files"] if is_listed else []
+        self.allowed = [has for has in self.allowed if has.keys() == {Path(file["name"]).stem for file in files}]
+        assert self.allowed, f"data:{self.name} is not as its client was told"
+        for job in self.unfinished:
+            sluice("wait", job)
+        self.outputs, self.unfinished = self.outputs | self.unfinished, {}
+        for job, answer in self.outputs.items():
+            assert self.read(digest, "fetch", job) == answer, f"the version of job {job} is not what samtools counts"
+
+
 def check(options, folder):
     machines = Machines(options.programs.resolve() / "sluice", folder)
     told, is_due, moment, losses = [], threading.Event(), None, 0
@@ -246,11 +305,14 @@ def check(options, folder):
     names = [f"client{number}" for number in range(3)]
     clients = [Client(machines, it, Random(f"{options.seed} {it}"), confirmed) for it in names]
     # Each cut comes just after a client was told one of these, and at any point of the others' work.
-    moments = itertools.cycle(["fetch", "put", "commit", "add", "submit", "rm"])
+    moments = ["fetch", "put", "commit", "add", "submit", "rm"]
+    if options.cohorts:
+        clients += [Biobank(machines, it, Random(f"{options.seed} {it}"), confirmed) for it in ("bank0", "bank1")]
+        moments += ["version", "edit", "version"]
     machines.switch_on()
     with ThreadPoolExecutor(len(clients)) as pool:
         try:
-            for moment in itertools.islice(moments, options.cuts):
+            for moment in itertools.islice(itertools.cycle(moments), options.cuts):
                 is_due.clear()
                 working = [pool.submit(client.work) for client in clients]
                 wait_for(lambda: is_due.is_set() or any(it.done() for it in working), moment)
@@ -259,7 +321,7 @@ def check(options, folder):
                     work.result()
                 machines.switch_on()
                 losses += machines.lost_what_was_not_synced()
-                list(pool.map(Client.check, clients))
+                list(pool.map(lambda client: client.check(), clients))
         finally:
             if machines.is_on:
                 machines.cut()
@@ -276,6 +338,7 @@ def main():
     parser.add_argument("--programs", type=Path, default=Path("target/release"))
     parser.add_argument("--cuts", type=int, default=6)
     parser.add_argument("--seed", type=int, default=1)
+    parser.add_argument("--cohorts", action="store_true", help="also nights on two cohort stores")
     options = parser.parse_args()
     if os.getpid() != 1:
         # However this ends, the kernel then ends its processes, and frees its mounts and devices.

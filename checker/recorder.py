@@ -18,6 +18,7 @@ EXTRAS += ["handovers", "sweeps"]
 DEEDS = {
     "handovers": "handing over to scheduler",
     "layers of the index": "has added to its index",
+    "reduces that were raced": "is tried elsewhere too",
     "broken sweeps": "a sweep broke",
     "versions that dropped their sums": "an old version does without its sums",
     "sums that were made again": "has made the sums of an old version again",

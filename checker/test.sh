@@ -9,7 +9,7 @@ cd "$(dirname "$0")/.."
 
 # What follows `python3 -m`. A run that is given a FOLDER keeps it if it fails.
 declare -A runs=(
-    [judge]="unittest checker.test_judge checker.nights.test_judge checker.nights.test_ledger_judge"
+    [judge]="unittest checker.test_judge checker.nights.test_judge checker.nights.test_ledger_judge checker.folders.test_judge"
     [power]="checker.power"
     [faults]="checker FOLDER --seconds 40"
     [owners]="checker FOLDER --seconds 30 --analysts 4 --also edits lazy-adoption links overwrite users rollback"

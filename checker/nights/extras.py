@@ -38,6 +38,12 @@ def tried(record: Record) -> Iterator[tuple[str, int]]:
         yield "withdrawals of exported samples", sum(one.verb == "withdraw" for one in errands)
     if "bad-files" in also:
         yield "nights that set files aside", sum("set-aside" in (one.found or {}) for one in errands)
+    if "crowd" in also:
+        crowds = [one for one in errands if one.cohort.startswith("crowd")]
+        yield "first counts of a crowd", len({one.cohort for one in crowds if one.found})
+        yield "copies that a crowd's night refused", sum(bool(one.bad and one.status) for one in crowds)
+    if "stragglers" in also:
+        yield "workers that were slowed", sum(words[0] in ("slow-link", "slow-sync", "read-rate") for words in faults) // 2
     if "stops" in also:
         yield "workers that were stopped", sum(words[0] == "terminate" and words[1].startswith("worker") for words in faults)
     if "maintenance" in also:

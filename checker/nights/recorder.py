@@ -20,6 +20,7 @@ from ..stories import DOOMED_RACK
 from . import truth
 from .archive import Archive
 from .clients import GUEST, Cohort, Step, datasets, fetch, pending_erasures, read_all
+from .crowd import Crowd
 from .mornings import MorningCohort
 from .old_cohort import OldCohort
 from .registry import REGISTRAR, Registry
@@ -30,6 +31,7 @@ from .years import Years
 PERIOD_S, REST_S = 22, 7
 EXTRAS = ["stacked-sums", "filters", "shared-storage", "late-holders", "handovers", "sweeps"]
 EXTRAS += ["old-versions", "mates", "exports", "bad-files", "stops", "maintenance", "compute-only"]
+EXTRAS += ["crowd", "stragglers"]
 
 
 def record(options: Namespace) -> None:
@@ -48,9 +50,10 @@ def record(options: Namespace) -> None:
     also = ["mornings"] * options.mornings + options.years + options.also
     lab.note(Setup(options.seed, options.slots, options.port_kbit * 125, 0, 0, also, lab.racks))
     has_archive = bool({"exports", "bad-files"} & set(options.also))
+    has_crowd = "crowd" in options.also
     shape = [f"--workers={options.workers}", f"--threads={options.threads}", f"--racks={RACKS}"]
     switch = [f"--slots={options.slots}", f"--port-rate={options.port_kbit}kbit"]
-    others = [f"--clients={(5 + 2 * options.mornings) * options.cohorts + 7 + has_archive}"]
+    others = [f"--clients={(5 + 2 * options.mornings) * options.cohorts + 7 + has_archive + has_crowd}"]
     others += ["--keep-files", "--worker-flag=--allow-stream"]
     others += [f"--speeds={options.read_rates}", "--cache-blobs"] * bool(options.read_rates)
     others += ["--policy=sweeps"] * ("sweeps" in options.also)
@@ -67,6 +70,7 @@ def record(options: Namespace) -> None:
             kind = OldCohort if options.years else MorningCohort
             cohorts = [kind(lab, number, genome, lanes, seen) for number in range(options.cohorts)]
         archives = [Archive(lab, len(cohorts), genome, lanes, [])] * has_archive
+        archives += [Crowd(lab, len(cohorts) + 1, genome, lanes, [])] * has_crowd
         for cohort in with_mornings(cohorts + archives):
             cohort.also = options.also
         for worker in lab.workers:
@@ -168,6 +172,9 @@ def load(lab: Lab, cohorts: list[Cohort], archives: list[Archive], options: Name
     ]
     if "late-holders" in options.also:
         actors += [(deal([faults.pause, faults.lose_packets], lambda random: random.choice(lab.workers)), 1, False)]
+    if "stragglers" in options.also:
+        slowly = [faults.slow_link, faults.slow_syncs, faults.slow_reads]
+        actors += [(deal(slowly, lambda random: random.choice(lab.workers)), 1, False)]
     if "stops" in options.also:
         actors += [(deal([faults.stop], lambda random: random.choice(lab.workers)), 2, False)]
     if "maintenance" in options.also:

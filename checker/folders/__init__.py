@@ -1,0 +1,1 @@
+"""Checks a cohort in a folder or on S3. See ../README.md."""
