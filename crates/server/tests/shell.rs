@@ -33,6 +33,9 @@ struct Running {
     thread: thread::JoinHandle<()>,
 }
 
+/// Held while free ports are sought. A process that is spawned meanwhile would keep them until it has executed its program.
+static PORTS: std::sync::Mutex<()> = std::sync::Mutex::new(());
+
 struct Cluster {
     addresses: Vec<String>,
     web_addresses: Vec<String>,
@@ -50,6 +53,7 @@ impl Cluster {
     fn laid_out(size: u64) -> Cluster {
         let folder = tempfile::tempdir().unwrap();
         let authority = Authority::create(folder.path().join("credentials")).unwrap();
+        let _ports = PORTS.lock().unwrap();
         // On a loopback address of its own, nothing else will take the port.
         let free = |_| {
             TcpListener::bind((Ipv4Addr::new(127, rand::random(), rand::random(), 9), 0)).unwrap()
@@ -643,6 +647,7 @@ async fn a_leader_that_loops_or_is_blocked_starts_afresh_even_if_it_is_alone() {
             command.args(["--exact", name]).current_dir(cluster.folder.path());
             command.env("SCHEDULER_FLAGS", cluster.flags(id)).env(how, "1");
             command.env("SLUICE_STEP_LIMIT", "2s").stdout(std::process::Stdio::null());
+            let _ports = PORTS.lock().unwrap();
             Process(command.spawn().unwrap())
         };
         let mut processes = Vec::from_iter((1..=size).map(start));
