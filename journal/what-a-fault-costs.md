@@ -47,6 +47,7 @@ In the simulated biobank, restarts near the end of the maps have the new files r
 Analysts' questions have such a memory already. The night does not use theirs, since an analyst can make a worker seem late.
 
 **One full disk** ended the whole step that maps ahead of the night, by a rule that was meant for a store's blobs. All files were then hashed and mapped again. The step now goes on: 0 and 4 s, in place of 9 and 11.
+It still ends once over a quarter of the workers can take no work. When all 16 disks of the simulated biobank filled for a minute, the files had gathered on the last to fail, which then hashed and mapped them: the night took 611 s, and takes 165.
 
 **A slow port** was sent the second copies of segments, which queued for it and then held a sender that the night needed. They are now withdrawn: 1, 5 and 7 s, in place of 12.
 

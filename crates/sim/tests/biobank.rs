@@ -89,6 +89,42 @@ fn a_home_that_stops_holds_up_only_one_step_of_a_night() {
     assert!(slow_s < calm_s + 21.0, "{slow_s} s against {calm_s}");
 }
 
+#[test]
+fn workers_that_are_stopped_in_turn_stay_until_the_batch_is_written() {
+    let report = disturbed_night(Biobank::NightWithRestarts).0.report;
+    let times = report.bytes[&Purpose::Shuffle] as f64 / report.shuffle_bytes as f64;
+    assert!(times < 2.5, "the records were shuffled {times} times");
+}
+
+#[test]
+fn a_few_full_disks_have_only_their_own_files_read_again() {
+    for disks in [1, 4] {
+        let (_, reads) = disturbed_night(Biobank::NightWithFullDisks(disks));
+        assert!(reads < 1.2, "with {disks}, the new files were read {reads} times");
+    }
+}
+
+#[test]
+fn the_new_files_do_not_gather_on_the_last_disks_to_fill() {
+    let [calm_s, full_s] = [Biobank::Night, Biobank::NightWithFullDisks(16)]
+        .map(|what| disturbed_night(what).0.wall_s);
+    assert!(full_s < 2.0 * calm_s, "{full_s} s against {calm_s}");
+}
+
+#[test]
+fn segments_are_not_forwarded_in_vain_to_a_slow_port() {
+    let [calm, slow] = [Biobank::Night, Biobank::NightWithSlowPort]
+        .map(|what| disturbed_night(what).0.report.bytes[&Purpose::OutputCopy] as f64);
+    assert!(slow < 1.04 * calm, "{slow} bytes of copies against {calm}");
+}
+
+#[test]
+fn a_resumed_adoption_does_not_wait_for_the_leaders_rack() {
+    let [calm_s, lost_s] =
+        [Biobank::Night, Biobank::NightWithLostRack].map(|what| disturbed_night(what).0.wall_s);
+    assert!(lost_s < calm_s + 43.0, "{lost_s} s against {calm_s}");
+}
+
 /// A third copy would take the switch from the rounds, and then the homes' ports from the copies of the sums.
 #[test]
 fn no_third_copy_is_made_before_a_nights_commit() {

@@ -252,9 +252,15 @@ impl Context<'_> {
     }
 
     /// A store's blobs are far larger than the parts of an ordinary job, which may therefore still fit. A step that is ahead of
-    /// its night writes none, and goes on while any worker can map.
+    /// its night writes none, and goes on while three quarters of the workers can map. If more disks fill, its files would
+    /// gather on the last to do so, which would then have to hash them all.
     pub fn note_lack_of_room(&mut self, why: &str) {
-        if self.job.goal.is_dispensable() && !self.job.goal.is_ahead() {
+        let up = || self.cluster.workers().iter().filter(|(_, worker)| worker.up);
+        let are_few_unable = || {
+            let unable = up().filter(|(_, worker)| !worker.can_work(self.now())).count();
+            unable <= up().count().div_ceil(4)
+        };
+        if self.job.goal.is_dispensable() && !(self.job.goal.is_ahead() && are_few_unable()) {
             self.job.fail(why.into());
         }
     }

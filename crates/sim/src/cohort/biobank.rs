@@ -79,6 +79,12 @@ pub enum Biobank {
     NightWithRestarts,
     /// The first, but one worker's threads get stuck on its disk once the genomes have been added.
     NightWithSlowHome,
+    /// The first, but so many workers' disks are full for a minute, from when they are mapping their first genomes.
+    NightWithFullDisks(usize),
+    /// The first, but one worker's port is a twentieth as fast.
+    NightWithSlowPort,
+    /// The first, but its leader is killed with a rack of workers, which the next one expects.
+    NightWithLostRack,
     /// It counts its whole cohort, which is adopted already, and delivers only the sites.
     ///
     /// That has some ten million transfers, and would take the simulator hours. So this is one rack's share: an
@@ -219,6 +225,16 @@ impl NightlyJob {
                 (0..threads).for_each(|_| _ = world.queue_task(workers - 1, Lanes::Threads, hour));
                 world.worker(workers - 1).speed = 1e-3;
             }
+            Biobank::NightWithFullDisks(count) => (0..count).for_each(|node| {
+                world.after(delay / 2, move |world| {
+                    world.worker(node).full_until = world.now + ms(60_000)
+                })
+            }),
+            Biobank::NightWithSlowPort => world.worker(0).health.port_slowdown = Some(20.0),
+            Biobank::NightWithLostRack => world.after(delay, move |world| {
+                (0..workers).step_by(RACKS).for_each(|node| world.kill(node));
+                world.depose(LeaderFault::Killed, ms(1000))
+            }),
             _ => {}
         }
         let mappers = vec![Mapper { start_s: 0.0, speed: self.mean_speed }; workers];

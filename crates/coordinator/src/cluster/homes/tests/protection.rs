@@ -95,3 +95,16 @@ fn a_question_waits_for_a_successor_if_all_workers_leave_the_leader() {
     rig.wait(5);
     assert!(matches!(rig.cluster.failure_for_lack_of(blob, 1), Some(Failure::Retryable(_))));
 }
+
+#[test]
+fn a_blob_is_sent_by_a_slow_holder_only_if_all_are_slow() {
+    let mut rig = Rig::filled(4, 2);
+    let blob = rig.append("third")[1].blob;
+    rig.wait(10);
+    let holders = rig.cluster.replicas.holders(blob).to_vec();
+    let other = rig.cluster.workers.ids().find(|id| !holders.contains(id)).unwrap();
+    for (slow, senders) in [(0, &holders[1..]), (1, &holders[2..]), (2, &holders[..])] {
+        rig.cluster.note_straggler(holders[slow]);
+        assert_eq!(Vec::from_iter(rig.cluster.senders_to(blob, other)), senders);
+    }
+}
