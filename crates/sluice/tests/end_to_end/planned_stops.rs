@@ -28,7 +28,10 @@ fn a_question_about_deleted_blobs_says_so_and_the_next_night_makes_them_again() 
     adopt_shared(&sandbox, &["Ada", "Bea"]);
     night(&sandbox);
     until_at_rest(&sandbox, 3);
+    // A worker that ran could have its copy repaired before the others are gone.
+    sandbox.signal("worker", Signal::STOP);
     sandbox.shell("rm -f cluster/worker-?/blobs/*");
+    sandbox.signal("worker", Signal::CONT);
     sandbox.fails("fetch 1 --no-samples -o asked", "of the cohort store is lost");
     night(&sandbox).reads_back(&sandbox);
 }

@@ -210,11 +210,14 @@ fn a_night_that_finds_every_copy_gone_takes_its_files_in_again() {
         let uploads = sandbox.blobs();
         let first = night(&sandbox);
         until_at_rest(&sandbox, 3);
+        // A worker that ran could have its copy repaired before the others are gone.
+        sandbox.signal("worker", Signal::STOP);
         for blob in sandbox.blobs() {
             if uploads.iter().all(|upload| upload.file_name() != blob.file_name()) {
                 fs::remove_file(blob).unwrap();
             }
         }
+        sandbox.signal("worker", Signal::CONT);
         sandbox.write("sheet", "file,sample\nAda.sam,Ann\nBea.sam,Bea\n");
         sandbox.ok(&format!("run {VARIANTS} {sheet} --deliver changes -o lost data:cohort"));
         assert_eq!((store(&sandbox).files, store(&sandbox).former_files), (2, 2));
