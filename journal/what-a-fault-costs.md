@@ -111,7 +111,7 @@ At ten times the questions, the busy host refused two thirds of them, and the qu
 
 ## What is left
 
-**A third of the workers from all racks can be all three homes of a range.** That was the run of 85 s, in which the questions about those ranges failed and the night counted all files again. [Rebuilding one range](planned-stops.md#not-solved) is not built.
+**A third of the workers from all racks can be all three homes of a range.** That was the run of 85 s, in which the questions about those ranges failed and the night counted all files again. The earlier versions lose those ranges for good: three machines in three racks are more than P3 promises. [Rebuilding one range](planned-stops.md#not-solved) is not built.
 
 **A drain of several workers can stall `data add`.** Both builds once stood still until the 30 s of `HASHING_IS_STUCK_AFTER` were over. We think that all three readers of some file were draining.
 
