@@ -47,6 +47,11 @@ pub fn read(place: &Place, number: u64) -> Result<Manifest> {
             "{} has format {format}, which this release cannot read; upgrade Sluice",
             place.show(&key)
         ))),
+        Err(Unreadable::Draft) => Err(Failure::Fatal(format!(
+            "{} was written by an unreleased build of Sluice, whose cohorts this one cannot read; use that \
+             build, or count the files into a new cohort",
+            place.show(&key)
+        ))),
     }
 }
 

@@ -14,6 +14,8 @@ const _: () = assert!(
     sluice_protocol::encoding::Versions::SUPPORTED.newest as u64 == FORMAT as u64,
     "see that this release reads the manifests and the registers of the last, and then raise FORMAT"
 );
+/// Counts the changes to what is stored that were made before that format was released. Only the last is read.
+pub const DRAFT: u32 = 1;
 
 /// A longer manifest is compressed. Its versions mostly repeat each other's members.
 const MAX_PLAIN_BYTES: usize = 32 << 10;
@@ -26,6 +28,7 @@ pub type VersionId = u64;
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Manifest {
     pub format: u32,
+    pub draft: u32,
     /// Tells this cohort from all others but its copies.
     pub cohort: String,
     pub number: u64,
@@ -127,6 +130,8 @@ pub struct Holder {
 pub enum Unreadable {
     Damaged,
     Format(u32),
+    /// It has the right format, but another [draft](DRAFT) of it.
+    Draft,
 }
 
 impl Manifest {
@@ -143,6 +148,8 @@ impl Manifest {
         #[derive(Deserialize)]
         struct Start {
             format: u32,
+            #[serde(default)]
+            draft: u32,
         }
         let unzipped =
             (!bytes.starts_with(b"{")).then(|| zstd::decode_all(bytes).unwrap_or_default());
@@ -153,8 +160,11 @@ impl Manifest {
             return Err(Unreadable::Damaged);
         }
         match serde_json::from_str(json).or(Err(Unreadable::Damaged))? {
-            Start { format: FORMAT } => serde_json::from_str(json).or(Err(Unreadable::Damaged)),
-            Start { format } => Err(Unreadable::Format(format)),
+            Start { format: FORMAT, draft: DRAFT } => {
+                serde_json::from_str(json).or(Err(Unreadable::Damaged))
+            }
+            Start { format: FORMAT, .. } => Err(Unreadable::Draft),
+            Start { format, .. } => Err(Unreadable::Format(format)),
         }
     }
 
@@ -252,7 +262,7 @@ pub fn unix_s() -> u64 {
 #[cfg(test)]
 #[test]
 fn a_year_of_versions_makes_a_small_manifest_that_reads_back() {
-    let mut manifest = Manifest { format: FORMAT, ..Manifest::default() };
+    let mut manifest = Manifest { format: FORMAT, draft: DRAFT, ..Manifest::default() };
     for night in 1..=365 {
         let members = Members::from_iter((0..night * 100).filter(|member| member % 100 != 7));
         let sums = vec![Sums { members: members.clone(), layers: Layers::default() }];
@@ -272,4 +282,12 @@ fn a_year_of_versions_makes_a_small_manifest_that_reads_back() {
     assert!(bytes.len() < 100_000, "{}", bytes.len());
     assert!(Manifest::decode(&bytes).is_ok_and(|read| read == manifest));
     assert!(Manifest::decode(&bytes[..bytes.len() - 1]).is_err());
+}
+
+#[cfg(test)]
+#[test]
+fn a_manifest_from_before_the_release_of_its_format_is_refused() {
+    let json = r#"{"format":8,"cohort":"0e76ba85e9c06f273c0a818d8e67f013","number":0}"#;
+    let text = format!("{json}\n{}\n", ContentHash::of(json.as_bytes()));
+    assert!(matches!(Manifest::decode(text.as_bytes()), Err(Unreadable::Draft)));
 }

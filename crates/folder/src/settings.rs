@@ -2,7 +2,7 @@
 //! packed reference. So the cohort needs nothing outside itself.
 
 use crate::log::{self, Ticket};
-use crate::manifest::{FORMAT, Manifest};
+use crate::manifest::{DRAFT, FORMAT, Manifest};
 use crate::pack::{Layers, Pack};
 use crate::place::{DATA, LOG};
 use crate::reader::Reader;
@@ -213,6 +213,7 @@ impl Cohort {
         let ticket = Ticket::first(&self.place);
         let mut manifest = Manifest {
             format: FORMAT,
+            draft: DRAFT,
             cohort: format!("{:032x}", rand::random::<u128>()),
             settings: self.write_settings(&ticket, settings, host)?,
             register: Register::default().write(
