@@ -434,6 +434,7 @@ Each page is as it was written. [Rules](../README.md#all-entries) have since rep
 - [An overwrite deleted a file that was open for writing](overwrite-deletes-a-file-that-is-open.md)
 - [An overwrite deleted the input of a first night that waited for its worker](overwrite-takes-the-input-of-a-growing-adoption.md)
 - [An overwrite that was undone deleted another command's output](undone-overwrite-deletes-a-later-output.md)
+- [An unreleased build's store was half understood](an-unreleased-builds-store-was-half-understood.md)
 - [An unshared folder is called private, and is read](unshared-folder-is-read-below.md)
 - [An upload asked a dead disk for a block's second copy, for ever](upload-waits-for-a-dead-disk.md)
 - [An upload beside an adopted file could not be read back](upload-beside-an-adopted-file.md)

@@ -9,7 +9,7 @@ use super::file_names::name_to_store;
 use super::scan::Scan;
 use super::trailer::{decode, encode};
 use super::{Members, Schema, Summarizes, malformed};
-use crate::{Accumulators, ContentHash, FileReads, KeyRange, Result};
+use crate::{Accumulators, ContentHash, Failure, FileReads, KeyRange, Result};
 use serde::{Deserialize, Serialize};
 use sluice_protocol::{MemberId, PackedSample, ReadSample};
 use std::collections::BTreeSet;
@@ -149,12 +149,31 @@ impl<'a> Entry<'a> {
         };
         let reads = FileReads { lanes, named_after_file, sample, ..FileReads::default() };
         // One of version 7 ends here. In a later one that sample is empty, and a packed one follows.
-        if rest.is_empty() || !reads.sample.is_empty() {
+        if rest.is_empty() {
             return Ok(reads);
         }
+        if reads.sample != ReadSample::default() {
+            return Err(of_unreleased_build());
+        }
         let (sample, sketch, anchors): (PackedSample, _, _) = decode(rest)?;
-        Ok(FileReads { sample: sample.into(), sketch, anchors, ..reads })
+        let sample = ReadSample::from(sample);
+        // Bytes that cannot be unpacked give no reads, and any copy of the file would then pass.
+        if sample.owners().next().is_none()
+            && !rest.starts_with(&encode(&PackedSample::from(&sample)))
+        {
+            return Err(malformed());
+        }
+        Ok(FileReads { sample, sketch, anchors, ..reads })
     }
+}
+
+/// Those had sketches and anchors in another encoding, without which some copies would pass.
+fn of_unreleased_build() -> Failure {
+    Failure::Fatal(
+        "the cohort store was written by an unreleased build of Sluice, whose records this one cannot read; \
+         count the files in a new data set, and remove this one"
+            .into(),
+    )
 }
 
 #[cfg(test)]
@@ -217,5 +236,19 @@ mod tests {
         let old = Entry { reads: &encode(&(&reads.lanes, None::<String>, &reads.sample)), ..new };
         assert_eq!(new.reads().unwrap(), reads);
         assert_eq!(old.reads().unwrap(), reads);
+    }
+
+    #[test]
+    fn a_sample_that_cannot_be_unpacked_is_not_taken_for_an_empty_one() {
+        let FileReads { lanes, sketch, anchors, .. } = file(9, 1);
+        let record = FileFacts::default().to_entry(ContentHash::default());
+        let read = |packed: &[u8]| {
+            let drawn =
+                ((RecordTotals { records: 9, checksum: 1 }, 0u64, packed), &sketch, &anchors);
+            let reads = &encode(&(&lanes, None::<String>, ReadSample::default(), drawn));
+            Entry { reads, ..Entry::parse(&record).unwrap() }.reads()
+        };
+        assert!(read(&[]).is_ok());
+        assert!(read(&[0xff; 3]).is_err());
     }
 }

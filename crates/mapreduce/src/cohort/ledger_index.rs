@@ -5,7 +5,7 @@
 //!
 //! | section | has | is read |
 //! |---|---|---|
-//! | `totals` | the sums of the batch's counters, and which members are unnamed or renamed | by every night |
+//! | `sums` | the sums of the batch's counters, and which members are unnamed or renamed | by every night |
 //! | `facts` | each record without its reads | for new members, and for all if a sheet or the labels' rules ask for that |
 //! | one for each [kind of key](KeyKind) | for each member its number, how many keys it has, and those | by a night that has new members |
 //!
@@ -25,7 +25,8 @@ use std::os::unix::fs::FileExt;
 use std::panic::resume_unwind;
 use std::sync::atomic::{AtomicUsize, Ordering};
 
-const TOTALS: &str = "totals";
+/// Unreleased builds called it `totals`. So their blobs seem to lack an index, and the first night refuses their records.
+const TOTALS: &str = "sums";
 const FACTS: &str = "facts";
 /// The records of an old blob are read in steps of this size.
 const READ_BYTES: u64 = 512 << 10;

@@ -482,12 +482,14 @@ fn a_version_that_was_stored_in_the_first_form_is_still_read() {
     let path =
         |form| format!("{}/tests/variants/{form}-store-form.bin", env!("CARGO_MANIFEST_DIR"));
     if std::env::var_os("WRITE_STORE_FIXTURE").is_some() {
-        std::fs::write(path("fourth"), postcard::to_stdvec(&fresh).unwrap()).unwrap();
+        std::fs::write(path("fifth"), postcard::to_stdvec(&fresh).unwrap()).unwrap();
     }
     // The second form's ledger has a sample of each file's reads, and its batches say what they were merged from.
     // The third's has the lane map and the sketch of each file. The fourth's blobs name their sections, and its notes their reference.
-    let [stored, second, third, latest]: [Parts; 4] = ["first", "second", "third", "fourth"]
-        .map(|form| postcard::from_bytes(&std::fs::read(path(form)).unwrap()).unwrap());
+    // Neither of those was released. The fifth packs what is drawn of a file's reads.
+    let [stored, second, third, fourth, latest]: [Parts; 5] =
+        ["first", "second", "third", "fourth", "fifth"]
+            .map(|form| postcard::from_bytes(&std::fs::read(path(form)).unwrap()).unwrap());
     for format in ["vcf", "sites", "new-samples", "changes"] {
         assert_eq!(text(format, &stored), text(format, &fresh));
     }
@@ -496,7 +498,19 @@ fn a_version_that_was_stored_in_the_first_form_is_still_read() {
     // No export reads the ledger or the sums, but the next night does.
     assert!(latest == fresh, "a stored form has changed, and later nights must read the old one");
 
-    [stored, second, third].iter().for_each(|stored| count_on_from(&bench, stored));
+    [stored, second, latest].iter().for_each(|stored| count_on_from(&bench, stored));
+    [third, fourth].iter().for_each(|unreleased| refuse_a_night_on(&bench, unreleased));
+}
+
+/// Its sketches cannot be read, so a copy of one of its files might pass.
+fn refuse_a_night_on(bench: &Bench, stored: &Parts) {
+    let (job, (mut cohort, mut version)) =
+        (&*bench.job(SMALL_OPTIONS).unwrap(), small_night(bench));
+    cohort.store.load(&mut version, stored).unwrap();
+    cohort.put(job, "dan.sam", lane("dan", &["0 one 2 4M CGTT *"; 2]));
+    let night = cohort.store.version(job, cohort.present(), Some(&version), None);
+    let refusal = night.err().expect("a night is refused").to_string();
+    assert!(refusal.contains("written by an unreleased build"), "{refusal}");
 }
 
 fn count_on_from(bench: &Bench, stored: &Parts) {
