@@ -298,7 +298,9 @@ impl MapStage {
     pub(super) fn uphold_if_nobody_is_left(&mut self, cx: &mut Context) {
         let mut mappers = cx.cluster.workers().mappers_for(cx.now(), &cx.job.program);
         let is_due = self.locality.excluded_count() >= 2
-            && mappers.all(|(id, _)| self.locality.is_excluded(id));
+            && !self.readers.unconfirmed.is_empty()
+            && mappers
+                .all(|(id, _)| self.locality.is_excluded(id) || self.readers.lacks_a_file(id));
         drop(mappers);
         while is_due && let Some((file, worker, reason)) = self.readers.unconfirmed.pop() {
             // Another worker may have read it since.

@@ -64,6 +64,11 @@ impl Readers {
         }
     }
 
+    /// Whether a worker could not open some file on shared storage, and so may have no mount to confirm a complaint with.
+    pub fn lacks_a_file(&self, worker: NodeId) -> bool {
+        self.verdicts.values().any(|verdicts| verdicts.get(&worker) == Some(&false))
+    }
+
     pub fn worker_left(&mut self, worker: NodeId) {
         self.restarted.insert(worker);
     }

@@ -171,6 +171,25 @@ fn nor_is_one_that_has_been_overwritten_at_its_path() {
 }
 
 #[test]
+fn a_worker_that_cannot_open_the_files_is_not_waited_for_to_confirm_that_they_are_bad() {
+    let sandbox = Sandbox::with_cluster("--threads 1 --schedulers 1 --workers 3");
+    write_files(&sandbox);
+    sandbox.signal("worker", sluice::local_cluster::Signal::KILL);
+    sandbox.shell("sed -i 's/^root = .*/root = []/' cluster/worker-3.toml");
+    sandbox.restart();
+    let mut files = ALL.to_owned();
+    for number in 0..6 {
+        let name = format!("bad-{number}");
+        sandbox.write(&format!("{name}.sam"), damaged(&long_sam(&name, 500 + number)));
+        files += &format!(" {name}.sam");
+    }
+    let job = sandbox.ok(&format!("submit variants {REFERENCE} {OPTION} {files}"));
+    let status = format!("status {}", job["job"]);
+    until("the job commits", || sandbox.ok(&status)["state"] == "committed");
+    assert_eq!(carriers_of_job(&sandbox, &job), SOUND);
+}
+
+#[test]
 fn a_cohort_in_a_folder_names_them_until_they_are_mended() {
     let sandbox = Sandbox::new();
     write_files(&sandbox);
