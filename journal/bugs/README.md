@@ -587,6 +587,7 @@ Each page is as it was written. [Rules](../README.md#all-entries) have since rep
 - [The drain of a stand-in's holder never ended](the-drain-of-a-stand-ins-holder-never-ended.md)
 - [The guards against unseen refused writes can harm a sound stream program](guards-of-the-disk-harm-sound-stream-programs.md)
 - [A counted file that was overwritten at its path was set aside](overwritten-path-is-set-aside.md)
+- [Changes left out a column after a restore had lost a relabel](sheet-after-a-lost-relabel.md)
 - [Two bad mounts condemned a sound file](two-bad-mounts-condemn-a-file.md)
 - [The header of a file that was only ever withheld stayed in the trash](withheld-files-header-stays-in-the-trash.md)
 - [The holder of the last adopted copy was shown as drained](drained-with-last-adopted-copy.md)

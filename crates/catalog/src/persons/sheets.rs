@@ -98,6 +98,16 @@ pub(super) struct Named<'a> {
     pub lines: Lines<'a>,
 }
 
+/// What recording a sheet has done.
+pub(crate) struct Recorded {
+    /// The withdrawn names that it bears on.
+    pub news: BTreeSet<NameHash>,
+    /// The lanes that have changed hands.
+    pub moved: Lanes,
+    /// Whether it gives some settled reads another name than their person's.
+    pub has_other_names: bool,
+}
+
 /// The new name of each person whose column a sheet renames.
 type Renames<'a> = BTreeMap<NameHash, &'a str>;
 
@@ -451,10 +461,23 @@ impl Persons {
         is_trial: bool,
         numbering: &mut Numbering,
     ) -> BTreeSet<NameHash> {
+        self.take_sheet(sheet, files, is_trial, numbering).news
+    }
+
+    /// The same, with what that means for the names of jobs.
+    pub(crate) fn take_sheet(
+        &mut self,
+        sheet: &Sheet,
+        files: &[&DataFile],
+        is_trial: bool,
+        numbering: &mut Numbering,
+    ) -> Recorded {
         let named = self.newly_named_by(sheet, files.iter().copied());
         // Another sheet may have been recorded since the job was accepted.
         let renames = self.renames_in(&named);
         let is_trial = is_trial || renames.is_err();
+        let has_other_names = !renames.as_ref().is_ok_and(Renames::is_empty);
+        let mut moved = Vec::new();
         let renames = renames.unwrap_or_default();
         let renamed = BTreeSet::from_iter(renames.values().copied());
         let is_first = !is_trial && self.awaits_first_sheet();
@@ -492,6 +515,9 @@ impl Persons {
             let verdicts = Vec::from_iter(record.lanes.iter().map(verdict));
             editor.change(*place, |record, _| {
                 for (lane, (holder, basis)) in record.lanes.iter_mut().zip(verdicts) {
+                    if lane.holder != holder {
+                        moved.extend(lane.ids());
+                    }
                     lane.holder = holder;
                     lane.basis = basis;
                 }
@@ -501,7 +527,7 @@ impl Persons {
         if is_first {
             editor.rename_former_files();
         }
-        editor.finish()
+        Recorded { news: editor.finish(), moved: Lanes::from_iter(moved), has_other_names }
     }
 
     pub fn awaits_first_sheet(&self) -> bool {

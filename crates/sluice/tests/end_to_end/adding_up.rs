@@ -527,6 +527,40 @@ fn a_night_allows_for_all_changes_with_other_options_since_its_own() {
     assert_eq!(changes(&sandbox, &run), "job-4");
 }
 
+#[test]
+fn a_sheet_that_follows_a_lost_relabel_does_not_give_its_names_to_an_earlier_night() {
+    let sandbox = Sandbox::with_cluster("--threads 1 --schedulers 1");
+    crate::folders::five_people(&sandbox, "unused", "");
+    let sheet = |one: &str, other: &str| {
+        sandbox.write("sheet", format!("sample,file\n{one},ann.sam\n{other},bea.sam\n"));
+    };
+    let run = "run variants --reference reference.fa --sample-sheet sheet data:cohort";
+    let night = format!("{run} --deliver changes --overwrite -o night");
+    sheet("First", "Second");
+    sandbox.shell(&format!(
+        "sluice data put cohort ann.sam bea.sam; sluice {night}; sluice admin backup backup"
+    ));
+    sheet("Second", "First");
+    // A withdrawal returns only once the workers know of it, and so of the relabel before it.
+    sandbox.shell(
+        "sluice data relabel cohort --sample-sheet sheet
+         sluice data put other ann.sam bea.sam; sluice data withdraw other Ann",
+    );
+    sandbox.signal("scheduler", sluice::local_cluster::Signal::KILL);
+    sandbox.shell(
+        r#"rm -r cluster/scheduler-1; sed -i "1i restore = '$PWD/backup'" cluster/scheduler-1.toml"#,
+    );
+    sandbox.restart();
+    sandbox.ok("data rm job-1");
+    sheet("Third", "Fourth");
+    let whole = sandbox.ok(&format!("{run} --min-alt-reads 5"))["job"].take();
+    sandbox.shell(&format!(
+        "sluice data drop cohort ann.sam; sed -i /Third/d sheet; sluice data rm job-{whole}"
+    ));
+    until_erased(&sandbox);
+    sandbox.fails(&night, "--since none");
+}
+
 /// This is expected to fail: see the known issues.
 #[test]
 #[should_panic = "--since"]

@@ -241,10 +241,24 @@ impl MetaState {
             let Some(entry) = self.datasets.get(name).filter(is_own) else { continue };
             let is_first = !is_trial(&spec) && !entry.persons.has_sheet();
             let fact = is_first.then(|| Fact::Sheet { dataset: entry.id() });
+            let (mut moved, mut has_other_names) = (Lanes::default(), false);
             self.change_persons(name, |persons, entry, numbering| {
                 let files = entry.files_for(Some(job));
-                persons.record_sheet(&sheet, &files, is_trial(&spec), numbering)
+                let recorded = persons.take_sheet(&sheet, &files, is_trial(&spec), numbering);
+                (moved, has_other_names) = (recorded.moved, recorded.has_other_names);
+                recorded.news
             });
+            // A restore may have unsettled what an earlier job's sheet had settled. One that is yet to end is judged then.
+            for (id, record) in &mut self.jobs {
+                let Reads { has_recorded_names, sheet, lanes, .. } = &*record.reads;
+                let is_overruled = || match *id == job {
+                    true => has_other_names,
+                    false => sheet.is_none() && lanes.intersects(&moved),
+                };
+                if *has_recorded_names && is_overruled() {
+                    Arc::make_mut(&mut record.reads).has_recorded_names = false;
+                }
+            }
             if fact.is_some() {
                 self.remember(fact);
             }
