@@ -133,7 +133,8 @@ impl Cohort {
     }
 
     /// Withdraws samples, all or none. From its commit on no version with any of them can be read, and no `add` counts
-    /// them. The next update and sweep erase them.
+    /// them. The next update and sweep erase them. The preview's [strangers](Preview::strangers) are earlier names of
+    /// withdrawn reads, which it has only noted for the changes.
     pub fn withdraw(&self, labels: &BTreeSet<String>, is_confirmed: bool) -> Result<Preview> {
         let withdrawn = self.edit(&Scope::whole(), |register, manifest| {
             // The changes may need the name that withdrawn reads had before a relabel. That withdraws nobody.
@@ -143,9 +144,9 @@ impl Cohort {
                 let held = register.persons.lanes_of(&earlier);
                 earlier.retain(|name| !present.contains_key(name) && !held.contains_key(name));
             }
-            let meant = labels.iter().filter(|label| !earlier.contains(&name_hash(label)));
-            let request =
-                Withdraw { labels: meant.cloned().collect(), is_confirmed, ..Withdraw::default() };
+            let (noted, meant) =
+                labels.iter().cloned().partition(|label| earlier.contains(&name_hash(label)));
+            let request = Withdraw { labels: meant, is_confirmed, ..Withdraw::default() };
             let preview = register.withdraw(request).map_err(|refusal| self.refused(refusal))?;
             if let Some(label) = preview.strangers.first() {
                 return Err(Failure::Input(format!(
@@ -158,7 +159,7 @@ impl Cohort {
             let named = labels.iter().map(|label| (name_hash(label), label.clone()));
             register.former_names.extend(named);
             register.begin_erasure();
-            Ok(Some(preview))
+            Ok(Some(Preview { strangers: noted, ..preview }))
         });
         Ok(withdrawn?.expect("it always makes a change"))
     }

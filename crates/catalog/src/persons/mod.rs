@@ -131,6 +131,14 @@ impl Persons {
         self.lanes_in(file).filter(|lane| lane.holder == Some(name)).map(|lane| lane.id).collect()
     }
 
+    /// The names that a file's header has for the read groups that are counted, also if its listed header has lost them.
+    pub fn declared_in(&self, file: &DataFile) -> impl Iterator<Item = NameHash> {
+        let groups = self
+            .lanes_in(file)
+            .filter(|lane| matches!(lane.part, sluice_protocol::FilePart::Group(_)));
+        groups.filter(|lane| !self.is_withheld(lane)).filter_map(|lane| lane.declared)
+    }
+
     /// Those of them that its marks do not withhold, less any that were withdrawn before they came.
     pub fn counted_lanes_of_file(&self, file: &DataFile) -> Lanes {
         let is_withheld =

@@ -194,11 +194,12 @@ impl Register {
         let labels = Vec::from_iter(columns.iter().map(|column| name_hash(column)));
         let parts = file.labels.header.parts(name);
         let declared = parts.iter().filter(|part| part.id.is_some()).filter_map(|part| part.sample);
-        let mut declared = Vec::from_iter(declared.map(name_hash));
+        // A withdrawal takes a name out of the header at once, and a readmission may leave it in the next member.
+        let declared = declared.map(name_hash).chain(self.persons.declared_in(&file));
+        let mut declared = Vec::from_iter(BTreeSet::from_iter(declared));
         declared.retain(|name| {
             !labels.contains(name) && !self.persons.withdrawn_names().contains(name)
         });
-        declared.dedup();
         let holders = Vec::from_iter(self.persons.holders_in(&file));
         let made_of = postcard::to_stdvec(&(
             name,

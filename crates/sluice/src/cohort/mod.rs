@@ -143,8 +143,15 @@ async fn withdraw(
     let labels = samples.clone();
     let done = session.call(move |cohort| Ok(cohort.withdraw(&labels, is_confirmed)?)).await?;
     let Preview {
-        dropped_files, kept_files, ungrouped_files, unknown_files, renamed_files, ..
+        dropped_files,
+        kept_files,
+        ungrouped_files,
+        unknown_files,
+        renamed_files,
+        strangers: earlier_names,
+        ..
     } = done;
+    let samples = &samples - &earlier_names;
     warn_of(
         &unknown_files,
         "these files stay, since no sample sheet has named them; relabel them, and repeat this command",
@@ -161,7 +168,16 @@ async fn withdraw(
     let list = |names: &BTreeSet<String>| {
         on_one_line(&Vec::from_iter(names.iter().map(String::as_str)).join(", "))
     };
-    let mut lines = vec![format!("withdrawn from {url}: {}", list(&samples))];
+    let mut lines = Vec::new();
+    lines
+        .extend((!samples.is_empty()).then(|| format!("withdrawn from {url}: {}", list(&samples))));
+    if !earlier_names.is_empty() {
+        lines.push(format!(
+            "nobody was withdrawn as {}, which withdrawn reads were called before a relabel; the next \
+             changes will tell of that, and a later file with such a name will be counted",
+            list(&earlier_names)
+        ));
+    }
     for (files, what) in
         [(&dropped_files, "dropped"), (&kept_files, "kept for their other samples")]
     {
@@ -172,6 +188,7 @@ async fn withdraw(
     ));
     let done = json!({
         "withdrawn": samples,
+        "earlier_names": earlier_names,
         "dropped_files": dropped_files,
         "kept_files": kept_files,
         "ungrouped_files": ungrouped_files,

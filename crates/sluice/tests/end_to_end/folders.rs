@@ -434,6 +434,24 @@ fn a_withdrawal_erases_the_name_that_a_sample_had_before_a_relabel() {
 }
 
 #[test]
+fn a_second_withdrawal_erases_a_name_that_a_header_has_on_anothers_reads() {
+    let sandbox = Sandbox::new();
+    five_people(&sandbox, "study", "");
+    write_sam(&sandbox, "own.sam", &[("Wilhelmina", 600)]);
+    write_sam(&sandbox, "lane.sam", &[("Wilhelmina", 700)]);
+    sandbox.write("sheet.csv", "sample,file\nCleo,lane.sam\n");
+    sandbox.shell(
+        "sed -i s/Wilhelmina[.]0/lane/ lane.sam
+         sluice cohort add study lane.sam; sluice cohort relabel study --sample-sheet sheet.csv
+         sluice cohort add study own.sam; sluice cohort withdraw study Wilhelmina --confirm
+         sluice cohort readmit study Wilhelmina; sluice cohort update study
+         sluice cohort withdraw study Wilhelmina --confirm; sluice cohort update study; sluice cohort sweep study",
+    );
+    assert_eq!(files_with(&sandbox, "Wilhelmina"), [""; 0]);
+    assert_eq!(carriers(&sandbox, "study"), "Cleo@700");
+}
+
+#[test]
 fn changes_that_need_an_erased_earlier_name_are_given_it_and_nobody_is_withdrawn_by_that() {
     for has_namesake in [false, true] {
         let sandbox = Sandbox::new();
@@ -451,7 +469,11 @@ fn changes_that_need_an_erased_earlier_name_are_given_it_and_nobody_is_withdrawn
         assert_eq!(files_with(&sandbox, "Wilhelmina"), [""; 0]);
         if !has_namesake {
             sandbox.fails("cohort update study -o none", "by the names that they had then");
-            sandbox.ok("cohort withdraw study Wilhelmina");
+            let said = sandbox.shell("sluice cohort withdraw study Wilhelmina");
+            assert!(said.starts_with("nobody was withdrawn as Wilhelmina"), "{said}");
+            let both = sandbox.ok("cohort withdraw study Wilhelmina Pseudonym --confirm");
+            assert_eq!(both["withdrawn"], json!(["Pseudonym"]));
+            assert_eq!(both["earlier_names"], json!(["Wilhelmina"]));
             assert_eq!(changes(&sandbox, "study"), "#since job-1 Wilhelmina withdrawn");
             sandbox.ok("cohort sweep study");
             assert_eq!(files_with(&sandbox, "Wilhelmina"), [""; 0]);
