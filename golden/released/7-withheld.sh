@@ -7,6 +7,9 @@
 # Each data set has a file that she shared with Bea (at position 200), one of Cleo's (300), and two that came after the
 # withdrawal: her own, and one that she shares with Dora (400). `plain` goes by the headers, `named` has a sheet that
 # corrects a swap in the first file, and `pool` is pooled. NAME.json has the status of each one's last night.
+#
+# In a fourth data set, `sexed`, Xanthippe is withdrawn and still has her line in --sexes. She shared a file with Bea, whose
+# header calls her Yolanda. The fifth, `uploaded`, has a file that a sheet gives to Zenobia by its read group, and no withdrawal.
 set -euo pipefail
 old=$(realpath "$1")
 archive=$(realpath "$(dirname "$0")")/7-withheld.tar.gz
@@ -58,9 +61,27 @@ for name in plain named pool; do
     # This night's changes do not name her.
     night
 done
+mkdir reads/sexed
+sam reads/sexed/shared.sam Yolanda 100 Bea 200
+printf 'sample,file,read_group\nBea,shared.sam,Bea.1\n' | tee later.csv >sexed.csv
+printf 'Xanthippe,shared.sam,Yolanda.0\n' >>sexed.csv
+printf 'Bea F\nXanthippe F\n' >sexes
+printf 'c 1 1000 M 1\n' >ploidy
+name=sexed options=(--sample-sheet sexed.csv --genotypes --ploidy-file ploidy --sexes sexes --allow-unused-lines)
+"$old" data adopt sexed "$PWD/reads/sexed"
+night
+"$old" data withdraw sexed Xanthippe --outputs
+night
+night
+sam reads/own.sam Ursula 100
+sam reads/cleo.sam Cleo 300
+printf 'sample,file,read_group\nZenobia,own.sam,Ursula.0\nCleo,cleo.sam,Cleo.0\n' >uploaded.csv
+name=uploaded options=(--sample-sheet uploaded.csv)
+"$old" data put uploaded reads/own.sam reads/cleo.sam
+night
 sleep 20
 "$old" admin backup backup
 kill -KILL $(jq '.nodes[].process.pid' cluster/sluice-cluster.json)
 sleep 1
 tar --create --gzip --format posix --file "$archive" --owner 0 --group 0 --exclude reserve \
-    cluster/{scheduler-1,worker-{1,2,3},credentials} backup reference.fa sheet.csv ./*.json
+    cluster/{scheduler-1,worker-{1,2,3},credentials} backup reference.fa ./*.csv sexes ploidy ./*.json

@@ -99,6 +99,8 @@ impl Subject for Stores<'_> {
         }
         // Earlier releases stored the name of a withheld file, and the IDs of withheld read groups.
         new.conceal_withheld();
+        // Their sums have every line of `--sexes`, and no record tells which had any.
+        new.conceal_sums();
         Ok(())
     }
 }

@@ -4,12 +4,28 @@
 //! leaves only hashes of those names. The kept runs of its file are a cache, and are dropped.
 
 use super::erasure::batches_not_in;
-use super::{Batch, StoreId};
+use super::{Batch, Layer, Store, StoreId};
 use crate::{Departure, MetaState};
 use sluice_protocol::{BasePart, DataFile, Members, name_hash};
 use std::sync::Arc;
 
+impl Store {
+    /// Whether a layer of sums must go with its version, since no erasure would find the names in it.
+    pub fn has_telling_sums(&self, layer: &Layer) -> bool {
+        self.erasures.telling_sums.contains(&layer.id())
+    }
+}
+
 impl MetaState {
+    /// Takes the sums of all versions for telling.
+    pub fn conceal_sums(&mut self) {
+        for store in self.stores.values_mut() {
+            let versions = store.versions().values().chain(store.head());
+            let layers = versions.flat_map(|version| store.stack(version));
+            store.erasures.telling_sums = layers.map(|layer| layer.id()).collect();
+        }
+    }
+
     /// Takes all for telling that may have been made of a file with withheld reads.
     pub fn conceal_withheld(&mut self) {
         for store in self.stores.values_mut().filter(|store| !store.is_attached) {

@@ -14,7 +14,7 @@ use serde::{Deserialize, Serialize};
 use sluice_protocol::{
     BasePart, BlobId, IdMap, JobId, LabelRules, Lanes, MemberId, Members, id_ranges, name_hash,
 };
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 /// A restored store leaves so many numbers to the members that it has forgotten.
@@ -48,6 +48,8 @@ pub struct Erasures {
     has_erased_anybody: bool,
     /// The members whose records in the ledger may name reads that they withhold. A merge conceals that.
     pub(super) telling: Members,
+    /// The layers of sums that may name somebody whose reads they lack. No new version keeps them under its own.
+    pub(super) telling_sums: BTreeSet<BlobId>,
 }
 
 impl Store {

@@ -9,7 +9,7 @@ use sluice_protocol::{Consent, Inspection, Move, Relabel, Request, Sheet};
 use std::collections::{BTreeMap, BTreeSet};
 
 /// The headers of so many files are read, and then recorded in one edit.
-const HEADERS_IN_AN_EDIT: usize = 100;
+pub(super) const HEADERS_IN_AN_EDIT: usize = 100;
 
 /// What a relabel has done.
 #[derive(Debug, Serialize)]
@@ -75,7 +75,12 @@ impl Client {
     }
 
     /// Records the headers of those of these files that can be read.
-    async fn describe(&mut self, name: &str, files: &[String], registry: &Registry) -> Result<()> {
+    pub(super) async fn describe(
+        &mut self,
+        name: &str,
+        files: &[String],
+        registry: &Registry,
+    ) -> Result<()> {
         let state = self.file_page(name, u32::MAX).await?.state;
         let dataset = self.files_named(name, files.to_vec()).await?;
         let mut headers = BTreeMap::new();

@@ -4,14 +4,15 @@
 //! catalog cannot know: whether a file has reads without a group, and which names an output has. The names count only
 //! for input that has no lanes in this data set, or whose lanes were not recorded exactly.
 
+use super::relabel::HEADERS_IN_AN_EDIT;
 use super::{Listing, MAX_TRIES, is_stale};
 use crate::error::{Error, Result};
 use crate::{Client, own_token};
 use serde::Serialize;
 use sluice_mapreduce::{OutputLabels, Registry};
 use sluice_protocol::{
-    Consent, Descendant, Descendants, ExpiredOutput, JobId, NamedBy, Preview, Refusal, Request,
-    Withdraw,
+    Consent, Descendant, Descendants, ExpiredOutput, Header, JobId, NamedBy, Preview, Refusal,
+    Request, Withdraw,
 };
 use std::collections::{BTreeMap, BTreeSet, HashSet};
 
@@ -248,7 +249,11 @@ impl Client {
         request: &mut Withdraw,
         registry: &Registry,
     ) -> Result<Preview> {
-        let preview = self.preview(name, Consent::Withdraw(request.clone())).await?;
+        let mut preview = self.preview(name, Consent::Withdraw(request.clone())).await?;
+        // Whoever gives a state has planned by it, and an edit would void that.
+        if request.state.is_none() && self.describe_divided(name, &preview, registry).await? {
+            preview = self.preview(name, Consent::Withdraw(request.clone())).await?;
+        }
         request.state = Some(preview.state);
         if preview.unread.is_empty() {
             return Ok(preview);
@@ -260,6 +265,38 @@ impl Client {
             request.ungrouped.insert(file.name.clone(), has_any);
         }
         self.preview(name, Consent::Withdraw(request.clone())).await
+    }
+
+    /// Records the headers of the files that would stay, if only their samples are listed and a sheet has named their read
+    /// groups. Until then such a file may have further groups, and could never be dropped. Says whether there were any.
+    async fn describe_divided(
+        &mut self,
+        name: &str,
+        preview: &Preview,
+        registry: &Registry,
+    ) -> Result<bool> {
+        if preview.kept_files.is_empty() {
+            return Ok(false);
+        }
+        let kept = self.files_named(name, preview.kept_files.iter().cloned().collect()).await?;
+        let vague =
+            BTreeMap::from_iter(kept.files.iter().filter_map(|file| match &file.labels.header {
+                Header::Samples(samples) => Some((&file.name, samples)),
+                _ => None,
+            }));
+        if vague.is_empty() {
+            return Ok(false);
+        }
+        let mut files = self.listed_files(name).await?;
+        files.retain(|file| {
+            let mut declared = vague.get(&file.name).into_iter().flat_map(|samples| samples.iter());
+            declared.any(|sample| file.presumed.iter().any(|other| **other == **sample))
+        });
+        let files = Vec::from_iter(files.into_iter().map(|file| file.name));
+        for files in files.chunks(HEADERS_IN_AN_EDIT) {
+            self.describe(name, files, registry).await?;
+        }
+        Ok(!files.is_empty())
     }
 
     /// Somebody whose files are not on record can still be withdrawn, as long as an output has that name.

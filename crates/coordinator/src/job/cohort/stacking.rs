@@ -16,5 +16,8 @@ pub(super) fn layers_to_keep(store: &Store, stack: &[Layer], members: &Members) 
     let sizes = Vec::from_iter(stack.iter().map(Layer::bytes));
     let lowest =
         stack.iter().rev().take(worth_keeping(&sizes, shares.fold(0, u64::saturating_add)));
-    lowest.take_while(|layer| layer.members().difference(members).is_empty()).count()
+    let may_stay = |layer: &&Layer| {
+        layer.members().difference(members).is_empty() && !store.has_telling_sums(layer)
+    };
+    lowest.take_while(may_stay).count()
 }

@@ -24,10 +24,14 @@ fn upgraded() -> Sandbox {
 }
 
 fn workers_files_with_the_name(sandbox: &Sandbox) -> Vec<String> {
+    workers_files_with(sandbox, NAME)
+}
+
+fn workers_files_with(sandbox: &Sandbox, name: &str) -> Vec<String> {
     let files = sandbox.shell("find cluster/worker-?/ -type f ! -name reserve || true");
     let has_it = |file: &&str| {
         let bytes = fs::read(sandbox.path(file)).unwrap_or_default();
-        sluice_testing::has_word(&bytes, NAME.as_bytes())
+        sluice_testing::has_word(&bytes, name.as_bytes())
     };
     files.lines().filter(has_it).map(String::from).collect()
 }
@@ -82,4 +86,49 @@ fn an_upgrade_erases_the_names_of_withheld_files_and_read_groups_and_keeps_every
     until_nothing_is_to_be_erased(&sandbox);
     has_everybody_else(&sandbox);
     assert_eq!(workers_files_with_the_name(&sandbox), [""; 0]);
+}
+
+/// Runs a night over `sexed` with the sheet of version 7, and one whose options do not name Xanthippe. It keeps only the latter.
+fn nights_without_her_lines(sandbox: &Sandbox) {
+    let night = "run variants --reference reference.fa --genotypes --ploidy-file ploidy --sexes sexes \
+                 --allow-unused-lines --deliver changes data:sexed --sample-sheet";
+    let first = sandbox.ok(&format!("{night} sexed.csv"))["job"].take();
+    sandbox.write("sexes", "Bea F\n");
+    let last = sandbox.ok(&format!("{night} later.csv"))["job"].take();
+    assert_eq!(carriers(sandbox, &last.to_string()), "Bea@200");
+    sandbox.shell(&format!(
+        "old=$(jq .job sexed.json); for job in $((old - 1)) $old {first}; do sluice data rm job-$job; done
+         sluice data withdraw sexed Xanthippe"
+    ));
+}
+
+#[test]
+fn the_sexes_in_the_sums_of_version_7_go_with_its_outputs() {
+    let sandbox = upgraded();
+    assert!(!workers_files_with(&sandbox, "Xanthippe").is_empty());
+    nights_without_her_lines(&sandbox);
+    until("no worker has the name", || workers_files_with(&sandbox, "Xanthippe").is_empty());
+}
+
+#[test]
+fn an_upload_of_version_7_is_dropped_though_a_sheet_has_named_only_its_read_group() {
+    let sandbox = upgraded();
+    let night = "run variants --reference reference.fa --deliver changes data:uploaded --sample-sheet uploaded.csv";
+    sandbox.ok(night);
+    let done = sandbox.ok("data withdraw uploaded Zenobia --outputs");
+    assert_eq!(done["dropped_files"], serde_json::json!(["own.sam"]));
+    sandbox.shell("sed -i /Zenobia/d uploaded.csv");
+    assert_eq!(carriers(&sandbox, &sandbox.ok(night)["job"].to_string()), "Cleo@300");
+    until("no worker has her file", || workers_files_with(&sandbox, "Ursula").is_empty());
+}
+
+/// This is expected to fail: see the known issues.
+#[test]
+#[should_panic = "the header's name stays"]
+fn an_export_lacks_the_name_that_a_header_of_version_7_has_for_withdrawn_reads() {
+    let sandbox = upgraded();
+    nights_without_her_lines(&sandbox);
+    sandbox.ok("data export sexed study");
+    assert_eq!(files_with(&sandbox, "Xanthippe"), [""; 0]);
+    assert!(files_with(&sandbox, "Yolanda").is_empty(), "the header's name stays");
 }
