@@ -33,4 +33,21 @@ The folder's model now searches every byte for names that only withdrawn reads h
 ## What stays
 
 With `ID`s that begin with their `SM`, 6 of 120 histories kept a name. In each, a sheet had given such a group to somebody else, who is still counted. That person's line of the sheet needs the `ID`, as it needs the file's name, so both stay.
-Options that name a sample, such as a sheet or `--sexes`, stay with their job's output on a cluster. By our reading, version 7 also wrote those sexes into that output's sums.
+Options that name a sample, such as a sheet or `--sexes`, stay with their job's output on a cluster.
+
+## What a second search found
+
+Version 7 ran random histories with sheets, swaps, pools, sexes and late files. We then upgraded, and searched every byte of the workers, a backup and an export, also inside zstd frames. The models ran on new seeds too.
+
+| What | Cause | Outcome |
+|---|---|---|
+| A withdrawn sample's name and sex outlasted all outputs of version 7. | Its sums have every line of `--sexes`, and stayed as a layer under the next night's. | Fixed: no sums of an earlier release stay under new ones, which costs one whole copy. Going by a version's remarks failed, since those leave out women. |
+| After a withdrawal, a readmission and a second withdrawal, a folder kept a name that a header had on another's reads (seeds 7000419 and 7000424). | The first withdrawal took the name out of the listed header, from which the next member learned which names its record repeats. | Fixed: it asks the table too. |
+| `cohort withdraw` reported an earlier name as withdrawn, though a later file of that name is counted. | The command printed its arguments. | Fixed: it says that nobody was withdrawn, and JSON has `earlier_names`. |
+| After an upgrade, a withdrawal kept an upload that was all the sample's, if the sheet named its read group. | Version 7 listed a header's samples without their groups, so the file might have had further ones. | Fixed: the withdrawal reads such headers first, where it can. |
+| An export keeps the header's name for a withdrawn read group of a file that version 7 listed. | Without the file, nothing tells which name was the group's. | Open, unless the withdrawal has read the file before the export. Masking all of them would hide the name of a group that still goes by its header. |
+
+Repeating a withdrawal of version 7 asks for `--confirm` if a pooled store has a shared file that came after it, though nothing would be lost.
+
+The catalog's model fails on seed 7017123, where the same bytes were withdrawn under two names before a restore. The model recalls withdrawals in the order of their names, and so expects the wrong one. The catalog's list is right.
+The folder's fails on seed 7000254, where a replacement is asked for its sheet, and the model does not expect that.
