@@ -82,6 +82,12 @@ Of 60,000 seeds after the layers of sums came in, 59873 lost a newer backup's `-
 The erasure of another sample then unlinked that batch there. To keep the batch would have broken that erasure, so the store now keeps such a member itself, like a forgotten one, and each rewrite carries it along.
 A repeated withdrawal or a purge erases it. The same rule covers a file that the backup had dropped and the lost history had added again. No stored type changed.
 
+Of 6,000 seeds from 777000, 780013 lost a newer backup's night. A file had come after its sample's withdrawal, so its member had no reads and no withdrawn lane. A repeated withdrawal dropped it, and the restore repeated that.
+The store took this for a user's drop, and unlinked every blob that named the file's other lane. Such a file is now spared like any other that a restore drops.
+
+Two more of those seeds end in a refusal that the model does not expect, and are scenes that are expected to fail. Each refusal names the relabel that settles it. Whether the catalog or the model is too strict has not been decided.
+Of the next 19,000, seed 798217 reads a shared file again after two readmissions and a further withdrawal. It is such a scene too, and its cause has not been traced.
+
 ## What it excuses, and what it does not reach
 
 Each excuse began as a failing history, and is a limit of the product.

@@ -37,6 +37,9 @@ The look at all copies lasted over half a minute, and held the leader up for hal
 A worker that vouches has made one `stat` of each copy, and the full check of the first in each folder and of any that were touched. Files with a stand-in, a drain or an unproved copy are always asked about by name, so nothing is ever deleted
 on the strength of a list. A hung disk is noticed five seconds later than before. One unsound copy still has all of that worker's copies asked about by name.
 
+At first a list's answer also stood for the files that it had gained since, unless their edit had them asked about at once. So the rest of a large edit, an edit that met a round, and a data set that was adopted again
+under its name went unwatched for up to six minutes. Such a list is now asked about again.
+
 ## A cohort in a folder
 
 With the same files, a night's `add`, `drop` and `update` took 0.84 s on 100,000 and 0.67 s on 1,000, before any change. That is the median of three, and 1.3 times as much. With a sheet and sexes for all, it took 9.6 s.
@@ -67,4 +70,4 @@ Starting processes had a sixth of the samples, though the profiler inflates that
 ## What keeps these figures
 
 `vouched_lists` in `coordinator` bounds the bytes of the leader's questions at 100 and 10,000 files, and has a damaged copy, a hung disk and a drain met behind a list. `old_files` counts the calls at two sizes, of which the larger opens its folder.
-A test in `persons` shows that a sheet's old lines are passed over at two sizes. One scenario of the simulator archives 10,000 files behind lists. No mark shows that its randomized runs reach one.
+A test in `persons` shows that a sheet's old lines are passed over at two sizes. One scenario of the simulator archives 10,000 files behind lists, and another loses copies amid failovers and restarts on 40 seeds. The randomized runs have too few files for a list. With the threshold lowered to one copy, 60 new seeds of each variation broke no promise.

@@ -629,3 +629,70 @@ fn a_recalled_withdrawal_drops_a_file_that_was_replaced_before_it() {
         Withdraw(Cohort, Person::Bob),
     ]);
 }
+
+#[test]
+fn a_recalled_withdrawal_spares_the_member_of_a_file_that_came_withheld() {
+    holds(&[
+        adopt(0, Content::AnnAgain),
+        Withdraw(Cohort, Person::Ann),
+        adopt(2, Content::Ann),
+        NIGHT,
+        BackUp,
+        NIGHT,
+        Withdraw(Cohort, Person::Ann),
+        RESTORE,
+        Remove(0),
+    ]);
+}
+
+// Known issues.
+
+#[test]
+#[should_panic(expected = "NoRefusal is broken")]
+fn a_night_needs_no_relabel_after_a_restore_from_before_its_first_sheet_and_a_withdrawal() {
+    holds(&[
+        adopt(0, Content::AnnAndBob),
+        adopt(0, Content::Bob),
+        BackUp,
+        AdoptLazily(Cohort, Content::AnnAgain, Content::AnnAndBob),
+        Drop(Cohort, 0),
+        RunWithSheet(Cohort, Kind::Night, 0, Person::Bob),
+        Withdraw(Cohort, Person::Bob),
+        RESTORE,
+        NIGHT,
+    ]);
+}
+
+#[test]
+#[should_panic(expected = "NoRefusal is broken")]
+fn a_night_needs_no_relabel_for_a_file_that_was_away_while_its_sample_got_another_name() {
+    holds(&[
+        adopt(0, Content::BobCatAndDan),
+        Withdraw(Cohort, Person::Bob),
+        Withdraw(Cohort, Person::Cat),
+        Readmit(Cohort, 0),
+        RunWithSheet(Cohort, Kind::Night, 2, Person::Ann),
+        adopt(0, Content::Bob),
+        Relabel(Cohort, 3, Person::Ann),
+        adopt(4, Content::BobCatAndDan),
+        NIGHT,
+    ]);
+}
+
+#[test]
+#[should_panic(expected = "NoRecount is broken")]
+fn a_shared_file_is_not_read_again_when_a_readmitted_sample_is_withdrawn_again() {
+    holds(&[
+        adopt(1, Content::Cat),
+        Withdraw(Cohort, Person::Cat),
+        adopt(3, Content::BobCatAndDan),
+        NIGHT,
+        Withdraw(Cohort, Person::Dan),
+        Readmit(Cohort, 2),
+        Settle,
+        Readmit(Cohort, 1),
+        NIGHT,
+        Withdraw(Cohort, Person::Dan),
+        NIGHT,
+    ]);
+}

@@ -7,7 +7,9 @@
 use super::{ConsentChange, Step};
 use crate::persons::NameHash;
 use crate::{Change, DatasetEdit, Entry, MetaState, dataset_names};
-use sluice_protocol::{DataFile, Dataset, Edit, Fact, JobId, JobSpec, Memo, Refusal, WithheldFile};
+use sluice_protocol::{
+    DataFile, Dataset, Edit, Fact, JobId, JobSpec, Lanes, Memo, Refusal, WithheldFile,
+};
 use std::collections::{BTreeMap, BTreeSet};
 
 /// The files of each withdrawn name.
@@ -110,6 +112,7 @@ impl MetaState {
                 persons.recall(&recalled, numbering);
                 BTreeSet::new()
             });
+            self.spare_late_files(&name);
             let last_job = Some(JobId(self.last_job));
             self.datasets
                 .entry(name.clone())
@@ -117,6 +120,17 @@ impl MetaState {
             self.follow_withdrawals(&name);
             self.keep_spared_members();
         }
+    }
+
+    /// Spares the files that a recalled withdrawal is about to drop, and that were withheld ever since they came. Their members
+    /// have no reads and no withdrawn lane, so they would be erased like those that a user drops. A lost output may have them.
+    fn spare_late_files(&mut self, name: &str) {
+        let Entry { persons, dataset, .. } = &self.datasets[name];
+        let (barred, _) = persons.out_of_step(&dataset.files);
+        let counted = barred.into_iter().map(|file| persons.counted_lanes_of_file(file));
+        let late = counted.filter(|lanes| !lanes.intersects(persons.withdrawn_lanes()));
+        let lanes = late.fold(Lanes::default(), |all, lanes| all.union(&lanes));
+        self.spare_lanes(&lanes);
     }
 
     /// Follows the readmissions among a worker's memos that the log has lost. Those persons stay withdrawn here, but a
