@@ -9,9 +9,9 @@
 //! or gzipped files, some without a hash, or some that a withdrawn sample shares.
 
 use crate::bounds::limits::{plan_size, weight};
-use crate::datasets::consent::last_reading::LastReading;
 use crate::files::copy_lists::CopyLists;
 use crate::files::is_paired;
+use crate::files::last_reading::LastReading;
 use rustc_hash::FxHashMap;
 use sluice_protocol::{
     ContentHash, DataFile, DeclaredCopies, FileKind, Location, PlainFile, Unproved,

@@ -5,6 +5,7 @@ pub(crate) mod copy_lists;
 pub(crate) mod file_index;
 mod hashes;
 mod keys;
+mod last_reading;
 pub(crate) mod lazy_adoption;
 pub(crate) mod missed_copies;
 pub(crate) mod stand_ins;

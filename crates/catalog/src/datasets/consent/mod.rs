@@ -6,7 +6,6 @@
 
 mod carrying;
 mod descendants;
-pub(crate) mod last_reading;
 mod recall;
 mod recording;
 
