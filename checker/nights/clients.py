@@ -4,9 +4,11 @@ import gzip
 import re
 import shutil
 import subprocess
+import threading
 from collections import defaultdict
 from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
+from contextlib import ExitStack
 from pathlib import Path
 from random import Random
 
@@ -19,7 +21,7 @@ GUEST = "guest"
 # Every sample's name matches this, so that she can be looked for on a disk.
 SAMPLE_NAME = re.compile(rb"donor-\d+-z")
 MAX_FILES = 20
-# The owner and the reader may have different sheets for a moment, and then undo each other's relabels.
+# Another night's sheet may be recorded between a relabel and its night.
 MAX_RELABELS = 6
 
 Step = Callable[[Random], None]
@@ -36,6 +38,8 @@ class Cohort:
         self.withdrawn: set[str] = set()
         # The lines of each sheet that a night has had.
         self.sheets: set[str] = set()
+        # The owner and the reader may have different sheets for a moment, and would undo each other's relabels.
+        self.relabelling = threading.Lock()
         # The names that a sheet has given to the reads of others.
         self.lent: set[str] = set()
         self.nights: list[Night] = []
@@ -180,13 +184,17 @@ class Cohort:
 
     def start(self, verb: str, night: Night, *flags: str | Path) -> Call:
         """A sheet that moves reads which another sheet has named is refused, until the owner has relabelled them."""
-        for _ in range(MAX_RELABELS):
-            words = self.words(night)
-            call = self.lab.insist(verb, *words, *flags)
-            if call.get("job") or "that are recorded as" not in call.get("error", "") or len(self.sheets) < 2:
-                break
-            with self.lab.acting_as(self.owner):
-                self.lab.insist("data", "relabel", self.name, "--sample-sheet", words[words.index("--sample-sheet") + 1])
+        with ExitStack() as turn:
+            for relabels in range(MAX_RELABELS):
+                words = self.words(night)
+                call = self.lab.insist(verb, *words, *flags)
+                if call.get("job") or "that are recorded as" not in call.get("error", "") or len(self.sheets) < 2:
+                    break
+                if not relabels:
+                    turn.enter_context(self.relabelling)
+                sheet = words[words.index("--sample-sheet") + 1]
+                with self.lab.acting_as(self.owner):
+                    self.lab.insist("data", "relabel", self.name, "--sample-sheet", sheet)
         return call
 
     def run(self, night: Night, flags: list[str]) -> None:

@@ -50,6 +50,7 @@ class Ledger:
     outputs: dict[int, Output] = field(default_factory=dict)
     # From a restore until the relabel that must follow it, the documents do not say what the record is.
     awaits_relabel: bool = False
+    relabels: int = 0
     backup: "Ledger | None" = None
 
     def counted(self) -> list[Group]:
@@ -97,7 +98,7 @@ class Ledger:
                 )
             case "relabel":
                 self.record(act.sheet or {})
-                self.awaits_relabel = False
+                self.awaits_relabel, self.relabels = False, self.relabels + 1
             case "withdraw":
                 self.withdraw(act)
             case "remove" | "expire":
@@ -144,6 +145,9 @@ class Ledger:
         self.persons = {group: (self if group in self.withheld else old).persons[group] for group in old.lanes}
         self.files, self.named = set(old.files), set(old.named)
         self.files = set(map(file_of, self.counted())) | (old.files & self.spared)
+        if self.relabels > old.relabels:
+            # A lost relabel puts every file in doubt, and the sheet that repeats it has no line for these.
+            self.named -= self.spared
         self.outputs = {job: output for job, output in self.outputs.items() if job in old.outputs}
         for job in set(self.jobs(State.HIDDEN)) & set(old.jobs(State.KEPT)):
             self.outputs[job].state = State.KEPT

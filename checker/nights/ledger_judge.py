@@ -60,8 +60,10 @@ def only_what_contradicts_the_record_or_needs_confirming_is_refused(
         yield f"should be {verdict.value}, but exited with {act.status}: {act.error}"
     elif act.status and act.verb == "night" and act.sheet and (act.jobs or "relabel" not in (act.error or "")):
         yield f"was not refused with the command that settles it: {act.error}"
-    elif not act.status and act.verb == "withdraw" and ledger.unknown_files() - set(act.unknown_files):
-        yield f"does not warn of {sorted(ledger.unknown_files())}"
+    elif not act.status and act.verb == "withdraw":
+        dropped = ledger.spared & set(map(file_of, ledger.groups_of(act.samples)))
+        if unnamed := ledger.unknown_files() - dropped - set(act.unknown_files):
+            yield f"does not warn of {sorted(unnamed)}"
 
 
 def each_column_has_the_reads_that_its_job_gave_that_name(ledger: Ledger, act: Act, truth: Truth) -> Iterator[str]:

@@ -64,6 +64,8 @@ DI_LEAVES = [NEWCOMER, WITH_DI, act("add", added={"5": {"id": "e"}}), withdrawal
 LATE_SHEET = SHEET | {"5/id": "di"}
 WITHHELD = [*DI_LEAVES, night(4, LATE_SHEET, BY_SHEET)]
 DI_LEAVES_AGAIN = withdrawal("di", named(3), flags=["--confirm"])
+REPEAT = act("relabel", sheet=SHEET)
+LOST_RELABEL = [*WITHHELD, act("back-up"), REPEAT, RESTORE, REPEAT]
 WITHOUT_JOB_1 = replace(survey([2], al="1", bo="2", cy="3"), outputs=[1, 2])
 WARNED = replace(WITHOUT_JOB_1, out_of_reach=[1])
 
@@ -72,8 +74,10 @@ def with_file_5(listing: Survey) -> Survey:
     return replace(listing, files=listing.files | {"5": 2})
 
 
+BESIDE_FILE_5 = with_file_5(survey([1, 2, 3, 4], al="1", bo="2", cy="3", di=""))
 # Each may follow the honest record.
 SEQUELS = [
+    [*LOST_RELABEL, replace(BESIDE_FILE_5, unknown_files=["5"]), DI_LEAVES_AGAIN],
     [*WITHHELD, act("back-up"), RESTORE, with_file_5(survey([1, 2, 3, 4], al="1", bo="2", cy="3"))],
     [*WITHHELD, act("back-up"), DI_LEAVES_AGAIN, RESTORE, survey([1, 2, 3, 4], al="1", bo="2", cy="3")],
     [*WITHHELD, with_file_5(survey([1, 2, 3, 4], al="1", bo="2", cy="3", di=""))],
@@ -109,6 +113,7 @@ FORGERIES = {
         [NEWCOMER, replace(AL_LEAVES, unknown_files=["4"])],
         [*WITH_UNKNOWN, withdrawal("ed", unknown_files=["5"])],
         [*WITH_UNKNOWN, withdrawal("di", named(3))],
+        [*LOST_RELABEL, withdrawal("bo", *map(named, [1, 2, 3, 4]))],
         [*JOINED, withdrawal("cy")],
         [withdrawal("al", status=1)],
         [replace(RELABEL, status=1)],
@@ -152,6 +157,9 @@ FORGERIES = {
     judge.the_list_of_samples_shows_the_record: [
         [survey([1, 2], bo="1", al="2", xy="3")],
         [RELABEL, LISTING],
+        [*LOST_RELABEL, BESIDE_FILE_5],
+        [*LOST_RELABEL, replace(BESIDE_FILE_5, unknown_files=["3", "5"])],
+        [*WITHHELD, act("back-up"), RESTORE, REPEAT, replace(BESIDE_FILE_5, unknown_files=["5"])],
         [NEWCOMER, survey([1, 2], al="1", bo="2", cy="3", di="4")],
         [survey([2], al="1", bo="2", cy="3")],
         [AL_LEAVES, survey([1, 2], bo="2", cy="3")],
