@@ -129,7 +129,7 @@ These ten, in this order, explain most of the design. They use today's names and
 - [A made-up cohort](synthetic-cohort.md), and [how the benchmarks measure](benchmark-method.md)
 - [Measuring and checking the second night](second-night.md), in the lab and at the customer's size
 - [Benchmarks in which the switch is the limit](congested-benchmarks.md), and where the engine stood on them
-- [The figures of earlier engines](earlier-figures.md), [those up to `43c42085`](figures-up-to-43c42085.md), and [those after it](figures-after-43c42085.md)
+- [The figures of earlier engines](earlier-figures.md), [those up to `43c42085`](figures-up-to-43c42085.md), [those after it](figures-after-43c42085.md), and [those at `9f91f8c7`](figures-at-9f91f8c7.md)
 - [Alternating runs against `43c42085`](against-43c42085.md)
 - [A simulator that can be believed](simulator.md)
 - [A Spark worth racing](spark-rival.md)
@@ -151,7 +151,7 @@ These ten, in this order, explain most of the design. They use today's names and
 - [Expiring, renewing and revoking credentials](credentials.md)
 - [Showing a job without slowing it](dashboard.md)
 - [One function decides the cluster's health](one-health.md)
-- [Against 9f91f8c7, half-way through the redesigns](against-9f91f8c7.md)
+- [Against 9f91f8c7, during and after the redesigns](against-9f91f8c7.md)
 - [Where a job's time went](time-account.md): an account that adds up, in place of rules of thumb
 - [Predicting a job's time](forecast.md): the planner's model, corrected by what earlier jobs measured
 - [Slots for Spark](slots-for-spark.md)

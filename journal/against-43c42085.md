@@ -1,7 +1,7 @@
 # Alternating runs against `43c42085`
 
 Most changes since `43c42085` were timed once, or on a busy machine. Here the two builds take turns on a quiet one, so that a loss of a few percent can show.
-[Performance](../docs/reference/performance.md) has the same times beside their targets.
+[A later page](figures-at-9f91f8c7.md) has the same times beside their targets.
 
 ## Method
 
@@ -48,7 +48,7 @@ They now run with `--reuse none`. To save time, `night`, `exchange` and `failove
 | the third `mixed-ports`; with equal ports | | 18.77; 17.15 | | 6.2 | | 0.65 |
 | the third `racks` | | 26.18 | | 179 | | 7.50 |
 
-[Performance](../docs/reference/performance.md#look-ups) has the three runs of `look-ups`. Their 99th percentile missed its target each time, though one earlier run with another seed had 0.47 s.
+[A later page](figures-at-9f91f8c7.md#look-ups) has the three runs of `look-ups`. Their 99th percentile missed its target each time, though one earlier run with another seed had 0.47 s.
 It is high only in the first round of look-ups, and not in the last, which has twice the rate. We have not traced that.
 
 For the map we timed the main kinds of `kernel` and `cram` directly, without samtools beside them, and compared each VCF with the generator's.

@@ -1,4 +1,6 @@
-# Against 9f91f8c7, half-way through the redesigns
+# Against 9f91f8c7
+
+## Half-way through the redesigns
 
 Commit b585732d was timed in turn with 9f91f8c7 on a quiet machine of 32 cores, with seed 481903. Every answer was right, and no peak exceeded the slots.
 The third run of 9f91f8c7's `growing-cohort` failed its calibration, since the host was busy, and the third of b585732d was disturbed too.
@@ -36,3 +38,73 @@ Commit 74d63867 was timed in the same way, with seed 615243. Every answer was ri
 | The adoption before it, seconds | 1.4, 0.8, 1.1 | 71.9, 71.7, 71.3 |
 
 The adoption now hashes every copy at the speed of the lab's slowed disks, which it did not before. So the first night on new files takes twice as long in all, unless it is adopted lazily. That is [what reading each copy once needs](control-traffic.md#the-account-again-with-samples-of-reads).
+
+## After the redesigns
+
+These runs had a quiet AMD EPYC of 32 cores, TLS and seed 730211, with no warm-up. The builds took turns, each in its own lab. Every run that ended had the right answer, and no peak exceeded the slots.
+
+### `growing-cohort`
+
+Our limit on the whole session's time cut ebbb1a2e's third run off during its large night, so that build has two runs here and on the genomes.
+
+| | 9f91f8c7 | ebbb1a2e |
+|---|---|---|
+| The night on 1,000, seconds | 0.68, 0.74, 0.76 | 0.69, 0.76 |
+| Its CPU seconds | 4.05, 4.53, 4.65 | 5.50, 6.38 |
+| The night on 30,000, seconds | 3.78, 3.41, 3.31 | 0.82, 0.84 |
+| Its CPU seconds | 17.6, 16.1, 17.1 | 6.43, 6.48 |
+| Its leader's | 1.00, 0.90, 0.96 | 0.40, 0.49 |
+| Its metered MB | 9.7, 9.7, 9.6 | 13.0, 13.1 |
+| Large ÷ small, in time | 5.56, 4.60, 4.35 | 1.19, 1.11 |
+| In CPU | 4.36, 3.54, 3.68 | 1.17, 1.01 |
+| The first count of the 1,000, seconds | 2.46, 2.36, 2.63 | 2.89, 2.97 |
+| That of the 30,000 | 71.3, 67.4, 70.3 | 53.0, 53.8 |
+| Its CPU seconds | 551, 536, 552 | 708, 736 |
+| Its metered GB | 2.58, 2.53, 2.58 | 3.34, 3.28 |
+| Their whole VCF, seconds | 1.83, 1.37, 1.41 | 1.71, 1.27 |
+
+The first count begins after the adoption, and its bytes and CPU time are counted until the cluster rests. With its cohort at hand, a whole run took 192 and 189 s, against 244 s. That difference lies outside the timed parts, and was not traced.
+
+### Genomes
+
+This is `scripts/time-genomes.py` at its full 3.2 Gb, with `SLUICE_SIMD=avx2`. The seven kinds ran side by side, each on one core. Both builds gave the same rows.
+
+| | File, MB | CPU s, 9f91f8c7 | CPU s, ebbb1a2e | Peak MB, old and new |
+|---|---|---|---|---|
+| CRAM 3.0, four levels | 281 | 6.08, 6.26, 6.44 | 3.70, 3.79 | 55, 56 |
+| CRAM 3.1, four levels | 251 | 5.34, 5.69, 6.24 | 4.69, 4.62 | 64, 73 |
+| BAM | 790 | 5.04, 5.15, 5.74 | 5.25, 4.78 | 36, 38 |
+| CRAM 3.0, eight levels | 444 | 8.07, 8.47, 8.84 | 4.71, 4.29 | 51, 53 |
+| CRAM 3.1, eight levels | 413 | 7.74, 8.51, 9.52 | 6.46, 6.12 | 276, 68 |
+| An exome | 291 | 13.32, 13.83, 14.93 | 8.88, 8.69 | 86, 91 |
+| The large CRAM | 1,279 | 21.92, 22.08, 23.21 | 17.64, 15.24 | 59, 60 |
+| 16 threads on it, times as fast | | 11.3, 11.1, 11.4 | 11.8, 9.7 | 20, 18 for each |
+
+**Every share is worse than [on the busy Intel machine](a-faster-map.md#the-result), and every target is missed.** The processor, the files and the reference's size all differ, and we did not tell those apart. samtools and mosdepth did not end in the two minutes that we gave them.
+
+### `congested` and `rack-loss`
+
+| | 9f91f8c7 | 5571333f |
+|---|---|---|
+| `congested`, seconds until delivered; Tm is 24.95 | 26.73, 26.78, 26.55 | 26.76, 26.60, 26.47 |
+| Control MB | 49, 78, 89 | 43, 43, 43 |
+| Metered MB | 80, 79, 76 | 78, 77, 74 |
+| The leader's CPU seconds | 8.2, 8.6, 8.5 | 10.3, 9.0, 9.0 |
+| The adoption before it, seconds | 1.4, 1.3, 1.5 | 32.4, 32.5, 32.2 |
+| `rack-loss`, seconds until delivered | 30.77, 29.96, 30.30 | 30.88, 30.01, 31.69 |
+| Over the undisturbed run | 1.138, 1.125, 1.143 | 1.157, 1.124, 1.199 |
+| Control MB | 110, 119, 115 | 58, 58, 58 |
+
+### The first version, and Spark
+
+The engine of b0c7098 was built from 08fe61ca, which only mends its lab. `nightly` has 10.3 GB on 400 workers, and Tm is 50 s. The third round failed its calibration for both builds.
+
+| | b0c7098 | 33f73e0a |
+|---|---|---|
+| Seconds until the commit | 54.46, 54.86 | 54.25, and 70.03 while the host was badly disturbed |
+| Three further runs, alone | | 54.25, 53.72, 53.75 |
+| Control MB | 71, 70 | 185 to 190 |
+| The leader's CPU seconds | 19.6 | 33 to 42 |
+
+In one run of `spark`, 33f73e0a committed in 5.96 s and delivered in 6.07 s. Warm Spark's best of eight took 18.86 s. Two repeats were lost to a disturbed host. 801e12f9 had taken 3.5 to 3.7 s, and 9f91f8c7 was not timed.
+On a model of 1.22 GB on a busy host, 9f91f8c7 took 10.9 and 11.3 CPU seconds, and version 8 took 14.7 and 15.2. The search for equal reads hashes every read of a file under 16 MiB. That explains about 1 s of the 2.5 s, and the rest was not traced.

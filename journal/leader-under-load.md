@@ -12,7 +12,7 @@ CPU time is therefore too high, and the same build varies by a tenth or more. A 
 ## What is charged
 
 `sluice-lab simulate NAME --charged` lets the CPU time of the leader's thread pass, and queues each message for one of two session threads.
-[The performance page](../docs/reference/performance.md#what-the-simulator-charges) lists the costs. That of a message comes from a profile of
+[The simulator's page](simulator.md#what-the-simulator-charges) lists the costs. That of a message comes from a profile of
 `congested-400` on real processes: the session threads spent 10.4 s on about 440,000 messages. Of that the kernel had 38%, zstd 16% and tokio 16%.
 
 The simulator has **not been checked against a real leader that is overloaded.** `sluice-lab bench big-machines` is there for that. Its one

@@ -147,3 +147,17 @@ Every difference was at an indel in a repeat, whose other spellings have no rows
 But carriers had an `AC` and an `AN` that left the uncalled samples out, with no warning, and `--min-gq` dropped such a carrier's line in silence. The first now warns, and the second is refused.
 
 A short file of alleles of another assembly matched nothing, since `REF` was compared only at rows. A sample of 32 of the whole file's alleles is now compared with the store's letters, or else with the client's reference. That costs one more round.
+
+## Beside other tools, before the second pass
+
+These are three runs of `sluice-lab bench questions --look-ups 200` at `535c3770`, on one host of 32 AMD EPYC cores, with TLS and all data in the page cache. Its 4 workers of 8 threads talk over loopback.
+
+| Seconds | 95%, at 8 a second | Target | Alone | bcftools | plink2 | DuckDB |
+|---|---|---|---|---|---|---|
+| the carriers under 1% in 40 kb, up to 206,000 lines | 0.25 to 0.27 | 0.1 | 0.16 | 263 | 0.16 | 0.08 to 0.10 |
+| its frequencies | 0.27 to 0.29 | 0.1 | 0.21 | 10 | 0.04 | |
+| one allele's counts in all samples | 0.40 to 0.41 | 0.3 | 0.31 | 1.9 | | |
+| the carriers in 200 genes, of only 1,000 exomes | 0.22 to 0.23 | 1 | 0.11 | 2.3 | 0.05 | 0.04 |
+
+plink2 lists no carriers, and only writes the rare rows' genotypes. DuckDB's time leaves out its start. bcftools ran once, with up to nine questions side by side.
+The gene's `.pgen` took 0.3 s and its coverage 1.7 s. The relatives of 100 of the exomes took 0.8 s.

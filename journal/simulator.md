@@ -51,3 +51,18 @@ unsorted reads and answers, and 7 µs of the leader for each message.
 
 The simulator still has no packets, so it knows nothing of drops, and no page cache. It takes storage to be as fast as
 the workers can write.
+
+## What the simulator charges
+
+| | Cost | Source |
+|---|---|---|
+| One stage: map, reduce | 180 and 48 MB/s a thread | measured on an earlier build |
+| Two stages: early map, early reduce, last map, output | 440, 30, 140 and 10 MB/s a thread | measured on an earlier build |
+| Scanning a partition for [strips](gangs.md), and joining them | 500 MB/s each | assumed, and [compared with real processes](gangs.md#what-strips-cost) at one size |
+| Rendering | 58 ns a cell | measured on an earlier build |
+| The delivered output | 2.95 times the parts' bytes, written once and read back once | assumed |
+| Shared storage | 100 GB/s beside the switch, and the port's rate for each machine | assumed |
+| A round trip | 1 ms, or 0.2 ms between large machines | assumed |
+| The leader's decisions, if `--charged` | the CPU time that they take in this run | measured as it runs |
+| A message to or from the leader, if `--charged` | 20 µs on the leader's thread. While that is busy, 3 µs there and 20 on one of two session threads | a profile of `congested-400` |
+| A message otherwise | 7 µs | |

@@ -57,7 +57,7 @@ These are seconds added to the night on 100 workers (`--workers 100`), with seed
 | a rack lost at 95% | 310, 239 | 55, 55 | 331, 246 | 56, 55 | |
 | a rack cut off for 10 s | 50, 37 | 4, 4 | 3, 0 | 7, 6 | |
 
-A second night without one worker took 399 and 314 s before, and 148 and 146 s after. With all workers it takes 142 and 148 s. [Performance](../docs/reference/performance.md#what-a-failure-costs) has the figures at full size.
+A second night without one worker took 399 and 314 s before, and 148 and 146 s after. With all workers it takes 142 and 148 s. [The later table](figures-at-9f91f8c7.md#what-a-failure-costs) has the figures at full size.
 
 ## What it costs
 

@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""Draws the chart in docs/reference/performance.md from the runs beside this file. Needs matplotlib."""
+"""Draws the chart in journal/figures-at-9f91f8c7.md from the runs beside this file. Needs matplotlib."""
 import json
 from pathlib import Path
 
