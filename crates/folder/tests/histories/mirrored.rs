@@ -180,17 +180,39 @@ impl Folder for Mirrored {
     }
 }
 
-#[test]
-fn an_export_of_an_import_equals_its_cohort_wherever_a_person_withdraws() {
-    let mirrored = |turn| Mirrored {
+fn mirrored(turn: usize) -> Mirrored {
+    Mirrored {
         first: Played::new(),
         catalog: Catalog::default(),
         second: Played::new(),
         withdrawn: BTreeSet::new(),
         turn,
-    };
+    }
+}
+
+#[test]
+fn an_export_of_an_import_equals_its_cohort_wherever_a_person_withdraws() {
     let survey = Search::from_environment(100)
         .run_with(|history| play_on_folder(history, mirrored(history.len())));
     println!("{survey}");
     assert!(survey.failures.is_empty());
+}
+
+#[test]
+#[should_panic(expected = "the dropped file stays out")]
+fn a_dropped_file_follows_a_first_sheet_though_its_old_name_is_withdrawn_beside_an_export() {
+    use sluice_model::{Content, Dataset::Cohort, Kind, Step::*};
+    let history = [
+        Adopt(Cohort, FileName(2), Content::BobTwice),
+        Adopt(Cohort, FileName(1), Content::Bob),
+        Drop(Cohort, 5),
+        RunWithSheet(Cohort, Kind::Night, 2, Person::Ann),
+        Adopt(Cohort, FileName(2), Content::AnnAndBob),
+        Withdraw(Cohort, Person::Bob),
+        Adopt(Cohort, FileName(4), Content::Ann),
+        Adopt(Cohort, FileName(4), Content::BobTwice),
+    ];
+    assert!(play_on_folder(&history, Played::new()).is_ok(), "it fails without an export");
+    let outcome = play_on_folder(&history, mirrored(history.len()));
+    assert!(outcome.is_ok(), "the dropped file stays out");
 }
