@@ -53,6 +53,7 @@ If none fits, the member is as it always was: its file is read.
 
 - The first carving dropped every unit whose stored name was withdrawn. After a relabel that name may be on another person's reads, which would have been lost. Only the catalog's record decides now, or else the present job's names.
 - The first maps failed whenever a recorded person's column had a withdrawn name. The plain model found a sound night that this refused: its sheet gave a new file to somebody who had left. Those reads are left out, and only a header with that name fails a job.
+- Carving took a file's reads without a group to be gone with the withdrawn sample whose unit they shared, since a sheet's line had put them there. A pooled store has no sheet, and joins them to any sample with the file's name. It then left another person's reads out in silence, as the plain model found with seed 7610013. Now a pooled night stores them apart, and a copy that has lost them needs the file.
 - The leader knew a batch by its first blob. A rewrite that kept a lost ledger therefore looked like no change, and its new blobs were taken for garbage. The catalog's model could not see that, and the tests with real workers did.
 
 ## Tests

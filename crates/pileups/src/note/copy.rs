@@ -57,6 +57,21 @@ impl Note {
         })
     }
 
+    /// Whether a shared file's reads without a group are in one person's unit. They may well be another's.
+    fn joins_rest_to_a_person(&self, owners: Owners<'_>) -> bool {
+        let (groups, rest) = (&self.head.read_groups, self.lanes.rest());
+        let is_joined = |(group, lane): (_, &LaneUse)| {
+            let whose = owners.whose(Some(group));
+            lane.is_counted
+                && lane.unit_name() == rest.unit_name()
+                && whose != owners.whose(None)
+                && groups.iter().any(|other| owners.whose(Some(other)) != whose)
+        };
+        self.head.has_rest
+            && rest.is_counted
+            && groups.iter().zip(self.lanes.groups()).any(is_joined)
+    }
+
     /// The lane map of a copy that has the `wanted` samples, unless that would take the file.
     fn renamed(&self, mut wanted: LaneMap) -> Option<LaneMap> {
         let mut samples = BTreeMap::new();
@@ -93,9 +108,13 @@ impl Note {
         };
         let withheld = self.counted().filter(|(number, lane)| is_withheld(*number, lane));
         let units = BTreeSet::from_iter(withheld.map(|(_, lane)| lane.unit_name()));
-        // A line for the whole file had given the rest to the withdrawn sample.
+        // A line for the whole file had given the rest to the withdrawn sample. A pool has no such lines.
         let rest = self.lanes.rest();
-        if rest.is_counted && units.contains(&rest.unit_name()) && !is_withheld(0, rest) {
+        if !is_pooled
+            && rest.is_counted
+            && units.contains(&rest.unit_name())
+            && !is_withheld(0, rest)
+        {
             self.head.has_rest = false;
         }
         for (number, lane) in self.lanes.lanes.iter_mut().enumerate() {
@@ -122,7 +141,9 @@ impl MapOptions<'_> {
             _ if !note.contigs.iter().all(|contigs| contigs.serve(reference)) => Fit::Unfit,
             Some(wanted) if note.lanes.gives_same_samples(&wanted, note.head.has_rest) => {
                 let owners = Owners::of(&self.choice.rules, file);
-                if note.mixes_persons(owners) { Fit::Mixed } else { Fit::AsItIs }
+                let is_mixed = note.mixes_persons(owners)
+                    || self.pileup.pooled && note.joins_rest_to_a_person(owners);
+                if is_mixed { Fit::Mixed } else { Fit::AsItIs }
             }
             Some(wanted) => note.renamed(wanted).map_or(Fit::Unfit, |_| Fit::Renamed),
         }

@@ -802,6 +802,43 @@ fn a_pooled_store_keeps_reads_without_a_group_apart_from_a_sample_with_the_files
     }
 }
 
+const POOLED_RUN: &str =
+    "run variants --reference c.fa --deliver changes --since none --pooled data:cohort";
+
+/// A store has pooled Bea's reads with Ada's that have no group, before a sheet said whose they are.
+fn pooled_with_a_namesake() -> Sandbox {
+    let sandbox = Sandbox::with_cluster("--threads 1 --schedulers 1");
+    sandbox.write("c.fa", ">c\nCCCCCCCCCC\n");
+    let reads = [(1, "\tRG:Z:g1"), (2, "\tRG:Z:g2"), (3, "")]
+        .map(|(at, tag)| format!("r{at}\t0\tc\t{at}\t60\t1M\t*\t0\t0\tA\t*{tag}\n").repeat(5));
+    let header = "@SQ\tSN:c\tLN:10\n@RG\tID:g1\tSM:a\n@RG\tID:g2\tSM:run\n";
+    sandbox.write("reads/run.sam", format!("{header}{}", reads.concat()));
+    let sheet = "sample,file,read_group\nAda,run.sam,\nAda,run.sam,g1\nBea,run.sam,g2\n";
+    sandbox.write("sheet", sheet);
+    sandbox.shell("sluice data adopt cohort $PWD/reads");
+    sandbox.ok(POOLED_RUN);
+    sandbox.ok(&POOLED_RUN.replace("--pooled", "--sample-sheet sheet"));
+    sandbox
+}
+
+#[test]
+fn reads_without_a_group_outlast_the_withdrawal_of_a_sample_with_which_they_were_pooled() {
+    let sandbox = pooled_with_a_namesake();
+    // This night stores them apart.
+    sandbox.ok(POOLED_RUN);
+    sandbox.shell("rm -r reads; sluice data withdraw cohort Bea --confirm --outputs");
+    let job = sandbox.ok(POOLED_RUN)["job"].to_string();
+    assert_eq!(crate::folders::carriers(&sandbox, &job), "pooled@1 pooled@3");
+}
+
+#[test]
+#[should_panic(expected = "it has not asked")]
+fn a_withdrawal_asks_before_it_destroys_pooled_reads_without_a_group() {
+    let sandbox = pooled_with_a_namesake();
+    let said = sandbox.shell("sluice data withdraw cohort Bea 2>&1 || true");
+    assert!(said.contains("those of run.sam in cohort store"), "it has not asked: {said}");
+}
+
 #[test]
 fn a_sheet_renames_and_joins_the_columns_of_archived_files() {
     let sandbox = Sandbox::with_cluster("--threads 1 --schedulers 1");
