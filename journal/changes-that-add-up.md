@@ -55,3 +55,11 @@ A delivery is now left out once later changes with its own options have settled,
 The opposite mistake was there too: a whole output made the catalog forget the unconfirmed changes before it, from which the next night counts.
 
 What still asks is a removed output that was no version, or whose sheet is not on record, after a file has left. No fault leads there by itself.
+
+## A switch of pooling
+
+The plain model found a wrong list with seed 7610003. Once an output is removed, the catalog tells its columns from the table of persons. It does not know which jobs pool, so it took the earlier job to have the present one's columns.
+After a switch to `--pooled` the earlier samples were not listed as withdrawn, and after a switch back the pool was not. With an unchanged data set the list was empty, in version 7 too.
+
+Now a removed output serves as a start only if it had the same options or the same store, and a pool has a store of its own. Otherwise the night asks for `--since`.
+That also refuses a sound start after a change of the read filters. Recording which jobs pool would spare it, and needs a new field in each job's record.

@@ -93,12 +93,16 @@ impl MetaState {
         lost: &Members,
     ) -> Option<Baseline> {
         let (then, night) = (self.jobs.get(&earlier)?, self.jobs.get(&job)?);
-        if then.has_cohort_of(night) {
+        let version = then.handover.version.clone().or_else(|| self.version_to_remember(earlier));
+        let store = self.store_for(&night.spec);
+        // Other options may make other columns of the same persons, as a pool does, unless they share a store.
+        let shares_store = version.as_ref().zip(store).is_some_and(|(had, is)| had.store == is.id);
+        if then.lineage != night.lineage && !shares_store {
+            return None;
+        } else if then.has_cohort_of(night) {
             return Some(Baseline::Version(earlier, now.clone(), None));
         }
-        let version =
-            then.handover.version.clone().or_else(|| self.version_to_remember(earlier))?;
-        let store = self.store_for(&night.spec)?;
+        let (version, store) = (version?, store?);
         // A night that was accepted before a withdrawal still has the member.
         let members = match store.id == version.store {
             true => version.members.intersection(store.held()).difference(lost),

@@ -113,6 +113,31 @@ fn a_pool_has_changed_if_a_file_was_dropped_and_the_last_output_is_gone() {
 }
 
 #[test]
+fn changes_do_not_cross_a_switch_of_pooling_once_the_last_output_is_gone() {
+    for (before, after, is_dropped) in [("", "--pooled", true), ("--pooled", "", false)] {
+        let sandbox = three_files();
+        sandbox.ok("data put cohort cohort/*.sam");
+        let run = |option| format!("run {VARIANTS} {option} --deliver changes data:cohort");
+        changes(&sandbox, &run(before));
+        if is_dropped {
+            sandbox.ok("data drop cohort one.sam");
+        }
+        sandbox.ok("data rm job-1");
+        sandbox.fails(&format!("{} --since 1", run(after)), "no longer known");
+        assert!(changes(&sandbox, &format!("{} --since none", run(after))).ends_with("added"));
+    }
+}
+
+/// This is expected to fail: see the known issues.
+#[test]
+#[should_panic = "no longer known"]
+fn changes_cross_a_change_of_the_read_filters_though_the_last_output_is_gone() {
+    let (sandbox, night) = after_a_night();
+    sandbox.ok("data rm job-1");
+    assert_eq!(changes(&sandbox, &format!("run {night} --min-mapq 5 --since 1")), "job-1");
+}
+
+#[test]
 fn no_night_asks_after_a_killed_client_whatever_becomes_of_its_output() {
     for is_removed in [false, true] {
         let sandbox = three_files();
