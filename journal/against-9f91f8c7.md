@@ -108,3 +108,30 @@ The engine of b0c7098 was built from 08fe61ca, which only mends its lab. `nightl
 
 In one run of `spark`, 33f73e0a committed in 5.96 s and delivered in 6.07 s. Warm Spark's best of eight took 18.86 s. Two repeats were lost to a disturbed host. 801e12f9 had taken 3.5 to 3.7 s, and 9f91f8c7 was not timed.
 On a model of 1.22 GB on a busy host, 9f91f8c7 took 10.9 and 11.3 CPU seconds, and version 8 took 14.7 and 15.2. The search for equal reads hashes every read of a file under 16 MiB. That explains about 1 s of the 2.5 s, and the rest was not traced.
+
+### `look-ups`, `night` and `congested-400`
+
+To fit our time, `look-ups --samples 10000 --look-ups 200` and `night --workers 100 --size 4GB --map-time 20s --small-jobs 40` ran side by side, each held to its own 16 cores with `taskset`. Both are smaller than their defaults.
+6cf6bf41's second and third `look-ups` failed their calibration, so its `night` then ran alone. **The host was disturbed in the third round,** which a † marks: its processors were kept waiting for 1,650 s under the old build and 260 s under the new.
+
+| Seconds, unless said | 9f91f8c7 | 6cf6bf41 |
+|---|---|---|
+| `look-ups`, the median | 0.144, 0.133, 2.6† | 0.079 |
+| 95% | 0.324, 0.287, 14.7† | 0.115 |
+| 99% | 1.78, 1.41, 18.4† | 0.147 |
+| 95% beside a greedy analyst | 0.41, 0.55, 7.2† | 0.21 |
+| 99% with a worker killed | 0.25, 0.29, 0.46† | 0.136 |
+| Nights that ran meanwhile | 18, 18, 5† | 35 |
+| `night`, until delivered; Tm is 19.95 | 23.19, 23.23, 44.9† | 23.78, 23.55, 23.78† |
+| Its commit without the small jobs | 21.53, 21.49, 21.67† | 22.30, 21.93, 21.89† |
+| 95% of the small jobs | 0.81, 0.74, 35† | 1.38, 1.20, 1.36† |
+| The same, each alone | 0.62, 0.61, 0.74† | 0.62, 0.58, 0.61† |
+| CPU seconds | 145, 146, 408† | 164, 159, 179† |
+| Control MB | 124, 124, 58† | 79, 75, 70† |
+| The adoption | 1.8, 1.7, 1.3† | 25.9, 25.7, 25.9† |
+| `congested-400` on all cores, until delivered | 88.6† | 67.0† |
+| Control MB | 230† | 167† |
+| The leader's CPU seconds | 42† | 43† |
+| The adoption | 1.3† | 69.6† |
+
+**The small jobs beside a night are slower than they were,** by about 0.5 s at the 95th percentile, and the night itself by 2%. That was not traced.
