@@ -61,5 +61,9 @@ What still asks is a removed output that was no version, or whose sheet is not o
 The plain model found a wrong list with seed 7610003. Once an output is removed, the catalog tells its columns from the table of persons. It does not know which jobs pool, so it took the earlier job to have the present one's columns.
 After a switch to `--pooled` the earlier samples were not listed as withdrawn, and after a switch back the pool was not. With an unchanged data set the list was empty, in version 7 too.
 
-Now a removed output serves as a start only if it had the same options or the same store, and a pool has a store of its own. Otherwise the night asks for `--since`.
-That also refuses a sound start after a change of the read filters. Recording which jobs pool would spare it, and needs a new field in each job's record.
+The first fix (66bd9012) let a removed output serve as a start only if it had the same options or the same store. A review of it found two faults. It refused sound nights beside a second job with other read filters.
+And with all outputs kept, a night still passed over pooled changes between two unpooled ones, since their files and sheets were equal.
+
+Now a job's record says that it pools (`NamedBy::Pool`), and two jobs that differ in that never label a file alike. The changes across a switch come from the earlier output, and the night asks for `--since` if that is removed.
+Version 7 did not record it, so its removed outputs serve only with the same options or the same store.
+The price falls on a user who has both pooled and unpooled changes of one data set delivered: each list must make up for the other's.

@@ -103,6 +103,11 @@ pub trait JobFactory: clap::Args + Serialize + DeserializeOwned + 'static {
         false
     }
 
+    /// Whether the prepared options give all records one label.
+    fn is_pool(&self) -> bool {
+        false
+    }
+
     /// Stands for the sample sheet, if the prepared options give records other labels than their files do.
     fn sheet(&self) -> Option<ContentHash> {
         None

@@ -60,7 +60,8 @@ fn shared_options<R: JobFactory>(mut factory: R) -> Result<SharedOptions> {
 fn program_of<R: JobFactory>(factory: R) -> Result<Program> {
     let options = serde_json::to_string(&factory).map_err(bad_options::<R>)?;
     let is_subset = factory.is_subset();
-    let names = factory.sheet().map_or(NamedBy::Files, |sheet| NamedBy::Sheet(sheet.id().0));
+    let by_files = if factory.is_pool() { NamedBy::Pool } else { NamedBy::Files };
+    let names = factory.sheet().map_or(by_files, |sheet| NamedBy::Sheet(sheet.id().0));
     let naming = factory.naming().map(Into::into);
     let labels = LabelRules { is_subset, names, naming, ..LabelRules::default() }.into();
     let shared_options = shared_options(factory)?;

@@ -111,6 +111,8 @@ pub enum NamedBy {
     Files,
     /// From a sample sheet with this hash, which overrules the files.
     Sheet(u64),
+    /// From its files alone, and its output has one label for them all.
+    Pool,
 }
 
 impl LabelRules {

@@ -50,12 +50,23 @@ impl JobRecord {
     }
 
     pub(super) fn names(&self) -> NamedBy {
-        self.spec.program.labels.names
+        match self.spec.program.labels.names {
+            NamedBy::Pool => NamedBy::Files,
+            names => names,
+        }
+    }
+
+    /// Whether both pool their labels, or neither is known to.
+    pub(super) fn pools_like(&self, other: &JobRecord) -> bool {
+        let is_pool = |record: &JobRecord| record.spec.program.labels.names == NamedBy::Pool;
+        self.lineage == other.lineage || is_pool(self) == is_pool(other)
     }
 
     /// Whether the two give any one file the same labels.
     pub(super) fn names_like(&self, other: &JobRecord) -> bool {
-        self.names() == other.names() && self.names() != NamedBy::Unrecorded
+        self.names() == other.names()
+            && self.names() != NamedBy::Unrecorded
+            && self.pools_like(other)
     }
 
     /// Whether no label differs between the two.

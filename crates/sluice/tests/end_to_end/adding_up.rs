@@ -128,9 +128,16 @@ fn changes_do_not_cross_a_switch_of_pooling_once_the_last_output_is_gone() {
     }
 }
 
-/// This is expected to fail: see the known issues.
 #[test]
-#[should_panic = "no longer known"]
+fn the_changes_after_a_pooled_night_bring_the_samples_back() {
+    let (sandbox, night) = after_a_night();
+    let pooled = changes(&sandbox, &format!("run {night} --pooled --since 1"));
+    assert_eq!(pooled, "job-1 S1 withdrawn S2 withdrawn S3 withdrawn pooled added");
+    let next = changes(&sandbox, &format!("run {night}"));
+    assert!(next.contains("S3") && next.ends_with("pooled withdrawn"), "{next}");
+}
+
+#[test]
 fn changes_cross_a_change_of_the_read_filters_though_the_last_output_is_gone() {
     let (sandbox, night) = after_a_night();
     sandbox.ok("data rm job-1");

@@ -470,6 +470,10 @@ impl JobFactory for Variants {
         !self.choice.takes_all()
     }
 
+    fn is_pool(&self) -> bool {
+        self.pileup.pooled
+    }
+
     fn sheet(&self) -> Option<ContentHash> {
         self.prepared.0.sheet.as_ref().map(hash)
     }

@@ -249,8 +249,9 @@ impl MetaState {
         let record = self.jobs.get(&job).filter(|record| record.is_committed());
         let record =
             record.filter(|record| record.reads.lanes.intersects(entry.persons.present_lanes()));
-        let is_by_headers =
-            record.is_some_and(|record| record.spec.program.labels.names == NamedBy::Files);
+        let is_by_headers = record.is_some_and(|record| {
+            matches!(record.spec.program.labels.names, NamedBy::Files | NamedBy::Pool)
+        });
         if record.is_some_and(|record| record.reads.has_recorded_names)
             || is_by_headers && names.iter().all(|name| entry.persons.goes_by_headers(*name))
         {
