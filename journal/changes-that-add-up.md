@@ -65,5 +65,5 @@ The first fix (66bd9012) let a removed output serve as a start only if it had th
 And with all outputs kept, a night still passed over pooled changes between two unpooled ones, since their files and sheets were equal.
 
 Now a job's record says that it pools (`NamedBy::Pool`), and two jobs that differ in that never label a file alike. The changes across a switch come from the earlier output, and the night asks for `--since` if that is removed.
-Version 7 did not record it, so its removed outputs serve only with the same options or the same store.
+Version 7 did not record it, so its removed outputs serve only with the same options or the same store. A second review found that a night still took one of its pooled jobs for the equal of a new unpooled one; across revisions only equal options now count for that.
 The price falls on a user who has both pooled and unpooled changes of one data set delivered: each list must make up for the other's.

@@ -62,6 +62,12 @@ impl JobRecord {
         self.lineage == other.lineage || is_pool(self) == is_pool(other)
     }
 
+    /// The same for certain. Earlier code may not have said that it pooled.
+    pub(super) fn surely_pools_like(&self, other: &JobRecord) -> bool {
+        let is_same_code = self.spec.program.revision == other.spec.program.revision;
+        self.lineage == other.lineage || is_same_code && self.pools_like(other)
+    }
+
     /// Whether the two give any one file the same labels.
     pub(super) fn names_like(&self, other: &JobRecord) -> bool {
         self.names() == other.names()
@@ -384,7 +390,7 @@ impl MetaState {
         };
         let first = since.and_then(|job| self.jobs.get(&job));
         let ends = || first.into_iter().chain([last]);
-        ends().any(|end| middle.has_cohort_of(end))
+        ends().any(|end| middle.has_cohort_of(end) && middle.surely_pools_like(end))
             || (since.is_none()
                 || ends().any(|end| end.handover.remarks == middle.handover.remarks))
                 && (middle.names_like(last) || self.keeps_members(between, night) == Some(true))

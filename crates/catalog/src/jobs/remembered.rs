@@ -95,11 +95,9 @@ impl MetaState {
         let (then, night) = (self.jobs.get(&earlier)?, self.jobs.get(&job)?);
         let version = then.handover.version.clone().or_else(|| self.version_to_remember(earlier));
         let store = self.store_for(&night.spec);
-        // The table of persons tells nothing of a pool's column. Earlier code may not have said that it pooled.
-        let is_same_code = then.spec.program.revision == night.spec.program.revision;
-        let is_alike = then.lineage == night.lineage || is_same_code && then.pools_like(night);
+        // The table of persons tells nothing of a pool's column.
         let shares_store = version.as_ref().zip(store).is_some_and(|(had, is)| had.store == is.id);
-        if !is_alike && !shares_store {
+        if !then.surely_pools_like(night) && !shares_store {
             return None;
         } else if then.has_cohort_of(night) {
             return Some(Baseline::Version(earlier, now.clone(), None));
