@@ -73,3 +73,52 @@ The years now confirm the withdrawal of a person whose file a sheet has rightly 
 
 **Not tried:** the power cuts, the lasting faults, the slow disks and the paused reader; the fixes above on real processes; mates in different files or with indels; exports to S3, with sheets, or with withdrawals in the folder;
 an import into a data set that has files; the new loads together with a restore; and whether maintenance really spares a repair.
+
+## The last check
+
+This one added three loads that had been missing: a cohort in a folder and on S3 (K1 to K4), cohort stores under the power cuts, and `--also crowd stragglers`. A crowd's 544 adopted files make a large round of the ledger,
+and give each worker about 120 copies to vouch for. All programs were optimized, and the machine's load was 100 to 420. The seeds were 6101 to 6505. In a folder, a fault is a killed or paused command, a power cut or a broken connection.
+
+| Programs | Run | Faults | What it met | Verdict |
+|---|---|---|---|---|
+| 33f73e0a | The years, which had never been played to the end on this format | 194 | 1,061 commits, 2,429 look-ups, 6 restores | **3 of 494 lists of changes left out a column** |
+| ebbb1a2e | The years, twice | 372 | 2,063 commits, 5,478 look-ups, 12 restores | 1 of 940 lists did so in the same circumstances; one with two needless lines; two false alarms |
+| | Eight main runs: sweeps, rollback, restore, waves, delivery, writing ahead and both lasting faults | 1,082 | 685 commits | held |
+| | The nights, and three mornings that between them had every `--also` | 835 | 369 commits, 744 look-ups, 4 crowds | held |
+| | The power cuts with `--cohorts` | 27 | 315 confirmations | held |
+| | A folder, and S3 | 967, with 31 power cuts | 292 whole tables, 74 folders of changes, 50 plain runs | held |
+| fb72debc | The years | 174 | 1,108 commits, 2,920 look-ups, 508 lists of changes, 6 restores | no wrong answer; one needless refusal |
+| | Six main runs: as above, without the lasting faults | 1,069 | 377 commits | held |
+| | Two mornings that between them had every `--also` | 507 | 166 commits, 500 look-ups, 2 crowds, 23 raced reduces | held |
+| | The power cuts with `--cohorts` | 18 | 201 confirmations | held |
+| | A folder, and S3 | 675, with 21 power cuts | 198 whole tables, 68 folders of changes | held |
+| 11e0fbfb | Three chapters of the years | 65 | 414 commits, 974 look-ups, 2 restores | no wrong answer; two needless refusals |
+| | A main run, and a morning with all of `--also` but the two new ones | 481 | 190 commits, 352 look-ups | held |
+| | The power cuts with `--cohorts` | 18 | 205 confirmations | held |
+| | A folder, and S3 | 461, with 18 power cuts | 205 whole tables, 71 folders of changes | held |
+| 2537292f | Those three chapters, on the same seed | 67 | 419 commits, 935 look-ups, 2 restores | held |
+| | That main run, that morning and the nights | 598 | 315 commits, 238 look-ups | held |
+| | The power cuts with `--cohorts` | 18 | 194 confirmations | held |
+| 271f9654, the last code | That main run, that morning and the nights | 613 | 252 commits, 213 look-ups | held |
+| | The power cuts with `--cohorts` | 18 | 201 confirmations | held |
+| | A folder | 255, with 16 power cuts | 87 whole tables, 33 folders of changes | held |
+
+Both runs of `writing-ahead` broke no promise but exited with 1, since they met no job that was cancelled after writing ahead. So that half of O17 was not checked here. **No run of all the years has ended without a complaint.**
+
+| What was found | Cause | State |
+|---|---|---|
+| Changes did not list a column of the job that they counted from as withdrawn. That job had a sheet, and its output was removed. A restore had lost a relabel, another sheet had renamed the files, and one of them was erased. | The restore puts every name in doubt, so the next sheet may move reads without a relabel. Only a relabel marked earlier jobs as having other names than the recorded ones. The first try at a small case erased no file, and passed, since the ledger still had the names. | Fixed in 55382c7e. The small case now asks for `--since`. |
+| A night asked for `--since` because of removed changes with other regions. | 66bd9012 took any other store for a possible pool. | Fixed in 2537292f |
+| Changes since a kept ordinary output listed two unchanged samples as changed. That output had reused one that was made while two workers were destroyed, and a restore followed. | Not found. Reading from a stand-in, and from copies that were put back, did not cause it in a small case. | Open, once in about 2,300 lists of the years |
+| A night asked for `--since` because of removed changes that had no sheet. A restore had repeated the withdrawal of one of their samples. | Not found. It may be the rule that a file which lacks some of its marks has no known columns. | Open, once in about 5,000 commits of the years |
+| A night was refused six times for its sheet. | The check's owner and reader undid each other's relabels. | Fixed in the check: they take turns. |
+| A listing called a file unknown after a restore and the repeated relabel. | A sheet had given that file to a withdrawn sample, so the repeat had no line for it. The listing was right. | Fixed in the judge, which now demands this, with four new forgeries |
+| A crowd's deleted copy seemed to get no stand-in. | The new check looked on the wrong disks. | Fixed in the check |
+
+The new judge of folders at first allowed no refusal. It now allows those that the manual describes, and only while a withdrawal, a sweep or an earlier try explains them. The changes to both judges were read by nobody but their author.
+
+The rewritten manual was compared with that of 33f73e0a. The checker's list had lost no promise. The guarantees had dropped or softened seven points, such as hanging holders and the shells that are watched,
+and the operator's guide only *meant* releases to work together. Those are back. The list has gained the folder's promises, and V2 now has versions 6 and 7. V3 says that neighbouring releases work together from version 6 on, but coming to version 8 needs a full stop.
+
+**Not tried:** the years, a crowd and S3 on the last code; upgrades, `--pooled`, the slow disks and the paused reader; a cluster that reads S3; a crowd together with a restore, or with a rewritten file; sheets and questions in a folder; and a disk that tears or reorders writes.
+No client can see whether a ledger's copy was computed, a list was vouched for, a third copy waited or an executor was shared, so the counts show only that those occasions arose.
