@@ -135,3 +135,21 @@ To fit our time, `look-ups --samples 10000 --look-ups 200` and `night --workers 
 | The adoption | 1.3† | 69.6† |
 
 **The small jobs beside a night are slower than they were,** by about 0.5 s at the 95th percentile, and the night itself by 2%. That was not traced.
+
+### The last build, alone
+
+11e0fbfb then had the whole quiet machine, with no old build beside it. These are three runs of `bench questions --no-rivals --exomes 0 --look-ups 200` on one stored cohort of 100,000. Its answers were compared only with each other.
+
+| Seconds | The median under load | 95% | 99% | Alone |
+|---|---|---|---|---|
+| A gene's rare carriers | 0.092, 0.089, 0.091 | 0.137, 0.135, 0.145 | 0.166, 0.166, 0.163 | 0.065, 0.066, 0.061 |
+| The same with cold executors | | | | 0.144, 0.123, 0.149 |
+| The same from an exported folder | | | | 0.177 |
+| Its frequencies | 0.063, 0.059, 0.065 | 0.123, 0.092, 0.120 | 0.127, 0.120, 0.125 | 0.051, 0.050, 0.051 |
+| One allele | 0.223, 0.214, 0.226 | 0.257, 0.265, 0.263 | 0.280, 0.292, 0.278 | 0.186, 0.190, 0.177 |
+| The gene's `.pgen` | | | | 0.18, 0.23, 0.24 |
+| Its coverage | | | | 1.55, 1.44, 1.57 |
+
+One run of `congested-400` was delivered after 64.27 s, or 1.29 × Tm. It had 167 MB of control traffic, 107 metered MB and a peak of 41 slots. The leader took 40.9 CPU seconds, all nodes 626, and the adoption 70.0 s.
+
+In one run of `look-ups --samples 10000 --look-ups 200`, the median took 0.086 s, 95% took 0.123 s and 99% took 0.138 s, while 40 nights ran. Beside a greedy analyst 95% took 0.138 s, and with a worker killed 99% took 0.176 s.
