@@ -35,7 +35,6 @@ edit crates/protocol/src/encoding.rs "s/(SUPPORTED.*newest:) $newest/\1 $next/"
 edit crates/folder/src/manifest.rs "s/(const FORMAT: [a-z0-9]+ =) $newest/\1 $next/"
 edit crates/protocol/src/job.rs "s/^pub struct JobReport \{/& $field energy_joules: u64,/"
 edit crates/coordinator/src/job/report/mod.rs 's/^    let report = JobReport \{/& energy_joules: 1000,/'
-edit crates/migrations/src/jobs.rs 's/^pub fn reshape\((\w+): Name, (\w+): .*/& if \1 == "JobReport" { \2.set("energy_joules", \&0)?; }/'
 edit crates/protocol/src/session.rs "s/^pub struct Inventory \{/& $field shelf: String,/"
 edit crates/worker/src/session/serve.rs 's/Some\(Inventory \{/& shelf: "shelf 7".into(),/'
 edit crates/jobs/src/wordcount.rs 's/const NAME.*;/& const REVISION: u32 = 1000;/'

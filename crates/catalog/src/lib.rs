@@ -8,7 +8,7 @@
 //!
 //! | folder | has |
 //! |---|---|
-//! | `state` | backups, and the invariants |
+//! | `state` | backups, the invariants, and the upgrade from version 8 |
 //! | `jobs` | bases, deliveries, checkpoints, and what a question is about |
 //! | `datasets` | edits, withdrawals, and the receipts of requests |
 //! | [`blobs`] | each blob's label, and the rule that deletes it |
@@ -57,6 +57,7 @@ pub use rights::access;
 pub use rights::known_workers::{KnownWorkers, Maintenance, Place, RosterChange, StatedSize};
 pub use rights::memos::{Doubt, Seen};
 pub use state::backup;
+pub use state::upgrade::Rules;
 
 use crate::blobs::BlobChange;
 use crate::bounds::limits::InputSize;
@@ -78,6 +79,8 @@ const REMEMBERED_JOBS: usize = 10_000;
 /// The replicated state.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct MetaState {
+    #[serde(skip, default = "Rules::of_stored")]
+    rules: Rules,
     cluster: Option<u128>,
     last_job: u64,
     /// The term and the offset of the latest [`Change::ColdStart`].
@@ -403,9 +406,12 @@ pub fn output_name(job: JobId) -> String {
     format!("job-{job}")
 }
 
-/// If the hash is stored, the value must be encoded alike by every release: see [`request_hashes`].
+/// If the hash is stored, the value must be encoded alike by every release: see [`request_hashes`]. So it is encoded
+/// in version 8, unless it says something that version 8 cannot.
 pub fn hash_of(value: &impl Serialize) -> ContentHash {
-    ContentHash::of(&postcard::to_stdvec(value).unwrap_or_default())
+    let encoded =
+        encoding::encode(Rules::OLD_VERSION, value).or_else(|_| postcard::to_stdvec(value));
+    ContentHash::of(&encoded.unwrap_or_default())
 }
 
 /// A hash of the names and the contents of some files, in whatever order they come.

@@ -7,7 +7,7 @@
 //! those closes the ticket, and is refused if the ticket is closed already. So **an object is garbage if its ticket is
 //! closed and the latest manifest does not name it**, and it stays garbage for ever.
 
-use crate::manifest::{Holder, Manifest, TicketId, Unreadable, unix_s};
+use crate::manifest::{FORMAT, Holder, Manifest, TicketId, Unreadable, unix_s};
 use crate::pack::Pack;
 use crate::place::{DATA, LOG, Place};
 use sluice_mapreduce::{ContentHash, Failure, Result};
@@ -81,6 +81,7 @@ pub fn commit(
             next = read(place, taken)?;
         }
         next.number += 1;
+        next.format = FORMAT;
         if !change(&mut next)? {
             return Ok(None);
         }

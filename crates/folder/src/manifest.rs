@@ -9,12 +9,14 @@ use sluice_protocol::{ContentHash, LEDGER, MemberId, Members, Partition};
 use std::collections::{BTreeMap, BTreeSet};
 
 /// The register has the catalog's stored types, so a cohort's format is that of the protocol.
-pub const FORMAT: u32 = 8;
+pub const FORMAT: u32 = 9;
 const _: () = assert!(
     sluice_protocol::encoding::Versions::SUPPORTED.newest as u64 == FORMAT as u64,
     "see that this release reads the manifests and the registers of the last, and then raise FORMAT"
 );
-/// Counts the changes to what is stored that were made before that format was released. Only the last is read.
+/// The oldest format that is read. The next commit raises it, after which the old release refuses the cohort.
+pub const OLDEST_FORMAT: u32 = 8;
+/// Tells the released format 8 from the builds before it. It is never raised.
 pub const DRAFT: u32 = 1;
 
 /// A longer manifest is compressed. Its versions mostly repeat each other's members.
@@ -130,7 +132,7 @@ pub struct Holder {
 pub enum Unreadable {
     Damaged,
     Format(u32),
-    /// It has the right format, but another [draft](DRAFT) of it.
+    /// It has the oldest format, but another [draft](DRAFT) of it.
     Draft,
 }
 
@@ -160,10 +162,10 @@ impl Manifest {
             return Err(Unreadable::Damaged);
         }
         match serde_json::from_str(json).or(Err(Unreadable::Damaged))? {
-            Start { format: FORMAT, draft: DRAFT } => {
+            Start { format: OLDEST_FORMAT..=FORMAT, draft: DRAFT } => {
                 serde_json::from_str(json).or(Err(Unreadable::Damaged))
             }
-            Start { format: FORMAT, .. } => Err(Unreadable::Draft),
+            Start { format: OLDEST_FORMAT, .. } => Err(Unreadable::Draft),
             Start { format, .. } => Err(Unreadable::Format(format)),
         }
     }

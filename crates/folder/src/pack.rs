@@ -10,7 +10,7 @@
 
 use crate::Workplace;
 use crate::log::Ticket;
-use crate::manifest::TicketId;
+use crate::manifest::{FORMAT, OLDEST_FORMAT, TicketId};
 use crate::place::{DATA, Draft};
 use serde::{Deserialize, Serialize};
 use sluice_mapreduce::{ContentHash, ContentHasher, Result, disk};
@@ -36,12 +36,19 @@ pub struct Layers(pub Vec<Pack>);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct Pack {
+    /// The cohort's format when it was written.
+    #[serde(default = "oldest_format")]
+    pub format: u32,
     pub ticket: TicketId,
     pub nonce: u64,
     pub first_range: Partition,
     /// The length of its content, and of the index at the end of that.
     pub bytes: u64,
     pub index_bytes: u64,
+}
+
+fn oldest_format() -> u32 {
+    OLDEST_FORMAT
 }
 
 /// What an index says of each layer, in their order.
@@ -76,6 +83,11 @@ impl Pack {
 impl Layers {
     pub fn pack_of(&self, range: Partition) -> Option<&Pack> {
         self.0.iter().rfind(|pack| pack.first_range <= range)
+    }
+
+    /// The cohort's format when they were written.
+    pub fn format(&self) -> u32 {
+        self.0.first().map_or(FORMAT, |pack| pack.format)
     }
 
     /// Whether a failure is that of one of its packs. Each that the storage gives has the object's name.
@@ -199,8 +211,14 @@ impl Packer {
 
 impl Ticket<'_> {
     fn begin_pack(&self, first_range: Partition, work: &Workplace) -> Result<PackWriter> {
-        let pack =
-            Pack { ticket: self.id, nonce: rand::random(), first_range, bytes: 0, index_bytes: 0 };
+        let pack = Pack {
+            format: FORMAT,
+            ticket: self.id,
+            nonce: rand::random(),
+            first_range,
+            bytes: 0,
+            index_bytes: 0,
+        };
         self.note(&pack.key());
         let draft = self.place.begin(pack.key(), &work.scratch)?;
         Ok(PackWriter { pack, draft, index: Vec::new(), block: Vec::new(), unwritten: Vec::new() })

@@ -250,7 +250,8 @@ impl Cohort {
     fn check_commits_are_safe(&self) -> Result<()> {
         let key = || {
             let nonce = rand::random();
-            Pack { ticket: 0, nonce, first_range: 0, bytes: 0, index_bytes: 0 }.key()
+            Pack { format: FORMAT, ticket: 0, nonce, first_range: 0, bytes: 0, index_bytes: 0 }
+                .key()
         };
         let keys = [key(), key(), key(), key()];
         let trial = || {

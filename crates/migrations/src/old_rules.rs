@@ -75,7 +75,10 @@ fn two_copies_from_before_version_6_mean_the_default() {
     for (version, wanted) in [(5, Copies::Default), (6, Copies::Exactly(2))] {
         let mut meta = MetaState::default();
         meta.replay(version, &[add(upload("old", 1))]);
-        assert_eq!(OldCatalog(meta).convert().unwrap().datasets["reads"].copies(), wanted);
+        assert_eq!(
+            OldCatalog::Frozen(meta.into()).convert().unwrap().datasets["reads"].copies(),
+            wanted
+        );
     }
 }
 
@@ -88,7 +91,7 @@ fn a_log_of_version_6_tells_which_stand_ins_were_dropped() {
     let mut meta = MetaState::default();
     meta.replay(6, &changes.map(|(added, dropped)| Change::StandIns { added, dropped }));
 
-    let blobs = OldCatalog(meta).convert().unwrap().stand_in_blobs;
+    let blobs = OldCatalog::Frozen(meta.into()).convert().unwrap().stand_in_blobs;
     let id = sluice_catalog::StandIn::id_of(sluice_protocol::ContentHash(hash.0));
     assert_eq!(blobs.id_by_content(sluice_protocol::BlobId(blob.0)), Some(id));
     assert_eq!(blobs.given_up_in(id), Some(0));
@@ -111,7 +114,7 @@ fn an_old_log_gives_its_withdrawals_the_numbers_under_which_the_workers_hold_the
         Change::Unshare(sharing.clone()),
         Change::Share(sharing),
     ];
-    let mut old = OldCatalog::default();
+    let mut old = OldCatalog::empty(7);
     old.replay(5, &encode(5, &log).unwrap()).unwrap();
     let memos = old.convert().unwrap().memos;
 

@@ -33,7 +33,7 @@
 //! # Changing a message
 //!
 //! `golden/` pins the bytes of every variant that is sent or stored. While the newest version is unreleased, change
-//! the type and run `make golden`. A stored type also needs its conversion, in `sluice-migrations`.
+//! the type and run `make golden`. A stored type must still read version 8: `sluice-migrations` says how.
 //!
 //! After a release, raise the newest of [`Versions::SUPPORTED`], and give what is new a marker from [`since`]. A
 //! value that cannot be encoded ends the connection, or the leader's term, so check the version first and refuse the
@@ -62,7 +62,7 @@ pub struct Versions {
 
 impl Versions {
     /// Those that this build speaks, on every connection.
-    pub const SUPPORTED: Versions = Versions { oldest: 8, newest: 8 };
+    pub const SUPPORTED: Versions = Versions { oldest: 9, newest: 9 };
 
     /// The oldest version in which stored bytes can still be read, by a migration.
     pub const OLDEST_STORED: Version = 3;
@@ -121,6 +121,11 @@ thread_local! {
     static VERSION: Cell<Version> = const { Cell::new(Version::MAX) };
     /// The version that the last refused value needed. Postcard discards the text of an error.
     static NEEDED: Cell<Option<Version>> = const { Cell::new(None) };
+}
+
+/// The version that this thread is writing or reading.
+pub fn version_in_use() -> Version {
+    VERSION.get()
 }
 
 /// Runs a serializer or deserializer for which [`since`] is to assume `version`.

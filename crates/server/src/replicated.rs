@@ -7,7 +7,7 @@
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 use sluice_consensus::{History, State};
 use sluice_coordinator::{Change, MetaState};
-use sluice_migrations::OldCatalog;
+use sluice_migrations::{FROZEN_VERSION, OldCatalog, out_of_order};
 use sluice_protocol::Revocation;
 use sluice_protocol::encoding::Version;
 use std::io;
@@ -18,7 +18,7 @@ pub enum ReplicatedMeta {
     /// No change has been applied.
     #[default]
     Empty,
-    Old(Box<OldCatalog>),
+    Old(OldCatalog),
     Live(Box<MetaState>),
 }
 
@@ -53,23 +53,25 @@ impl State for ReplicatedMeta {
 
     fn replay(&mut self, version: Version, batch: &[u8]) -> io::Result<()> {
         if let ReplicatedMeta::Empty = self {
-            *self = ReplicatedMeta::Old(Box::default());
+            *self = ReplicatedMeta::Old(OldCatalog::empty(version));
         }
         match self {
             ReplicatedMeta::Old(old) => old.replay(version, batch),
-            _ => Err(io::Error::other(format!(
-                "an entry of version {version} follows newer ones; restore the schedulers from a backup"
-            ))),
+            _ => Err(out_of_order(version)),
         }
     }
 
     fn migrate(version: Version, snapshot: &[u8]) -> io::Result<(Self, Vec<u8>)> {
         let (old, unfinished) = OldCatalog::from_snapshot(version, snapshot)?;
-        Ok((ReplicatedMeta::Old(Box::new(old)), unfinished))
+        Ok((ReplicatedMeta::Old(old), unfinished))
     }
 
     fn old_version(&self) -> Option<Version> {
-        (!matches!(self, ReplicatedMeta::Live(_))).then_some(OldCatalog::VERSION)
+        match self {
+            ReplicatedMeta::Empty => Some(FROZEN_VERSION),
+            ReplicatedMeta::Old(old) => Some(old.version()),
+            ReplicatedMeta::Live(_) => None,
+        }
     }
 
     fn upgrade(&mut self) -> io::Result<()> {
@@ -103,7 +105,7 @@ impl Serialize for ReplicatedMeta {
     fn serialize<S: Serializer>(&self, to: S) -> Result<S::Ok, S::Error> {
         match self {
             // Old entries may yet follow, such as the rest of a first batch that has many chunks.
-            ReplicatedMeta::Empty => OldCatalog::default().serialize(to),
+            ReplicatedMeta::Empty => OldCatalog::empty(FROZEN_VERSION).serialize(to),
             ReplicatedMeta::Old(old) => old.serialize(to),
             ReplicatedMeta::Live(meta) => meta.serialize(to),
         }
@@ -121,8 +123,9 @@ mod tests {
     use super::*;
     use sluice_protocol::encoding::{Versions, encode_versioned};
 
-    /// A batch of version 7 that founds the cluster 5, and one that sets the number of slots.
-    const OLD_LOG: [&[u8]; 2] = [&[1, 0, 5], &[1, 7, 0, 9]];
+    /// A batch of version 7 that founds the cluster 5, and one each of versions 7 and 8 that sets the number of slots.
+    const OLD_LOG: [(Version, &[u8]); 3] =
+        [(7, &[1, 0, 5]), (7, &[1, 7, 0, 8]), (8, &[1, 7, 0, 9])];
 
     fn through_a_snapshot(state: &ReplicatedMeta) -> ReplicatedMeta {
         let version = state.old_version().unwrap_or(Versions::SUPPORTED.newest);
@@ -134,24 +137,24 @@ mod tests {
     fn the_catalog_is_the_same_wherever_a_snapshot_was_taken() {
         let with_snapshot_before = |step: usize| {
             let mut state = ReplicatedMeta::default();
-            for now in 0..4 {
+            for now in 0..5 {
                 if now == step {
                     state = through_a_snapshot(&state);
                 }
                 match OLD_LOG.get(now) {
-                    Some(batch) => state.replay(7, batch).unwrap(),
+                    Some((version, batch)) => state.replay(*version, batch).unwrap(),
                     None => {
                         state.upgrade().unwrap();
                         state.apply(&Change::RegisterWorker(now.to_string()));
                     }
                 }
             }
-            assert!(state.replay(7, OLD_LOG[1]).is_err(), "no old entry may follow a new one");
+            assert!(state.replay(8, OLD_LOG[2].1).is_err(), "no old entry may follow a new one");
             state.into_live().unwrap()
         };
         let without = with_snapshot_before(usize::MAX);
         assert_eq!((without.cluster(), without.slots), (Some(5), Some(9)));
-        for step in 0..4 {
+        for step in 0..5 {
             assert_eq!(with_snapshot_before(step), without, "step {step}");
         }
     }

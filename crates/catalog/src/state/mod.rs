@@ -2,3 +2,4 @@
 
 pub mod backup;
 pub(crate) mod invariants;
+pub(crate) mod upgrade;

@@ -7,6 +7,7 @@
 use super::rows::{self, Finder, Key, Rows};
 use super::{Entry, Lines, Register};
 use crate::log::Ticket;
+use crate::manifest::FORMAT;
 use crate::pack::Layers;
 use crate::reader::Reader;
 use crate::{Snapshot, Workplace};
@@ -14,6 +15,7 @@ use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use sluice_catalog::persons::{NameHash, Persons, Records, TableHead};
 use sluice_mapreduce::{ContentHash, Failure, Result, tails, unwritable};
+use sluice_protocol::encoding::{self, Version};
 use sluice_protocol::{DataFile, Header, Members, name_hash};
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -114,15 +116,19 @@ pub struct Loaded {
     others: Totals,
 }
 
-fn decode<T: DeserializeOwned>(bytes: &[u8]) -> Result<T> {
-    postcard::from_bytes(bytes).map_err(|error| {
+fn decode<T: DeserializeOwned>(format: u32, bytes: &[u8]) -> Result<T> {
+    encoding::decode(format as Version, bytes).map_err(|error| {
         Failure::Fatal(format!("this release cannot read the cohort's list of files: {error}"))
     })
 }
 
-fn of_kind<T: DeserializeOwned>(all: &[Rows], kind: u8) -> impl Iterator<Item = Result<(u64, T)>> {
+fn of_kind<T: DeserializeOwned>(
+    format: u32,
+    all: &[Rows],
+    kind: u8,
+) -> impl Iterator<Item = Result<(u64, T)>> {
     let rows = all.iter().flat_map(Rows::iter).filter(move |(key, _)| key.1 == kind);
-    rows.map(|(key, value)| Ok((key.0, decode(value)?)))
+    rows.map(move |(key, value)| Ok((key.0, decode(format, value)?)))
 }
 
 /// The rows with these keys, and then those without which they could not be changed.
@@ -136,13 +142,13 @@ fn gather(
         let found = [finder.find(&keys)?];
         sought.extend(std::mem::take(&mut keys).into_iter().map(|key| (key, false)));
         sought.extend(found[0].iter().map(|(key, _)| (key, true)));
-        for row in of_kind::<(String, Entry)>(&found, FILE) {
+        for row in of_kind::<(String, Entry)>(FORMAT, &found, FILE) {
             let (_, (name, entry)) = row?;
             keys.insert((entry.hash.id().0, RECORDS));
             // A file that is entered again gives its reads without a sample the name in its header once more.
             keys.extend(declared_by(&name, &entry.labels.header));
         }
-        for row in of_kind::<Records>(&found, RECORDS) {
+        for row in of_kind::<Records>(FORMAT, &found, RECORDS) {
             let (_, records) = row?;
             keys.extend(records.holders().map(|name| (name, PERSON)));
             keys.extend(records.present_files().map(|name| (name, FILE)));
@@ -159,12 +165,15 @@ impl Register {
         stack: &[Layers],
         scope: &Scope,
     ) -> Result<Register> {
+        let format = stack[0].format();
         let (mut register, head): (Register, Head) =
-            decode(&reader.read_layer(&stack[0], rows::HEAD)?)?;
+            decode(format, &reader.read_layer(&stack[0], rows::HEAD)?)?;
         register.loaded.stack = stack.into();
         let is_withdrawn = |name: &NameHash| scope.keys.contains(&(*name, PERSON));
         // A longer name may end with that of a new file.
         let is_whole = scope.is_whole
+            // It is then written whole too, so all segments of a stack have one format.
+            || format < FORMAT
             || head.table.withdrawn.iter().any(is_withdrawn)
             || scope.entered.iter().any(|file| depth_of(&file.name) < head.totals.depth);
         let mut all = vec![Rows::default()];
@@ -178,20 +187,21 @@ impl Register {
                 all = gather(&Finder::new(reader, stack)?, keys, sought)?;
             }
         }
-        let files = || of_kind(&all, FILE).map(|row| Ok(row?.1)).collect::<Result<_>>();
+        let files = || of_kind(format, &all, FILE).map(|row| Ok(row?.1)).collect::<Result<_>>();
         let table = || {
-            let records = of_kind(&all, RECORDS).map(|row| Ok(row?.1)).collect::<Result<_>>()?;
+            let records =
+                of_kind(format, &all, RECORDS).map(|row| Ok(row?.1)).collect::<Result<_>>()?;
             Result::Ok(Persons::of_pieces(
                 head.table,
                 records,
-                of_kind(&all, PERSON).collect::<Result<_>>()?,
+                of_kind(format, &all, PERSON).collect::<Result<_>>()?,
             ))
         };
         let (files, persons) =
             if is_whole { rayon::join(files, table) } else { (files(), table()) };
         register.files = files?;
         register.persons = persons?;
-        register.remarks = of_kind(&all, REMARK).collect::<Result<_>>()?;
+        register.remarks = of_kind(format, &all, REMARK).collect::<Result<_>>()?;
         let has_sheet =
             scope.has_sheet || head.totals.files_with_lines > 0 && !scope.entered.is_empty();
         let is_plain = |file| register.persons.admit(file).is_some_and(|marks| marks.is_empty());
@@ -310,6 +320,6 @@ impl Snapshot<'_> {
             return Ok(BTreeMap::new());
         }
         let found = [Finder::new(&self.reader, &self.manifest.register)?.find(&keys)?];
-        of_kind(&found, FILE).map(|row| Ok(row?.1)).collect()
+        of_kind(self.manifest.register[0].format(), &found, FILE).map(|row| Ok(row?.1)).collect()
     }
 }

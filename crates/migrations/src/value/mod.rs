@@ -24,6 +24,8 @@ pub struct Mismatch(String);
 /// A struct with one unnamed field, a `Box` and an `Arc` all stand for what they hold.
 #[derive(Clone, Debug, PartialEq)]
 pub enum Value {
+    /// What a missing field is read from. Only one that is newer than the version in use does without a value.
+    Absent,
     Unit,
     Bool(bool),
     Unsigned(u64),
@@ -191,7 +193,7 @@ mod tests {
     fn a_field_is_neither_made_up_nor_dropped_in_silence() {
         let kind = || Some(Kind::Sized { bytes: vec![1, 300] });
         let mut value = Value::of(&Old { hash: [7, 8], gone: 1, kind: kind() }).unwrap();
-        assert!(value.read::<Live>().unwrap_err().to_string().contains("`added`"));
+        assert!(value.read::<Live>().unwrap_err().to_string().contains("added: nothing sets"));
         value.set("added", &Some(5)).unwrap();
         assert!(value.read::<Live>().unwrap_err().to_string().contains("`gone`"));
         value.remove("gone").unwrap();

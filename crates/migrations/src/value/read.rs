@@ -65,6 +65,7 @@ impl<'de> Deserializer<'de> for Reader<'de> {
 
     fn deserialize_any<V: Visitor<'de>>(self, visitor: V) -> Result<V::Value> {
         match self.0 {
+            Value::Absent => Err(Mismatch::new("nothing sets this new field")),
             Value::Unit => visitor.visit_unit(),
             Value::Bool(value) => visitor.visit_bool(*value),
             Value::Unsigned(number) => visitor.visit_u64(*number),
@@ -99,11 +100,8 @@ impl<'de> Deserializer<'de> for Reader<'de> {
         };
         let mut in_order = Vec::with_capacity(wanted.len());
         for field in wanted {
-            let Some((_, value)) = fields.iter().find(|(own, _)| own == field) else {
-                return Err(Mismatch::new(format_args!(
-                    "nothing sets the new field `{field}` of {name}"
-                )));
-            };
+            let found = fields.iter().find(|(own, _)| own == field);
+            let value = found.map_or(&Value::Absent, |(_, value)| value);
             in_order.push((Some(*field), value));
         }
         if let Some((field, _)) = fields.iter().find(|(own, _)| !wanted.contains(own)) {

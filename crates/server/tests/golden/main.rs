@@ -10,7 +10,7 @@ use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use sluice_consensus::encoded;
 use sluice_coordinator::{Change, MetaState};
-use sluice_migrations::OldCatalog;
+use sluice_migrations::{FROZEN_VERSION, OldCatalog};
 use sluice_protocol::encoding::{Version, Versions, decode, since};
 use sluice_protocol::{FromLeader, Instead, ToLeader};
 use sluice_v7::earlier::frozen;
@@ -58,7 +58,7 @@ const FROZEN: &str = "a type in crates/migrations/v7 has changed, which none may
 /// The types of versions 6 and 7 have gained variants after those that the former had.
 #[test]
 fn all_that_an_old_version_could_store_is_replayed_and_converted() {
-    for version in Versions::OLDEST_STORED..=OldCatalog::VERSION {
+    for version in Versions::OLDEST_STORED..=FROZEN_VERSION {
         let now = frozen_encoding::at_version(version, || match version {
             ..6 => stored_lines::<frozen::Change, frozen::MetaState>(version),
             _ => stored_lines::<sluice_v7::Change, sluice_v7::MetaState>(version),
@@ -66,7 +66,7 @@ fn all_that_an_old_version_could_store_is_replayed_and_converted() {
         for line in released(&format!("{version}.txt")).lines() {
             let old = match line.split_once(' ').unwrap().0 {
                 "LogBatch" => {
-                    let mut old = OldCatalog::default();
+                    let mut old = OldCatalog::empty(version);
                     old.replay(version, &bytes_of(line)).unwrap();
                     old
                 }
@@ -79,6 +79,15 @@ fn all_that_an_old_version_could_store_is_replayed_and_converted() {
             }
         }
     }
+}
+
+#[test]
+fn the_stored_types_read_version_8_as_it_was_written() {
+    let pinned = released("8.txt");
+    let is_stored = |line: &&str| line.starts_with("LogBatch ") || line.starts_with("Snapshot ");
+    let pinned = Vec::from_iter(pinned.lines().filter(is_stored).map(String::from));
+    let changes = difference(&pinned, &stored_lines::<Change, MetaState>(8));
+    assert!(changes.is_empty(), "{changes}What is new needs a marker: see migrations/src/lib.rs");
 }
 
 #[test]
@@ -95,8 +104,8 @@ fn what_old_workers_stored_still_means_the_same() {
 /// A worker that cannot read its memos only warns.
 #[test]
 fn every_kind_of_memo_that_an_old_worker_may_hold_is_converted() {
-    for line in lines::<Vec<sluice_v7::protocol::Memo>>("Memos", OldCatalog::VERSION) {
-        sluice_migrations::memos(OldCatalog::VERSION, &bytes_of(&line)).unwrap();
+    for line in lines::<Vec<sluice_v7::protocol::Memo>>("Memos", FROZEN_VERSION) {
+        sluice_migrations::memos(FROZEN_VERSION, &bytes_of(&line)).unwrap();
     }
 }
 

@@ -16,7 +16,7 @@ final class Session implements AutoCloseable {
   private static final long ORIGIN_NS = System.nanoTime();
 
   /** The one version of the protocol that this class speaks. */
-  private static final byte VERSION = 8;
+  private static final byte VERSION = 9;
 
   // The first number of a message, and of the part that it holds.
   private static final int HELLO = 0, NONE = 0;
