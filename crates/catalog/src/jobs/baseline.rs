@@ -84,8 +84,8 @@ impl MetaState {
         let is_known = known.is_some() || self.remembers_version(earlier);
         is_known.then_some(()).ok_or_else(|| {
             Refusal::invalid(format!(
-                "the samples of job {earlier} cannot be compared with this job's; give --since a job \
-                 over the same data set whose output is kept, or --since none"
+                "the samples of job {earlier} cannot be compared with this job's; give --since a recent \
+                 job over the same data set whose output is kept, or --since none"
             ))
         })
     }

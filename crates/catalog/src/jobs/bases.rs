@@ -7,16 +7,17 @@
 use crate::bounds::limits::size_of;
 use crate::cohort::cohort_of;
 use crate::files::{FileKeys, KeyedFile};
-use crate::{Entry, MetaState, hash_of, output_name};
+use crate::{Entry, MetaState, Rules, hash_of, output_name};
 use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
 use sluice_protocol::*;
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
-/// One user's outputs lose their provenance beyond this much, the oldest first. A file takes about
-/// 65 bytes.
+/// Beyond this much, those of a user's outputs lose their provenance that no later job [needs](MetaState::needed_bases).
 const MAX_PROVENANCE_BYTES: u64 = 8 << 20;
+/// What a provenance takes for each file, roughly.
+const FILE_BYTES: u64 = 65;
 /// A job's files are compared with those of so many outputs at most, the newest first.
 const MAX_CANDIDATES: usize = 16;
 /// Partition bounds are reused until the input is this many times that for which they were chosen.
@@ -90,14 +91,13 @@ impl Provenance {
             CohortUse::Never | CohortUse::Unfit(_) => series_of(spec)?,
         };
         let files = files.0.into_iter().zip(labellings).map(labelled);
-        let provenance = Provenance {
+        Some(Provenance {
             series,
             files: files.collect(),
             layout,
             remarks: Some(cohort_of(spec).map(|cohort| cohort.remarks.clone()).unwrap_or_default()),
             is_unchecked,
-        };
-        (size_of(&provenance) <= MAX_PROVENANCE_BYTES / 2).then_some(provenance)
+        })
     }
 
     /// Compares some files with those of `job`, whose provenance this is.
@@ -218,17 +218,43 @@ impl MetaState {
         bases
     }
 
-    /// Keeps a user's provenances within their limit.
+    /// The outputs of a user that her next job with the same options is compared with: for each set of options the newest,
+    /// and the last that was delivered. Her [quota](Entry::weight_of_provenance) bounds these.
+    fn needed_bases(&self, user: &str) -> BTreeSet<JobId> {
+        let mut kinds = BTreeSet::new();
+        let is_newest_of_its_kind = |job: &JobId| {
+            let record = &self.jobs[job];
+            kinds.insert((
+                record.lineage,
+                record.is_delivered,
+                record.spec.program.labels.is_subset,
+            ))
+        };
+        self.bases_of(user).map(|(job, _)| job).filter(is_newest_of_its_kind).collect()
+    }
+
+    /// Keeps a user's provenances within their limit, as far as no job needs them.
     pub(crate) fn forget_old_provenances(&mut self, user: &str) {
+        let needed = match self.rules {
+            Rules::Version8 => BTreeSet::new(),
+            Rules::Present => self.needed_bases(user),
+        };
         let mut bytes = 0;
         let surplus = self.bases_of(user).skip_while(|(_, provenance)| {
             bytes += size_of(provenance);
             bytes <= MAX_PROVENANCE_BYTES
         });
-        for job in Vec::from_iter(surplus.map(|(job, _)| job)) {
+        for job in Vec::from_iter(surplus.map(|(job, _)| job).filter(|job| !needed.contains(job))) {
             let forget = |entry: &mut Entry| entry.provenance = None;
             self.datasets.entry(output_name(job)).and_modify(forget);
         }
+    }
+}
+
+impl Entry {
+    /// What an output's provenance counts towards its owner's metadata.
+    pub fn weight_of_provenance(&self) -> u64 {
+        self.provenance.as_ref().map_or(0, |provenance| FILE_BYTES * provenance.files.len() as u64)
     }
 }
 
@@ -328,5 +354,17 @@ mod tests {
         large.files[0].labelling.labels.insert("x".repeat(MAX_PROVENANCE_BYTES as usize * 2 / 5));
         let jobs = ["ada", "eve", "ada", "ada"].map(|user| commit(&mut meta, user, large.clone()));
         assert_eq!(jobs.map(|job| meta.base(job).is_some()), [false, true, true, true]);
+    }
+
+    #[test]
+    fn the_newest_output_and_the_last_delivered_one_keep_a_provenance_of_any_size() {
+        let mut meta = MetaState::default();
+        let mut huge = provenance("a", 0);
+        huge.files[0].labelling.labels.insert("x".repeat(MAX_PROVENANCE_BYTES as usize));
+        let delivered = commit(&mut meta, "ada", huge.clone());
+        meta.apply(&Change::Delivered(delivered));
+        let [trial, newest] = [(); 2].map(|()| commit(&mut meta, "ada", huge.clone()));
+        let are_kept = [delivered, trial, newest].map(|job| meta.base(job).is_some());
+        assert_eq!(are_kept, [true, false, true]);
     }
 }

@@ -294,7 +294,8 @@ impl Footprint {
                 + 2 * ITEM_BYTES * entry.edits() as u64
                 + entry.persons().weight_of_former_files()
                 + 8 * entry.dropped().len() as u64
-                + 26 * entry.replacements() as u64;
+                + 26 * entry.replacements() as u64
+                + entry.weight_of_provenance();
             footprint.bytes += ENTRY_BYTES + bytes;
             if let Origin::Job { program, .. } = &entry.origin {
                 footprint.bytes += size_of(program);

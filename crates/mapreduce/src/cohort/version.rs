@@ -207,7 +207,12 @@ impl<'a> Version<'a> {
 
     /// Each of its members, with those of its labels that the member has.
     pub fn members(&self) -> Result<Vec<(MemberId, MemberLabels<'_>)>> {
-        let mut members = self.stored_members()?;
+        self.members_among(&self.all.members)
+    }
+
+    /// The same for only some of them. The part need not have the batches of the others.
+    pub fn members_among(&self, some: &Members) -> Result<Vec<(MemberId, MemberLabels<'_>)>> {
+        let mut members = self.batches.get()?.members(&some.intersection(&self.all.members))?;
         for member in &mut members {
             member.labels.retain(|label| !self.all.except.contains(*label));
         }

@@ -32,6 +32,7 @@ mod integrity;
 mod isolation;
 mod job_kinds;
 mod kept;
+mod large_changes;
 mod large_messages;
 mod late_copies;
 mod lost_schedulers;

@@ -47,8 +47,7 @@ impl<'a> Columns<'a> {
             return Ok(vec![self.subset.clone()]);
         }
         let count = most.min(SHARES_PER_THREAD * rayon::current_num_threads());
-        let mut all = version.members()?;
-        all.retain(|(member, _)| self.subset.members.contains(*member));
+        let all = version.members_among(&self.subset.members)?;
         let mut share_of = FxHashMap::with_capacity_and_hasher(self.names.len(), FxBuildHasher);
         let mut members = vec![Vec::<u32>::new(); count];
         let mut excepts = vec![self.subset.except.clone(); count];
