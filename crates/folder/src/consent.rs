@@ -155,6 +155,9 @@ impl Cohort {
                     url = self.url
                 )));
             }
+            if !is_confirmed {
+                self.check_can_divide(register, &preview.kept_files)?;
+            }
             // A sweep may have forgotten the names before any changes have told of them.
             let named = labels.iter().map(|label| (name_hash(label), label.clone()));
             register.former_names.extend(named);

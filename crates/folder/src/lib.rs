@@ -25,6 +25,7 @@ mod add;
 mod carrying;
 mod changes;
 mod consent;
+mod division;
 mod indexing;
 mod input;
 mod listing;

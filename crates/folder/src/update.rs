@@ -169,15 +169,11 @@ impl<'a> Night<'a> {
             Review::Relabelled { unfit, renamed } if unfit.is_empty() => {
                 self.copy(&renamed).map(|()| None)
             }
-            Review::Relabelled { unfit, .. } => {
-                let names = self.want_files(&unfit)?;
-                Err(Failure::Input(format!(
-                    "the pileups of {names} cannot be divided as their samples now are, or lack the reads on a new contig; add those files \
-                     again, or take them out with `sluice cohort drop`"
-                )))
-            }
+            Review::Relabelled { unfit, .. } => Err(self.lack_of(&unfit)?),
             Review::Doubtful(members) => self.want_files(&members).map(|_| None),
-            Review::Carved(_) | Review::Indexed(_) => unreachable!("only a copy reports that"),
+            Review::Carved(_) | Review::Indivisible(_) | Review::Indexed(_) => {
+                unreachable!("only a copy reports that")
+            }
         }
     }
 
@@ -351,8 +347,14 @@ impl<'a> Night<'a> {
         })?;
         let Some(ticket) = ticket else { return Ok(()) };
         let keys = files.values().filter_map(MemberKey::of).map(|key| key.0).collect();
-        let mut order =
-            CopyOrder { members: originals.clone(), first, files: keys, label: None, kept: None };
+        let mut order = CopyOrder {
+            members: originals.clone(),
+            first,
+            files: keys,
+            label: None,
+            kept: None,
+            forfeited: Members::default(),
+        };
         let copy_range = |order: &CopyOrder, range: Partition, out: &mut dyn Write| {
             carve(
                 &*self.job,
@@ -363,8 +365,10 @@ impl<'a> Night<'a> {
             )
         };
         let mut ledger = Vec::new();
-        let Some(Review::Carved(kept)) = copy_range(&order, LEDGER, &mut ledger)? else {
-            unreachable!("the ledger's task reports what is kept")
+        let kept = match copy_range(&order, LEDGER, &mut ledger)? {
+            Some(Review::Carved(kept)) => kept,
+            Some(Review::Indivisible(members)) => return Err(self.lack_of(&members)?),
+            _ => unreachable!("the ledger's task reports what is kept"),
         };
         order.kept = Some(kept.clone());
         let layers = self.write(&ticket, |range, out| match range {
@@ -392,6 +396,15 @@ impl<'a> Night<'a> {
             true
         };
         self.cohort.commit_edit(ticket, &Scope::whole(), None, edit, add_batch).map(drop)
+    }
+
+    /// Why no version can be made until the files of these members are counted again, or dropped.
+    fn lack_of(&self, members: &Members) -> Result<Failure> {
+        let names = self.want_files(members)?;
+        Ok(Failure::Input(format!(
+            "the pileups of {names} cannot be divided as their samples now are, or lack the reads on a new contig; add those files \
+             again, or take them out with `sluice cohort drop`, which gives up the counts of all of their samples"
+        )))
     }
 
     /// Has the next `add` count the files of these members again. Returns the first of their names.

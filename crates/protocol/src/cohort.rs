@@ -384,6 +384,8 @@ pub enum Review {
     Carved(Vec<KeptUnits>),
     /// The [`IndexOrder::labels`].
     Indexed(Subset),
+    /// A [`CohortStep::Carve`] would lose records of these members that are not withheld. The task's blob is of no use.
+    Indivisible(Members),
 }
 
 /// A [`CohortStep::Index`]. An *index* is a cache from which some look-ups are answered without the records. Each
@@ -413,6 +415,8 @@ pub struct CopyOrder {
     pub label: Option<BatchLabel>,
     /// What each copy keeps. Only the [`LEDGER`] can tell, so its task has none, and reports them for the others.
     pub kept: Option<Vec<KeptUnits>>,
+    /// The originals whose owner has confirmed that their copies may lack records that are not withheld.
+    pub forfeited: Members,
 }
 
 /// What a copy has of one member's records.

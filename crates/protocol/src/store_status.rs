@@ -128,6 +128,8 @@ pub enum ErasureWait {
     Workers,
     /// It has failed, and the leader's log says why.
     AnotherTry,
+    /// It would destroy the last counts of others in a shared file, which are in one sum with the withdrawn ones or lost in part.
+    Confirmation,
 }
 
 impl fmt::Display for ErasureWait {
@@ -137,6 +139,10 @@ impl fmt::Display for ErasureWait {
             ErasureWait::ItsTurn => "its turn",
             ErasureWait::Workers => "workers that have its batches and room to rewrite them",
             ErasureWait::AnotherTry => "another try, and the leader's log says why one has failed",
+            ErasureWait::Confirmation => {
+                "a run that can read a shared file again, or for the withdrawal to be repeated with \
+                 --confirm, which destroys the counts of that file's other samples"
+            }
         })
     }
 }

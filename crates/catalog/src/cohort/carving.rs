@@ -2,11 +2,15 @@
 //!
 //! A withdrawal marks a file that she shares, which then lacks a member. The file may have been archived, and a
 //! reader's night cannot add it anyway. So its old member is kept until a new one has been *carved* out of that: a copy of its [units](super::units) without hers.
+//!
+//! If no such copy can be made, the erasure waits until a night has read the file again, the file is dropped, or the owner
+//! has confirmed the loss. Only a confirmed withdrawal *forfeits* a member.
 
 use super::{MemberKey, Store};
 use crate::{Entry, MetaState};
 use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
+use sluice_protocol::encoding::since;
 use sluice_protocol::{DataFile, Input, JobId, MemberId, Members};
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -15,6 +19,12 @@ pub(super) struct Carvings {
     /// By the keys of the files that lack a member.
     originals: BTreeMap<MemberKey, Original>,
     pub carved: Members,
+    /// The keys for which a carve was refused, since it would have lost others' records.
+    #[serde(with = "since::Field::<9>")]
+    indivisible: BTreeSet<MemberKey>,
+    /// The members whose owner has confirmed such a loss.
+    #[serde(with = "since::Field::<9>")]
+    pub forfeited: Members,
 }
 
 /// The member that a file had under other marks.
@@ -29,9 +39,34 @@ struct Original {
 
 impl Store {
     /// The files whose members are yet to be carved, each with the member that it had.
-    pub fn to_carve(&self) -> impl Iterator<Item = (MemberKey, MemberId)> {
+    pub(super) fn uncarved(&self) -> impl Iterator<Item = (MemberKey, MemberId)> {
         let originals = self.carvings.originals.values();
         originals.filter_map(|original| Some((original.next.as_ref()?.0, original.member)))
+    }
+
+    /// Those of them whose carve may begin.
+    pub fn to_carve(&self) -> impl Iterator<Item = (MemberKey, MemberId)> {
+        self.uncarved().filter(|(key, member)| !self.awaits_confirmation(key, *member))
+    }
+
+    /// The members of the others.
+    pub fn indivisible(&self) -> Members {
+        let waiting =
+            self.uncarved().filter(|(key, member)| self.awaits_confirmation(key, *member));
+        waiting.map(|(_, member)| member).collect()
+    }
+
+    fn awaits_confirmation(&self, key: &MemberKey, member: MemberId) -> bool {
+        self.carvings.indivisible.contains(key) && !self.forfeited().contains(member)
+    }
+
+    /// The members that may be given up with others' last records.
+    pub fn forfeited(&self) -> &Members {
+        &self.carvings.forfeited
+    }
+
+    pub(super) fn note_indivisible(&mut self, keys: &[MemberKey]) {
+        self.carvings.indivisible.extend(keys);
     }
 
     /// The key that a file has in the data set, given that or the one for which it is to be carved.
@@ -160,6 +195,11 @@ impl Store {
                 lacking.contains(key)
                     || is_due && awaited.contains_key(key) && !self.files.has_member_for(key)
             });
+        }
+        if !self.carvings.indivisible.is_empty() || !self.carvings.forfeited.is_empty() {
+            let (keys, members): (BTreeSet<_>, Vec<_>) = self.uncarved().unzip();
+            self.carvings.indivisible.retain(|key| keys.contains(key));
+            self.carvings.forfeited = self.forfeited().intersection(&Members::from_iter(members));
         }
     }
 }

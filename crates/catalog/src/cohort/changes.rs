@@ -11,6 +11,7 @@ use crate::Departure;
 use crate::{Change, Ending, MetaState};
 use rustc_hash::FxHashSet;
 use serde::{Deserialize, Serialize};
+use sluice_protocol::encoding::since;
 use sluice_protocol::{
     BasePart, BatchLabel, BlobId, Block, DataFile, JobId, JobSpec, Legend, Location, MemberId,
     Members, Partition, Refusal,
@@ -63,6 +64,9 @@ pub enum StoreChange {
     Index { dropped: Vec<BlobId>, added: Option<Arc<Index>> },
     /// Adds a batch that a client has made. Its members supersede any that their files had.
     Import { batch: Box<sluice_protocol::ImportedBatch>, blobs: Vec<BasePart> },
+    /// Records that the members for these files cannot be carved without losing others' records.
+    #[serde(with = "since::Variant::<9>")]
+    Indivisible(Vec<MemberKey>),
 }
 
 impl StoreChange {
@@ -427,6 +431,7 @@ impl MetaState {
             StoreChange::Import { batch, .. } => store.note_import(batch),
             StoreChange::Strike(members) => store.strike(members),
             StoreChange::Abandon(members) => store.abandon_originals(members),
+            StoreChange::Indivisible(keys) => store.note_indivisible(keys),
             StoreChange::DropHead => store.set_head(last_job, None),
             StoreChange::Retire(members) => {
                 store.finds.forgotten = store.finds.forgotten.difference(members);

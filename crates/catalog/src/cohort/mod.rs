@@ -32,7 +32,7 @@ pub(crate) use fills::Fills;
 pub use imports::keys_of;
 pub use index_chores::{IndexChore, chore_among};
 pub use layers::{Index, Layer, Sums};
-pub use units::{Summed, Units};
+pub use units::{Forfeits, Summed, Units};
 
 use crate::MetaState;
 use serde::{Deserialize, Serialize};

@@ -128,7 +128,45 @@ pub enum Summed {
     Wholly,
 }
 
+/// The members that a confirmed withdrawal gives up, in each store.
+pub type Forfeits = BTreeMap<StoreId, Members>;
+
 impl MetaState {
+    /// What is confirmed of these files, which a withdrawal keeps: the losses that it would have asked about, and those
+    /// for which an earlier one is waiting.
+    pub(crate) fn forfeits(
+        &self,
+        entry: &Entry,
+        ruling: &Ruling,
+        files: &BTreeSet<String>,
+    ) -> Forfeits {
+        let mut forfeits = Forfeits::new();
+        let files = entry.files_named(files);
+        for store in self.stores_of(&entry.dataset.name) {
+            let uncarved = BTreeMap::from_iter(store.uncarved());
+            let forfeit = |file: &&DataFile| {
+                let Parting { leaving, staying } = entry.persons().parting(ruling, file);
+                match leaving.is_empty() {
+                    true => uncarved.get(&MemberKey::of(file)?).copied(),
+                    false if store.can_divide(file, &leaving, &staying) => None,
+                    false => store.source_of(file),
+                }
+            };
+            let members = Members::from_iter(files.values().filter_map(forfeit));
+            forfeits.extend((!members.is_empty()).then_some((store.id, members)));
+        }
+        forfeits
+    }
+
+    /// Follows the edit that has marked their files.
+    pub(crate) fn forfeit(&mut self, forfeits: &Forfeits) {
+        for (id, members) in forfeits {
+            if let Some(store) = self.stores.get_mut(id) {
+                store.carvings.forfeited = store.forfeited().union(members);
+            }
+        }
+    }
+
     /// Refuses a withdrawal that would cost others their records of these files, which it keeps.
     pub(crate) fn check_stores_can_divide(
         &self,

@@ -58,7 +58,7 @@ pub(super) enum Work {
         lost: BTreeMap<Partition, BasePart>,
     },
     /// Some members are copied. The order has a label if that is to erase somebody, and none if it is to rename.
-    Carve(Box<CopyOrder>),
+    Carve(Copying),
     Index(Box<NewIndex>),
     /// Some files are mapped for the sake of their kept runs, and perhaps shuffled, for a night to take the step over.
     MapAhead {
@@ -86,6 +86,12 @@ impl NewIndex {
     fn read_in(&self, range: Partition) -> &Members {
         if range == LEDGER { &self.order.members } else { &self.reach }
     }
+}
+
+pub(super) struct Copying {
+    pub order: Box<CopyOrder>,
+    /// The originals that the ledger's task has refused to copy.
+    pub indivisible: Members,
 }
 
 pub(super) struct Append {
@@ -186,6 +192,17 @@ impl Goal {
         if let Work::Version(version) = &self.step()?.work { Some(version) } else { None }
     }
 
+    /// The files whose members its carve has refused to copy.
+    pub fn indivisible_files(&self) -> Vec<MemberKey> {
+        let Some(Step { work: Work::Carve(Copying { order, indivisible }), .. }) = self.step()
+        else {
+            return Vec::new();
+        };
+        let files = order.members.iter().zip(&order.files);
+        let refused = files.filter(|(member, _)| indivisible.contains(*member));
+        refused.map(|(_, key)| MemberKey(*key)).collect()
+    }
+
     pub fn index(&self) -> Option<&NewIndex> {
         if let Work::Index(index) = &self.step()?.work { Some(index) } else { None }
     }
@@ -197,7 +214,7 @@ impl Goal {
             Work::Append(_) | Work::MapAhead { .. } => Vec::new(),
             Work::Merge { lost, .. } if lost.contains_key(&range) => Vec::new(),
             Work::Merge { members, .. } => step.blobs_of(meta, members, range),
-            Work::Carve(order) => step.blobs_of(meta, &order.members, range),
+            Work::Carve(Copying { order, .. }) => step.blobs_of(meta, &order.members, range),
             Work::Index(index) => step.blobs_of(meta, index.read_in(range), range),
             Work::Version(version) if range == LEDGER => {
                 let batches = step.blobs_of(meta, &version.all_members(), range);
@@ -222,14 +239,17 @@ impl Goal {
             && self
                 .index()
                 .is_none_or(|index| index.order.labels.is_some() && !index.is_too_narrow())
-            && !matches!(self.step(), Some(Step { work: Work::Carve(order), .. }) if order.kept.is_none())
+            && !matches!(self.step(), Some(Step { work: Work::Carve(Copying { order, .. }), .. }) if order.kept.is_none())
     }
 
     pub fn take_review(&mut self, review: Review) {
         let Goal::Store(step) = self else { return };
         match (&mut step.work, review) {
             (Work::Version(version), review) => _ = version.review.get_or_insert(review),
-            (Work::Carve(order), Review::Carved(kept)) => _ = order.kept.get_or_insert(kept),
+            (Work::Carve(Copying { order, .. }), Review::Carved(kept)) => {
+                _ = order.kept.get_or_insert(kept)
+            }
+            (Work::Carve(copying), Review::Indivisible(members)) => copying.indivisible = members,
             (Work::Index(index), Review::Indexed(labels)) => {
                 _ = index.order.labels.get_or_insert(labels)
             }
@@ -274,7 +294,7 @@ impl Goal {
             Work::Merge { members, label, .. } => {
                 (CohortStep::Merge(members.clone(), label.clone()), members.clone())
             }
-            Work::Carve(order) => {
+            Work::Carve(Copying { order, .. }) => {
                 let kept = order.kept.clone().filter(|_| range != LEDGER);
                 (CohortStep::Carve(CopyOrder { kept, ..*order.clone() }), order.members.clone())
             }
@@ -324,7 +344,7 @@ impl Step {
     pub fn appends(&self) -> bool {
         match &self.work {
             Work::Append(_) => true,
-            Work::Carve(order) => order.label.is_none(),
+            Work::Carve(Copying { order, .. }) => order.label.is_none(),
             Work::Version(_) | Work::Merge { .. } | Work::Index(_) | Work::MapAhead { .. } => false,
         }
     }
@@ -352,7 +372,7 @@ impl Step {
                 let blank = blank.map(|file| first + file).collect();
                 StoreChange::Append { first: *first, files: files.clone(), blank, blobs, units }
             }
-            Work::Carve(order) => {
+            Work::Carve(Copying { order, .. }) => {
                 let first = order.first;
                 let files = order.files.iter().copied().map(MemberKey).collect();
                 match order.label {

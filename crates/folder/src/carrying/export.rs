@@ -357,6 +357,12 @@ impl Passage<'_> {
         let copies = tempfile::tempfile_in(self.scratch).map_err(disk(self.scratch))?;
         let mut writer = BufWriter::new(&copies);
         let review = carve(self.job, blob, range, &self.copying, &mut writer)?;
+        if let Some(Review::Indivisible(_)) = review {
+            return Err(Failure::Input(
+                "the store has a withdrawn sample's pileups only as one sum with another's; run a night, \
+                 which reads their file again, and then repeat the export".into(),
+            ));
+        }
         writer.flush().map_err(disk(self.scratch))?;
         let copied_bytes = copies.metadata().map_err(disk(self.scratch))?.len();
         let copies = PartBytes { file: &Opened(&copies), bytes: copied_bytes };
@@ -413,6 +419,7 @@ impl Arrival<'_> {
             files: copied.values().map(|(_, stored)| stored.key).collect(),
             label: None,
             kept: None,
+            forfeited: Members::default(),
         };
         let members = plain.keys().copied().chain(copies).collect();
         let mut passage = Passage { job, members, copying, first, scratch: &cohort.work.scratch };

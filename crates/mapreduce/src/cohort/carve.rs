@@ -3,14 +3,17 @@
 //!
 //! Each record belongs to one unit, which is one person's. So the units that are kept have just the records that a map
 //! of the file would give, and the copy has the identity that such a map would. The file's counters cannot be divided
-//! among its units, and are left out with any of them. If the job cannot tell which records are whose, the copy has
-//! none, and no job accepts it, so the next night reads the file.
+//! among its units, and are left out with any of them.
+//!
+//! A copy never lacks a record that is not withheld, unless its original is [forfeited](CopyOrder::forfeited). A member is
+//! *indivisible* if it would: one unit has both kinds of record, or the job cannot tell which are whose. This is the one
+//! test of that, for a cluster and a folder.
 
 use super::batch::{BatchWriter, Batches, StoredMember};
 use super::file_names::{FileNames, name_to_store};
 use super::ledger::{Entry, for_each_record};
 use super::scan::Scan;
-use super::{FileCopy, FileFacts, Schema, Summarizes, malformed, summarizer};
+use super::{FileCopy, FileFacts, Members, Schema, malformed, summarizer};
 use crate::tasks::{catching_panics, write_part};
 use crate::{ContentHash, FileReads, Job, KeyRange, PartBytes, Result};
 use sluice_protocol::{BatchLabel, CopyOrder, KeptUnits, MemberId, Partition, Review};
@@ -27,17 +30,14 @@ pub fn carve(
     out: &mut dyn Write,
 ) -> Result<Option<Review>> {
     catching_panics(|| {
-        let names = FileNames::of(job);
-        let job = summarizer(job)?;
         let batches = Batches::pop(&mut batches.into())?;
         let label = order.label.as_ref().map(|label| (range, label));
         match &order.kept {
             Some(kept) => {
-                copy_records(job.schema(), &batches, order, kept, label, out).map(|()| None)
+                copy_records(summarizer(job)?.schema(), &batches, order, kept, label, out)
+                    .map(|()| None)
             }
-            None => {
-                copy_ledger(job, &names, &batches, order, label, out).map(Review::Carved).map(Some)
-            }
+            None => copy_ledger(job, &batches, order, label, out).map(Some),
         }
     })
 }
@@ -46,32 +46,70 @@ fn stored<'a>(id: MemberId, identity: u64, kept: &'a KeptUnits) -> StoredMember<
     StoredMember { id, identity, labels: kept.labels.iter().map(String::as_str).collect() }
 }
 
+/// Those of some members that cannot be copied for this job without losing records that are not withheld.
+pub fn indivisible(job: &dyn Job, ledger: PartBytes<'_>, members: &Members) -> Result<Members> {
+    catching_panics(|| {
+        let ledger = Batches::pop(&mut ledger.into())?;
+        Ok(lossy(&plan_copies(job, &ledger, members)?))
+    })
+}
+
+struct PlannedCopy {
+    original: MemberId,
+    /// The original's record in the ledger.
+    record: Vec<u8>,
+    copy: FileCopy,
+}
+
+fn plan_copies(job: &dyn Job, ledger: &Batches<'_>, members: &Members) -> Result<Vec<PlannedCopy>> {
+    let names = FileNames::of(job);
+    let job = summarizer(job)?;
+    let mut originals = ledger.members(members)?.into_iter();
+    let mut planned = Vec::new();
+    for_each_record(job.schema(), ledger, members, |original, record| {
+        let labels = originals.next().ok_or_else(malformed)?.labels;
+        let entry = Entry::parse(record)?;
+        let file = names.reveal(entry.name);
+        let notes = entry.complete_notes(job, &file, &labels)?;
+        let notes = Vec::from_iter(notes.iter().map(Vec::as_slice));
+        // No job accepts a member with an empty note.
+        let copy = job.copy(&file, &notes, &labels).unwrap_or_else(|| FileCopy {
+            notes: [Vec::new()].into(),
+            loses_others: !labels.is_empty(),
+            ..FileCopy::default()
+        });
+        planned.push(PlannedCopy { original, record: record.to_vec(), copy });
+        Ok(())
+    })?;
+    Ok(planned)
+}
+
+fn lossy(planned: &[PlannedCopy]) -> Members {
+    planned.iter().filter(|one| one.copy.loses_others).map(|one| one.original).collect()
+}
+
 fn copy_ledger(
-    job: &dyn Summarizes,
-    names: &FileNames<'_>,
+    job: &dyn Job,
     ledger: &Batches<'_>,
     order: &CopyOrder,
     label: Option<(Partition, &BatchLabel)>,
     out: &mut dyn Write,
-) -> Result<Vec<KeptUnits>> {
-    let originals = ledger.members(&order.members)?;
-    let mut records = Vec::new();
-    for_each_record(job.schema(), ledger, &order.members, |_, record| {
-        records.push(record.to_vec());
-        Ok(())
-    })?;
-    if order.files.len() != originals.len() {
+) -> Result<Review> {
+    let planned = plan_copies(job, ledger, &order.members)?;
+    if order.files.len() != planned.len() {
         return Err(malformed());
     }
+    let refused = lossy(&planned).difference(&order.forfeited);
+    if !refused.is_empty() {
+        return Ok(Review::Indivisible(refused));
+    }
+    let job = summarizer(job)?;
     let mut all_kept = Vec::new();
     let mut identities = Vec::new();
     let mut entries = Vec::new();
-    for ((original, record), file_key) in originals.iter().zip(&records).zip(&order.files) {
-        let entry = Entry::parse(record)?;
-        let copy = job.copy(&names.reveal(entry.name), &entry.notes()?, &original.labels);
-        let copy = copy.unwrap_or(FileCopy { notes: [Vec::new()].into(), ..FileCopy::default() });
+    for (PlannedCopy { record, copy, .. }, file_key) in planned.into_iter().zip(&order.files) {
         identities.push(copy.labelling.identity(file_key));
-        entries.push(entry_of(&entry, &copy)?);
+        entries.push(entry_of(&Entry::parse(&record)?, &copy)?);
         all_kept.push(KeptUnits { units: copy.units, labels: copy.labelling.labels });
     }
     write_part(out, |out| {
@@ -83,7 +121,7 @@ fn copy_ledger(
         }
         batch.finish(&copies, label)
     })?;
-    Ok(all_kept)
+    Ok(Review::Carved(all_kept))
 }
 
 fn entry_of(original: &Entry<'_>, copy: &FileCopy) -> Result<Vec<u8>> {

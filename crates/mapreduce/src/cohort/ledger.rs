@@ -131,6 +131,19 @@ impl<'a> Entry<'a> {
         decode(self.notes)
     }
 
+    /// Its notes, each as [complete](Summarizes::complete) as it can be made. It must have its reads.
+    pub fn complete_notes(
+        &self,
+        job: &dyn Summarizes,
+        file: &str,
+        labels: &[&str],
+    ) -> Result<Vec<Vec<u8>>> {
+        let reads = self.reads()?;
+        let complete =
+            |note: &[u8]| job.complete(file, note, labels, &reads).unwrap_or(note.into());
+        Ok(self.notes()?.into_iter().map(complete).collect())
+    }
+
     pub fn counters(&self) -> Result<Vec<(&'a [u8], u64)>> {
         decode(self.counters)
     }

@@ -110,8 +110,14 @@ impl LocalStore {
     ) -> Result<Members> {
         let first = self.next_member;
         let files = vec![key_of(file)];
-        let mut order =
-            CopyOrder { members: member.clone(), first, files, label: None, kept: None };
+        let mut order = CopyOrder {
+            members: member.clone(),
+            first,
+            files,
+            label: None,
+            kept: None,
+            forfeited: member.clone(),
+        };
         for (range, blobs) in (0..).zip(&mut self.ranges) {
             let mut blob = Vec::new();
             if let Some(Review::Carved(kept)) = carve(job, whole(blobs), range, &order, &mut blob)?
@@ -175,7 +181,9 @@ impl LocalStore {
         {
             misfits @ (Review::Relabelled { .. } | Review::Doubtful(_)) => return Ok(Err(misfits)),
             Review::Sound(findings) => *findings,
-            Review::Carved(_) | Review::Indexed(_) => return Err(malformed()),
+            Review::Carved(_) | Review::Indivisible(_) | Review::Indexed(_) => {
+                return Err(malformed());
+            }
         };
         let Subset { members, except } = findings.chosen.clone().unwrap_or(members.into());
         let earlier_stack = earlier.map_or(&[][..], |earlier| &earlier.stack);

@@ -2,9 +2,12 @@
 
 use super::batch::Batches;
 use super::file_names::FileNames;
+use super::ledger::{Entry, for_each_record};
 use super::ledger_index::LedgerIndex;
 use super::{Fit, Members, malformed, summarizer};
 use crate::{Job, Result};
+use sluice_protocol::MemberId;
+use std::collections::BTreeMap;
 
 /// Some members, by their [`Fit`].
 pub struct Misfits {
@@ -24,22 +27,35 @@ pub fn find_misfits(
     let job = summarizer(job)?;
     let key = job.labelling_key();
     let stored = batches.members(members)?;
-    let found = index.gather_facts(members, |misfits: &mut [Vec<_>; 3], member, entry| {
+    let labels_of = |member| {
+        let place = stored.binary_search_by_key(&member, |own| own.id);
+        place.map(|place| &stored[place].labels).map_err(|_| malformed())
+    };
+    let found = index.gather_facts(members, |misfits: &mut Vec<_>, member, entry| {
         if !entry.was_labelled_by(key) {
-            let place = stored.binary_search_by_key(&member, |own| own.id);
-            let labels = &stored[place.map_err(|_| malformed())?].labels;
-            let [unfit, renamed, mixed] = misfits;
-            match job.fit(&names.reveal(entry.name), &entry.notes()?, labels)? {
-                Fit::AsItIs => {}
-                Fit::Mixed => mixed.push(member),
-                Fit::Renamed => renamed.push(member),
-                Fit::Unfit => unfit.push(member),
-            }
+            let fit = job.fit(&names.reveal(entry.name), &entry.notes()?, labels_of(member)?)?;
+            misfits.extend((fit != Fit::AsItIs).then_some((member, fit)));
         }
         Ok(())
     })?;
-    let [unfit, renamed, mixed] = std::array::from_fn(|kind| {
-        Members::from_iter(found.iter().flat_map(|of_thread| &of_thread[kind]).copied())
-    });
-    Ok(Misfits { unfit, renamed, mixed })
+    let mut fits = BTreeMap::from_iter(found.into_iter().flatten());
+    // The index lacks the reads, by which an old note may yet be understood.
+    for_each_record(job.schema(), batches, &members_with(&fits, Fit::Unfit), |member, record| {
+        let entry = Entry::parse(record)?;
+        let file = names.reveal(entry.name);
+        let labels = labels_of(member)?;
+        let notes = entry.complete_notes(job, &file, labels)?;
+        let notes = Vec::from_iter(notes.iter().map(Vec::as_slice));
+        fits.insert(member, job.fit(&file, &notes, labels)?);
+        Ok(())
+    })?;
+    Ok(Misfits {
+        unfit: members_with(&fits, Fit::Unfit),
+        renamed: members_with(&fits, Fit::Renamed),
+        mixed: members_with(&fits, Fit::Mixed),
+    })
+}
+
+fn members_with(fits: &BTreeMap<MemberId, Fit>, wanted: Fit) -> Members {
+    fits.iter().filter(|(_, fit)| **fit == wanted).map(|(member, _)| *member).collect()
 }

@@ -51,7 +51,7 @@ mod version;
 
 pub use append::{FileRecords, append, flush};
 pub use batch::read_label;
-pub use carve::carve;
+pub use carve::{carve, indivisible};
 pub use index::index;
 pub use index_labels::{Index, IndexLayer};
 pub use label_order::sort_by_label;
@@ -64,7 +64,9 @@ pub use scan::{labels_of, merge_batches, renumber};
 pub use sluice_protocol::{BatchesRead, Changes, CohortSpec, Labelling, Members, Remarks, Subset};
 pub use version::{Update, Version, summarize, summarize_again};
 
-use crate::{ContentHash, Failure, Job, PartBytes, PartitionContext, Records, Result, Workspace};
+use crate::{
+    ContentHash, Failure, FileReads, Job, PartBytes, PartitionContext, Records, Result, Workspace,
+};
 use std::collections::{BTreeMap, BTreeSet};
 use std::io::Write;
 
@@ -127,6 +129,8 @@ pub struct FileCopy {
     pub named_after_file: Option<String>,
     /// Whether it has all of the original's records.
     pub is_whole: bool,
+    /// Whether it lacks records that are not withheld, since they share a unit with some that are.
+    pub loses_others: bool,
     /// The notes that such a map would leave.
     pub notes: BTreeSet<Vec<u8>>,
 }
@@ -163,6 +167,17 @@ pub trait Summarizes: Sync {
     /// How to copy such a member without what is withheld from this job. The copy has this
     /// job's labels if those divide no unit. There is none if the notes do not tell which records are whose.
     fn copy(&self, file: &str, notes: &[&[u8]], labels: &[&str]) -> Option<FileCopy>;
+
+    /// Such a note with what an earlier release has left out of it, if the job needs the member's `reads` to tell that.
+    fn complete(
+        &self,
+        _file: &str,
+        _note: &[u8],
+        _labels: &[&str],
+        _reads: &FileReads,
+    ) -> Option<Vec<u8>> {
+        None
+    }
 
     /// Such a note without any text that tells of withheld reads, if it has some. It must serve the same jobs.
     fn conceal(&self, _file: &str, _note: &[u8], _labels: &[&str]) -> Option<Vec<u8>> {

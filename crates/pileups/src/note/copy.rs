@@ -89,8 +89,8 @@ impl Note {
     }
 
     /// Leaves out each unit that has a withheld lane. A lane that shared such a unit is then wanting, so that no job
-    /// takes the copy for the whole.
-    fn withhold(&mut self, options: &MapOptions<'_>, file: &str) {
+    /// takes the copy for the whole. Says whether there is such a lane.
+    fn withhold(&mut self, options: &MapOptions<'_>, file: &str) -> bool {
         let owners = Owners::of(&options.choice.rules, file);
         let groups = &self.head.read_groups;
         let is_pooled = options.pileup.pooled;
@@ -110,13 +110,19 @@ impl Note {
         let units = BTreeSet::from_iter(withheld.map(|(_, lane)| lane.unit_name()));
         // A line for the whole file had given the rest to the withdrawn sample. A pool has no such lines.
         let rest = self.lanes.rest();
+        let has_rest_of_another = matches!(owners.whose(None), Whose::Person(_))
+            && groups.iter().any(|group| owners.whose(Some(group)) == owners.whose(None));
         if !is_pooled
             && rest.is_counted
             && units.contains(&rest.unit_name())
             && !is_withheld(0, rest)
+            && !has_rest_of_another
         {
             self.head.has_rest = false;
         }
+        let loses_others = self
+            .counted()
+            .any(|(number, lane)| units.contains(&lane.unit_name()) && !is_withheld(number, lane));
         for (number, lane) in self.lanes.lanes.iter_mut().enumerate() {
             if is_withheld(number, lane) || lane.is_counted && units.contains(&lane.unit_name()) {
                 let own = own_sample(file, group_of_lane(groups, number));
@@ -127,6 +133,7 @@ impl Note {
                 lane.sample = pseudonym(&lane.sample);
             }
         }
+        loses_others
     }
 }
 
@@ -153,7 +160,7 @@ impl MapOptions<'_> {
     pub fn copy(&self, file: &str, notes: &[&[u8]], labels: &[&str]) -> Option<FileCopy> {
         let original = Member::read(self, file, notes, labels)?;
         let mut note = original.note.clone();
-        note.withhold(self, file);
+        let loses_others = note.withhold(self, file);
         if let Some(renamed) = note.lanes_of(self, file).and_then(|wanted| note.renamed(wanted)) {
             note.lanes = renamed;
         }
@@ -161,6 +168,7 @@ impl MapOptions<'_> {
         let mut copy = FileCopy {
             named_after_file: note.lanes.named_after_file(has_rest).cloned(),
             is_whole: note.counted().count() == original.note.counted().count(),
+            loses_others,
             ..FileCopy::default()
         };
         for (number, lane) in note.counted() {

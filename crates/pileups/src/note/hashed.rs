@@ -126,7 +126,7 @@ fn with_omissions(
 }
 
 /// A hash of every name that can be in a run's keys, labels or fingerprints.
-fn hash_of_names(map: &LaneMap, has_rest: bool) -> ContentHash {
+pub(super) fn hash_of_names(map: &LaneMap, has_rest: bool) -> ContentHash {
     let by_group = Vec::from_iter(map.groups().iter().map(|group| &group.sample));
     let rest = has_rest.then(|| &map.rest().sample);
     let names = hash(&(by_group, map.declared(), rest, map.named_after_file(has_rest)));

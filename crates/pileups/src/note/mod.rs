@@ -4,6 +4,7 @@
 //! A cohort store keeps the notes, so this is a stored format: a [`Head`], a [`LaneMap`] and [`Contigs`]. Earlier releases
 //! wrote only the first.
 
+mod by_reads;
 mod contigs;
 mod copy;
 mod hashed;

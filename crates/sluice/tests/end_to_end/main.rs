@@ -34,6 +34,7 @@ mod job_kinds;
 mod kept;
 mod large_changes;
 mod large_messages;
+mod last_counts;
 mod late_copies;
 mod lost_schedulers;
 mod misreported;

@@ -33,7 +33,7 @@ use sluice_mapreduce::cohort::{
     CohortSpec, EmitRecord, FileCopy, Fit, Remarks, Schema, Summarizes, Update,
 };
 use sluice_mapreduce::{
-    ContentHash, Failure, PartBytes, PartitionContext, Records, Result, Workspace,
+    ContentHash, Failure, FileReads, PartBytes, PartitionContext, Records, Result, Workspace,
 };
 use sluice_pileups::mates;
 use sluice_pileups::pileup::{self, Strands};
@@ -139,6 +139,16 @@ impl Summarizes for Counting {
 
     fn copy(&self, file: &str, notes: &[&[u8]], labels: &[&str]) -> Option<FileCopy> {
         self.options.of_map().copy(file, notes, labels)
+    }
+
+    fn complete(
+        &self,
+        file: &str,
+        note: &[u8],
+        labels: &[&str],
+        reads: &FileReads,
+    ) -> Option<Vec<u8>> {
+        self.options.of_map().complete(file, note, labels, reads)
     }
 
     fn conceal(&self, file: &str, note: &[u8], labels: &[&str]) -> Option<Vec<u8>> {

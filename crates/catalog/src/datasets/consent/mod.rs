@@ -40,6 +40,8 @@ enum Step {
         files: BTreeSet<String>,
         /// See [`Withdraw::members`].
         members: BTreeMap<JobId, BTreeMap<MemberId, Vec<String>>>,
+        #[serde(with = "sluice_protocol::encoding::since::Field::<9>")]
+        forfeits: crate::cohort::Forfeits,
     },
     Readmit(BTreeSet<String>),
     Relabel(Option<Sheet>),
@@ -141,6 +143,7 @@ impl MetaState {
         if !request.is_confirmed {
             self.check_withdrawal_costs_nobody(entry, request)?;
         }
+        let confirms_losses = request.is_confirmed;
         let mut request = request.clone();
         let names = BTreeSet::from_iter(request.labels.iter().map(|label| name_hash(label)));
         if let Some(job) = request.names_of {
@@ -167,7 +170,11 @@ impl MetaState {
             entry.check_hashed()?;
         }
         preview.members = self.delivered_members(&entry.dataset.name, &taken);
-        Ok((Step::Withdraw { ruling, files, members: request.members }, preview))
+        let forfeits = match confirms_losses {
+            true => self.forfeits(entry, &ruling, &preview.kept_files),
+            false => Default::default(),
+        };
+        Ok((Step::Withdraw { ruling, files, members: request.members, forfeits }, preview))
     }
 
     fn check_room_for_memos(&self, entry: &Entry) -> Result<(), Refusal> {
@@ -295,7 +302,7 @@ impl MetaState {
     ) -> DatasetEdit {
         let name = &edit.added.name;
         match &change.step {
-            Step::Withdraw { ruling, files, members } => {
+            Step::Withdraw { ruling, files, members, .. } => {
                 self.remember_former_labels(name, files, members);
                 self.change_persons(name, |persons, _, numbering| {
                     persons.withdraw(ruling, numbering)
@@ -392,6 +399,9 @@ impl MetaState {
     /// Has all erased that a user's own request has withdrawn, besides the lanes that were withdrawn `before`. A repeat
     /// also erases those of its names.
     pub(crate) fn erase_for_consent(&mut self, name: &str, change: &ConsentChange, before: &Lanes) {
+        if let Step::Withdraw { forfeits, .. } = &change.step {
+            self.forfeit(forfeits);
+        }
         let Some(entry) = self.datasets.get(name).filter(|_| change.step != Step::Follow) else {
             return;
         };

@@ -79,7 +79,11 @@ impl StoreSurvey {
             lacking_files: (store.lacking_files() + lost) as u64,
             former_files: (counted.len() - files - files_to_erase) as u64,
             expired_files: expired.len() as u64,
-            files_to_erase: (files_to_erase + returned + store.to_carve().count() + telling) as u64,
+            files_to_erase: (files_to_erase
+                + returned
+                + store.to_carve().count()
+                + store.indivisible().len()
+                + telling) as u64,
             summary_to_erase: store.head_is_stale(),
             // Only the jobs know these two.
             erasure_waits_for: None,

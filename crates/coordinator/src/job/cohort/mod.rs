@@ -116,6 +116,7 @@ impl Cohorts {
         let is_done = |job: &RunningJob| {
             matches!(job.core.phase, Phase::Concluded(_))
                 || misfits(&job.core.goal).is_some()
+                || !job.core.goal.indivisible_files().is_empty()
                 || job.core.goal.index().is_some_and(NewIndex::is_too_narrow)
         };
         for id in steps_where(running, |_, job| is_done(job)) {
@@ -214,7 +215,10 @@ impl Cohorts {
                 self.goes_first =
                     self.goes_first.or(job.core.goal.night().filter(|_| step.follows_own_batch()));
             }
-            (_, None) => self.upkeep.note_failure(cluster, step),
+            (_, None) => match job.core.goal.indivisible_files() {
+                files if files.is_empty() => self.upkeep.note_failure(cluster, step),
+                files => cluster.propose(StoreChange::Indivisible(files).of(step.store), None),
+            },
         }
         self.close(cluster, running, id);
     }

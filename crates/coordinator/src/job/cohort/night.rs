@@ -541,7 +541,7 @@ impl Night {
             Work::Version(version) => {
                 self.absent(cluster, store).intersects(&version.order.members)
             }
-            Work::Carve(order) => self.absent(cluster, store).intersects(&order.members),
+            Work::Carve(copying) => self.absent(cluster, store).intersects(&copying.order.members),
             _ if self.remade.is_empty() => false,
             _ => !self.remade.difference(&cluster.unreadable_members(store)).is_empty(),
         }

@@ -4,7 +4,7 @@ use super::{choice, stacking};
 use crate::cluster::Cluster;
 use crate::cluster::kept::Keeping;
 use crate::job::RunningJob;
-use crate::job::goal::{Append, Goal, NewIndex, NewSummaries, Sponsor, Step, Work};
+use crate::job::goal::{Append, Copying, Goal, NewIndex, NewSummaries, Sponsor, Step, Work};
 use crate::job::policy::sites;
 use crate::tuning::MAX_ROUND_BYTES;
 use rustc_hash::FxHashMap;
@@ -267,7 +267,8 @@ impl Order<'_> {
         self.build_with_rules(cluster, Vec::new(), rules, |cluster, flow, store| {
             let first = cluster.begin_carve(flow, store, &keys, &members);
             let label = cluster.meta().stores[&store].label_to_carve(first, &keys);
-            copying(&files, first, Some(label))
+            let forfeited = cluster.meta().stores[&store].forfeited().intersection(&members);
+            copying(&files, first, Some(label), forfeited)
         })
     }
 
@@ -279,7 +280,7 @@ impl Order<'_> {
             let originals = files.keys().copied().collect();
             let members =
                 cluster.begin_append(flow, store, &keys, Source::Members(&originals, night));
-            copying(&files, members.start, None)
+            copying(&files, members.start, None, Members::default())
         })
     }
 
@@ -343,10 +344,12 @@ fn copying(
     originals: &BTreeMap<MemberId, MemberKey>,
     first: MemberId,
     label: Option<BatchLabel>,
+    forfeited: Members,
 ) -> Work {
     let members = originals.keys().copied().collect();
     let files = originals.values().map(|key| key.0).collect();
-    Work::Carve(Box::new(CopyOrder { members, first, files, label, kept: None }))
+    let order = CopyOrder { members, first, files, label, kept: None, forfeited };
+    Work::Carve(Copying { order: Box::new(order), indivisible: Members::default() })
 }
 
 /// For the forecast of a job that would run on a store: a job of one stage over only the files that it
@@ -421,11 +424,11 @@ pub(super) fn is_outdated(cluster: &Cluster, step: &Step, job: &RunningJob) -> b
     let Some(store) = cluster.meta().stores.get(&step.store) else { return true };
     match &step.work {
         Work::Append(_) | Work::MapAhead { .. } => !store.is_attached(),
-        Work::Carve(order) if step.appends() => {
+        Work::Carve(Copying { order, .. }) if step.appends() => {
             let readable = store.held().difference(&cluster.lost_members(store));
             !store.is_attached() || !order.members.difference(&readable).is_empty()
         }
-        Work::Carve(order) => {
+        Work::Carve(Copying { order, .. }) => {
             let due = store.to_carve().filter(|(key, _)| order.files.contains(&key.0));
             due.count() < order.files.len()
         }

@@ -90,7 +90,7 @@ enum Chore {
     /// Rewrite a batch with these members, but for these blobs, which are lost.
     RewriteRest(BatchId, Members, BTreeMap<Partition, BasePart>),
     Strike(Members),
-    /// Give up members that were to be carved, and of which some ranges are lost.
+    /// Give up forfeited members that were to be carved, and of which some ranges are lost.
     Abandon(Members),
 }
 
@@ -286,6 +286,12 @@ impl Upkeep {
         running: &Running,
         store: &Store,
     ) -> Option<ErasureWait> {
+        let lost = cluster.lost_members(store).difference(store.forfeited());
+        if !store.indivisible().is_empty()
+            || store.to_carve().any(|(_, member)| lost.contains(member))
+        {
+            return Some(ErasureWait::Confirmation);
+        }
         let returned = cluster.returned_members(store);
         if !store.has_to_erase() && returned.is_empty() {
             return store.keeps_members_for_jobs().then_some(ErasureWait::EarlierJobs);
@@ -524,7 +530,9 @@ fn chore_of_lost(cluster: &Cluster, store: &Store, lost: &Members) -> Option<Cho
         return None;
     }
     let unneeded = store.unneeded();
+    // Nothing tells an empty disk from one that is yet to be mounted, so only the owner can give these up.
     let to_carve = Members::from_iter(store.to_carve().map(|(_, member)| member));
+    let to_carve = to_carve.intersection(store.forfeited());
     store.batches_of(lost).find_map(|batch| {
         let blobs = (0..).zip(batch.blobs.iter().copied());
         let (gone, left): (BTreeMap<Partition, _>, BTreeMap<_, _>) =

@@ -1,0 +1,4 @@
+//! The last counts of a file whose reads are gone stay, until their owner confirms the loss.
+
+mod shared_files;
+mod upgraded;
