@@ -4,8 +4,9 @@
 //! takes the place of the catalog and of the workers' disks.
 //!
 //! ```text
-//! log/   a manifest for each commit. They have no names, and are never deleted.
-//! data/  packs of layers: the settings, the register, the batches and the versions' sums
+//! log/        a manifest for each commit. They have no names, and are never deleted.
+//! confirmed/  the receipt of the latest manifest
+//! data/       packs of layers: the settings, the register, the batches and the versions' sums
 //! ```
 //!
 //! Any number of processes may use a cohort at once. Each works from one manifest, and begins again if that has been
@@ -16,13 +17,14 @@
 //! | `carrying` | the export of a cluster's store, and the import into one |
 //! | `questions`, `changes` | what is read out of a version |
 //! | `add`, `round`, `consent`, `update`, `upkeep`, `indexing`, `sweep`, `verify` | the commands |
-//! | `register`, `settings` | the files and whose they are; the job's options |
+//! | `register`, `settings`, `stored_files` | the files and whose they are; the job's options; its reference |
 //! | `pack`, `reader` | how layers are stored and checked |
-//! | `log`, `manifest` | commits and tickets |
+//! | `log`, `chain`, `manifest` | commits and tickets; finding the latest commit |
 //! | `place` | the folder or the bucket |
 
 mod add;
 mod carrying;
+mod chain;
 mod changes;
 mod consent;
 mod division;
@@ -39,6 +41,7 @@ mod reader;
 mod register;
 mod round;
 mod settings;
+mod stored_files;
 mod sweep;
 mod update;
 mod upkeep;

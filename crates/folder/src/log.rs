@@ -7,7 +7,8 @@
 //! those closes the ticket, and is refused if the ticket is closed already. So **an object is garbage if its ticket is
 //! closed and the latest manifest does not name it**, and it stays garbage for ever.
 
-use crate::manifest::{FORMAT, Holder, Manifest, TicketId, Unreadable, unix_s};
+use crate::chain::{Stored, Tip, confirm};
+use crate::manifest::{FORMAT, Holder, Manifest, TicketId, unix_s};
 use crate::pack::Pack;
 use crate::place::{DATA, LOG, Place};
 use sluice_mapreduce::{ContentHash, Failure, Result};
@@ -15,7 +16,7 @@ use std::collections::HashSet;
 use std::sync::Mutex;
 use std::time::Duration;
 
-/// Names count down from here, so that the latest manifest is the first in a listing.
+/// Names count down from here, so that a sorted listing begins with the latest manifest.
 const LAST_NUMBER: u64 = 9_999_999_999;
 const DRAFT: &str = "draft";
 /// Writers that keep meeting wait up to so long, for a random time.
@@ -33,36 +34,25 @@ pub fn number_in(name: &str) -> Option<u64> {
 
 /// The latest manifest, if there is any.
 pub fn latest(place: &Place) -> Result<Option<Manifest>> {
-    const FIRST_NAMES: usize = 16;
-    let names = place.list(LOG, FIRST_NAMES)?;
-    names.iter().filter_map(|name| number_in(name)).max().map(|last| read(place, last)).transpose()
-}
-
-pub fn read(place: &Place, number: u64) -> Result<Manifest> {
-    let key = key_of(number);
-    match Manifest::decode(&place.read(&key)?.unwrap_or_default()) {
-        Ok(manifest) if manifest.number == number => Ok(manifest),
-        Ok(_) | Err(Unreadable::Damaged) => Err(place.damaged(&key)),
-        Err(Unreadable::Format(format)) => Err(Failure::Fatal(format!(
-            "{} has format {format}, which this release cannot read; upgrade Sluice",
-            place.show(&key)
-        ))),
-        Err(Unreadable::Draft) => Err(Failure::Fatal(format!(
-            "{} was written by an unreleased build of Sluice, whose cohorts this one cannot read; use that \
-             build, or count the files into a new cohort",
-            place.show(&key)
-        ))),
-    }
+    Ok(Tip::find(place)?.map(|tip| tip.stored.manifest))
 }
 
 /// Creates a manifest, unless its number is taken.
-pub fn create(place: &Place, manifest: &mut Manifest) -> Result<bool> {
+fn create(place: &Place, mut manifest: Manifest) -> Result<Option<Stored>> {
     if let Err(rule) = manifest.check_invariants() {
         return Err(Failure::Fatal(format!("a commit would break the rule that {rule}")));
     }
     manifest.nonce = u64::from(rand::random::<u32>()) << 20 | u64::from(std::process::id());
     let draft = format!("{DATA}/{}-{:016x}.{DRAFT}", manifest.number, manifest.nonce);
-    place.create(&key_of(manifest.number), &draft, &manifest.encode())
+    let bytes = manifest.encode();
+    let is_created = place.create(&key_of(manifest.number), &draft, &bytes)?;
+    Ok(is_created.then_some(Stored { manifest, bytes }))
+}
+
+/// Creates the first manifest, unless there is one.
+pub fn begin(place: &Place, manifest: Manifest) -> Result<bool> {
+    let Some(first) = create(place, manifest)? else { return Ok(false) };
+    confirm(place, &first).map(|()| true)
 }
 
 /// Applies a change to the latest manifest until it wins. If it returns `false`, it no longer applies, and there is no
@@ -72,23 +62,25 @@ pub fn commit(
     mut change: impl FnMut(&mut Manifest) -> Result<bool>,
 ) -> Result<Option<Manifest>> {
     let mut pause = Duration::from_millis(1);
-    let mut taken = 0;
     loop {
         let lost = || Failure::Fatal(format!("{} has no manifest any more", place.show(LOG)));
-        let mut next = latest(place)?.ok_or_else(lost)?;
-        // A listing may be older than a refusal.
-        if next.number < taken {
-            next = read(place, taken)?;
-        }
-        next.number += 1;
-        next.format = FORMAT;
+        let tip = Tip::find(place)?.ok_or_else(lost)?;
+        let latest = &tip.stored.manifest;
+        let mut next = Manifest {
+            format: FORMAT,
+            number: latest.number + 1,
+            previous: Some(tip.stored.hash()),
+            ..latest.clone()
+        };
         if !change(&mut next)? {
             return Ok(None);
         }
-        if create(place, &mut next)? {
-            return Ok(Some(next));
+        // The cohort may have been copied here from a better storage.
+        place.check_refuses(&key_of(latest.number), &tip.stored.bytes)?;
+        if let Some(created) = create(place, next)? {
+            tip.pass_to(place, &created)?;
+            return Ok(Some(created.manifest));
         }
-        taken = next.number;
         std::thread::sleep(pause.mul_f64(rand::random()));
         pause = MAX_PAUSE.min(pause * 2);
     }

@@ -34,6 +34,9 @@ pub struct Manifest {
     /// Tells this cohort from all others but its copies.
     pub cohort: String,
     pub number: u64,
+    /// The hash of the manifest before it, as that is stored. The first has none, nor has any of format 8.
+    #[serde(default)]
+    pub previous: Option<String>,
     /// A random number, by which a writer knows its own manifest.
     pub nonce: u64,
     pub settings: Layers,

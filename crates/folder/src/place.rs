@@ -9,13 +9,15 @@ use std::collections::HashMap;
 use std::fs::{self, File};
 use std::io::{self, ErrorKind, Write};
 use std::ops::Range;
-use std::os::unix::fs::FileExt;
+use std::os::unix::fs::{FileExt, MetadataExt, chown};
 use std::path::{Path, PathBuf};
 use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
 /// Has the manifests.
 pub const LOG: &str = "log";
+/// Has the [receipts](crate::chain) of the latest manifests.
+pub const CONFIRMED: &str = "confirmed";
 /// Has all else.
 pub const DATA: &str = "data";
 /// A larger object goes to S3 in chunks of this size.
@@ -97,6 +99,40 @@ impl Place {
             self.sync(key.split_once('/').map_or("", |(folder, _)| folder))?;
         }
         Ok(is_ours)
+    }
+
+    /// Fails if the storage lets an object be created again. The object must exist with this content, so the try harms
+    /// nothing. No file system links over a file.
+    pub fn check_refuses(&self, key: &str, content: &[u8]) -> Result<()> {
+        match self {
+            Place::S3(prefix) if prefix.join(key)?.write_if(None, content.into())? => {
+                Err(Failure::Input(format!(
+                    "{} cannot keep a cohort, since its S3 server must heed If-None-Match; a cohort there can only be read",
+                    prefix.url()
+                )))
+            }
+            _ => Ok(()),
+        }
+    }
+
+    /// Makes an empty object in [`CONFIRMED`]. It needs no room on a full disk.
+    pub fn mark(&self, key: &str) -> Result<()> {
+        let root = match self {
+            Place::S3(prefix) => return write_unless_there(&prefix.join(key)?, &[]).map(drop),
+            Place::Folder { root, .. } => root,
+        };
+        let folder = root.join(CONFIRMED);
+        create_folder_like(&folder, &root.join(LOG)).map_err(disk(&folder))?;
+        let path = root.join(key);
+        File::create(&path).and_then(|file| file.sync_all()).map_err(disk(&path))?;
+        self.sync(CONFIRMED)
+    }
+
+    /// Has NFS forget which names a folder lacked, as it does whenever one is opened.
+    pub fn refresh(&self, folder: &str) {
+        if let Place::Folder { root, .. } = self {
+            _ = File::open(root.join(folder));
+        }
     }
 
     /// Makes the names in a folder outlast a loss of power.
@@ -203,21 +239,29 @@ impl Place {
         }
     }
 
-    /// Deletes these objects, which need not exist.
+    /// Deletes these objects in [`DATA`], which need not exist.
     pub fn delete(&self, keys: &[String]) -> Result<()> {
-        let (root, open) = match self {
+        if let Place::Folder { open, .. } = self {
+            // NFS keeps a deleted file under another name while it is open.
+            open.lock().expect("no holder of this lock panics").clear();
+        }
+        self.discard(keys)?;
+        self.sync(DATA)
+    }
+
+    /// The same for any objects, but they may be back after a loss of power.
+    pub fn discard(&self, keys: &[String]) -> Result<()> {
+        let root = match self {
             Place::S3(prefix) => return prefix.delete(keys.iter().map(|key| self.show(key))),
-            Place::Folder { root, open } => (root, open),
+            Place::Folder { root, .. } => root,
         };
-        // NFS keeps a deleted file under another name while it is open.
-        open.lock().expect("no holder of this lock panics").clear();
         for path in keys.iter().map(|key| root.join(key)) {
             match fs::remove_file(&path) {
                 Err(error) if error.kind() == ErrorKind::NotFound => {}
                 removed => removed.map_err(disk(&path))?,
             }
         }
-        self.sync(DATA)
+        Ok(())
     }
 
     /// Deletes what S3 keeps out of sight of those objects in [`DATA`] whose names pass a test: their unfinished uploads,
@@ -256,6 +300,20 @@ fn write_synced(path: &Path, content: &[u8]) -> io::Result<()> {
     let mut file = File::create_new(path)?;
     file.write_all(content)?;
     file.sync_all()
+}
+
+/// Makes a folder unless it exists. Whoever may write to its `sibling` may write to it, whatever this user's umask.
+fn create_folder_like(folder: &Path, sibling: &Path) -> io::Result<()> {
+    match fs::create_dir(folder) {
+        Err(error) if error.kind() == ErrorKind::AlreadyExists => return Ok(()),
+        created => created?,
+    }
+    let model = sibling.metadata()?;
+    // Only root may give a folder away, and some file systems have no modes.
+    _ = chown(folder, Some(model.uid()), Some(model.gid()))
+        .or_else(|_| chown(folder, None, Some(model.gid())));
+    _ = fs::set_permissions(folder, model.permissions());
+    folder.parent().map_or(Ok(()), sync_folder)
 }
 
 fn sync_folder(folder: &Path) -> io::Result<()> {

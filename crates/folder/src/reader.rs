@@ -134,6 +134,15 @@ impl<'a> Reader<'a> {
         self.read(&pack, start..start + listed.bytes, 0)
     }
 
+    /// The hash that one layer had when it was written.
+    pub fn hash_of(
+        &self,
+        layers: &Layers,
+        range: Partition,
+    ) -> Result<sluice_mapreduce::ContentHash> {
+        Ok(self.find(layers, range)?.1.listed.hash)
+    }
+
     /// Some bytes of one layer.
     pub fn read_within(
         &self,

@@ -4,9 +4,10 @@
 use crate::log::{self, Ticket};
 use crate::manifest::{DRAFT, FORMAT, Manifest};
 use crate::pack::{Layers, Pack};
-use crate::place::{DATA, LOG};
+use crate::place::{CONFIRMED, DATA, LOG};
 use crate::reader::Reader;
 use crate::register::{Register, Scope};
+use crate::stored_files::copy_checked;
 use crate::{Cohort, Snapshot};
 use serde::{Deserialize, Serialize};
 use sluice_mapreduce::cohort::CohortSpec;
@@ -29,7 +30,7 @@ pub struct Settings {
     #[serde(default)]
     former_keys: Vec<ContentHash>,
     pub bounds: PartitionBounds,
-    files: Vec<ContentHash>,
+    pub files: Vec<ContentHash>,
 }
 
 /// What an `init` has found, or made.
@@ -156,7 +157,9 @@ impl Cohort {
     ) -> Result<Option<Founding>> {
         let present = snapshot.settings()?;
         if present.options == wanted.options {
-            return Ok(Some(Founding::Same));
+            let is_sound =
+                snapshot.has_sound_files(&present)? || self.mend_files(snapshot, &present, host)?;
+            return Ok(is_sound.then_some(Founding::Same));
         }
         let theirs = spec_of(&*self.open_job(
             snapshot,
@@ -190,7 +193,7 @@ impl Cohort {
             .then_some(Founding::Grown))
     }
 
-    fn write_settings(
+    pub(crate) fn write_settings(
         &self,
         ticket: &Ticket<'_>,
         settings: &Settings,
@@ -198,10 +201,7 @@ impl Cohort {
     ) -> Result<Layers> {
         let write = |layer: Partition, out: &mut dyn Write| match layer.checked_sub(1) {
             None => serde_json::to_writer(out, settings).map_err(|error| unwritable(error.into())),
-            Some(place) => {
-                let mut file = host.uploaded(settings.files[place as usize], "the reference")?;
-                io::copy(&mut file, out).map(drop).map_err(unwritable)
-            }
+            Some(place) => copy_checked(host, settings.files[place as usize], out),
         };
         ticket.write(1 + settings.files.len() as Partition, (1, &self.work), write)
     }
@@ -211,7 +211,7 @@ impl Cohort {
         self.place.prepare()?;
         self.check_commits_are_safe()?;
         let ticket = Ticket::first(&self.place);
-        let mut manifest = Manifest {
+        let manifest = Manifest {
             format: FORMAT,
             draft: DRAFT,
             cohort: format!("{:032x}", rand::random::<u128>()),
@@ -223,7 +223,7 @@ impl Cohort {
             )?,
             ..Manifest::default()
         };
-        log::create(&self.place, &mut manifest)
+        log::begin(&self.place, manifest)
     }
 
     /// Only an `init` that was killed, or that runs beside this one, may have been there.
@@ -231,7 +231,7 @@ impl Cohort {
         const ENOUGH: usize = 1000;
         let is_of_init = |name: &str| log::ticket_in(name) == Some(0);
         let is_expected = |name: &String| match name.split_once('/') {
-            None => [LOG, DATA, "lost+found"].contains(&name.as_str()),
+            None => [LOG, DATA, CONFIRMED, "lost+found"].contains(&name.as_str()),
             Some((folder, name)) => folder == DATA && is_of_init(name),
         };
         let is_vacant = self.place.list("", ENOUGH)?.iter().all(is_expected)
@@ -246,34 +246,24 @@ impl Cohort {
         }
     }
 
-    /// Tries whether the storage refuses to create an object twice, and lists names in order.
+    /// Makes the check of every commit before there is a manifest to make it with, so that a refusal leaves no cohort.
     fn check_commits_are_safe(&self) -> Result<()> {
         let key = || {
             let nonce = rand::random();
             Pack { format: FORMAT, ticket: 0, nonce, first_range: 0, bytes: 0, index_bytes: 0 }
                 .key()
         };
-        let keys = [key(), key(), key(), key()];
-        let trial = || {
-            let mut is_safe = true;
-            for name in &keys {
-                is_safe &= self.place.create(name, &key(), b"first")?;
-            }
-            is_safe &= !self.place.create(&keys[0], &key(), b"second")?;
-            Ok(is_safe && (!self.place.is_remote() || self.place.list(DATA, 1000)?.is_sorted()))
-        };
-        let outcome: Result<bool> = trial();
-        self.place.delete(&keys)?;
-        let lack = match (outcome, self.place.is_remote()) {
-            (Ok(true), _) => return Ok(()),
-            (Err(failure), true) => return Err(failure),
-            (Ok(false), true) => "its S3 server must heed If-None-Match, and list in order".into(),
-            (Ok(false), false) => "its file system must refuse to link over a file".into(),
-            (Err(failure), false) => {
-                format!("it must be writable, and have hard links ({failure})")
-            }
-        };
-        Err(Failure::Input(format!("{} cannot keep a cohort, since {lack}", self.url)))
+        let trial = key();
+        self.place.create(&trial, &key(), b"trial").map_err(|failure| match self.place.is_remote() {
+            true => failure,
+            false => Failure::Input(format!(
+                "{} cannot keep a cohort, since it must be writable, and have hard links ({failure})",
+                self.url
+            )),
+        })?;
+        let outcome = self.place.check_refuses(&trial, b"trial");
+        self.place.delete(&[trial])?;
+        outcome
     }
 
     fn host(&self) -> Result<Host> {
@@ -317,7 +307,11 @@ impl Cohort {
         let (host, _) = self.restore_files(snapshot, settings)?;
         let labels = LabelRules { is_on_store: true, ..rules }.into();
         let program = Program { labels, ..settings.program() };
-        let job = self.registry.open_described(&program, description, &host)?;
+        let job =
+            self.registry.open_described(&program, description, &host).or_else(|failure| {
+                self.check_files(snapshot, settings)?;
+                Err(failure)
+            })?;
         match spec_of(&*job)?.key == settings.key {
             true => Ok(job),
             false => Err(Failure::Fatal(format!(

@@ -1,5 +1,6 @@
 //! Reads all of a cohort, and names each object that is missing or damaged.
 
+use crate::chain::{Stored, missing};
 use crate::pack::{BLOCK_BYTES, Pack};
 use crate::place::{DATA, LOG};
 use crate::register::Scope;
@@ -10,6 +11,8 @@ use sluice_storage::side_by_side;
 use std::collections::BTreeSet;
 
 const PIECE_BYTES: u64 = 1024 * BLOCK_BYTES;
+/// One thread follows so many manifests.
+const STRETCH: u64 = 16;
 const REMEDY: &str = "it has only sums or an index, which `sluice cohort update --afresh` makes again for a new version";
 
 /// What a sound cohort has.
@@ -32,13 +35,31 @@ impl Cohort {
         let last = self.snapshot()?.manifest.number.max(last_ticket.unwrap_or(0));
         let names = self.place.list(LOG, usize::MAX)?;
         let numbers = BTreeSet::from_iter(names.iter().filter_map(|name| log::number_in(name)));
-        match (0..=last).find(|number| !numbers.contains(number)) {
-            None => Ok(()),
-            Some(number) => Err(Failure::Fatal(format!(
-                "{} is missing; put it back from a copy",
-                self.place.show(&log::key_of(number))
-            ))),
+        // The listing may lag.
+        for number in (0..=last).filter(|number| !numbers.contains(number)) {
+            self.place.read(&log::key_of(number))?.ok_or_else(|| missing(&self.place, number))?;
         }
+        Ok(())
+    }
+
+    /// The faults of the manifests up to the `last`.
+    fn faults_of_log(&self, last: u64, threads: usize) -> Result<Vec<Failure>> {
+        let place = &self.place;
+        let read = |number| Stored::read(place, number)?.ok_or_else(|| missing(place, number));
+        let check_stretch = |first: u64| {
+            let mut faults = Vec::new();
+            let mut before = first.checked_sub(1).and_then(|number| read(number).ok());
+            for number in first..=last.min(first + STRETCH - 1) {
+                let stored = read(number).map_err(|fault| faults.push(fault)).ok();
+                if let Some((stored, before)) = stored.as_ref().zip(before) {
+                    faults.extend(stored.check_follows(&before, place).err());
+                }
+                before = stored;
+            }
+            Ok(faults)
+        };
+        let firsts = (0..=last).step_by(STRETCH as usize);
+        Ok(side_by_side(threads, firsts, check_stretch)?.into_iter().flatten().collect())
     }
 
     /// Checks every manifest, and every byte that the latest one names.
@@ -60,15 +81,13 @@ impl Cohort {
                 }))
             };
             let of_packs = side_by_side(threads, pieces, read_piece)?;
-            let of_log = side_by_side(threads, 0..manifest.number, |number| {
-                Ok(log::read(&self.place, number).err())
-            })?;
-            let problems = of_packs.into_iter().chain(of_log).flatten();
+            let of_log = self.faults_of_log(manifest.number, threads)?;
+            let problems = of_packs.into_iter().flatten().chain(of_log);
             let problems = BTreeSet::from_iter(problems.map(|failure| failure.to_string()));
             if !problems.is_empty() {
                 return Err(Failure::Fatal(Vec::from_iter(problems).join("\n")));
             }
-            snapshot.settings()?;
+            self.check_files(snapshot, &snapshot.settings()?)?;
             let register = snapshot.register(&Scope::whole())?;
             let broken =
                 |rule: &str| Failure::Fatal(format!("{} breaks the rule that {rule}", self.url));

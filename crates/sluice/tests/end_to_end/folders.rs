@@ -1,5 +1,6 @@
 //! A cohort in a folder, with no cluster.
 
+mod copies;
 mod exports;
 mod faults;
 

@@ -225,10 +225,6 @@ fn any_damaged_or_missing_file_is_named_and_gives_no_wrong_answer_and_no_deletio
     let latest = sandbox.shell("cd before; ls log/* | head -1");
     for file in files.lines().chain(latest.lines()) {
         for harm in ["flip", "cut", "remove"] {
-            // Nothing can tell that the very last commit was ever made.
-            if harm == "remove" && file == latest.trim() {
-                continue;
-            }
             sandbox.shell("rm -r study; cp -r before study");
             let path = sandbox.path("study").join(file);
             let mut content = fs::read(&path).unwrap();

@@ -126,6 +126,59 @@ fn writes_whose_answers_are_lost_take_effect_once_and_a_store_without_conditions
     assert_eq!(keys(&sandbox, "other"), [""; 0]);
 }
 
+/// Puts a cohort in which Bea was the last to be withdrawn at [`URL`].
+fn copy_from_a_folder(sandbox: &Sandbox) {
+    five_people(sandbox, "study", "");
+    sandbox.shell(
+        "sluice cohort add study ann.sam bea.sam; sluice cohort update study
+        mkdir earlier; cp study/confirmed/* earlier || true
+        ls study/log | wc -l >manifests; sluice cohort withdraw study Bea; sluice cohort update study",
+    );
+    s3(sandbox, "for file in study/*/*; do s3 /$file -T $file; done");
+}
+
+#[test]
+fn a_cohort_that_is_copied_to_a_store_without_conditions_can_only_be_read() {
+    if !has_tool(&format!("{WEED} version")) {
+        return;
+    }
+    let mut sandbox = Sandbox::new();
+    let server = Server::start_with(&mut sandbox, &[]);
+    copy_from_a_folder(&sandbox);
+    let copied = keys(&sandbox, "study");
+    meddling(&mut sandbox, &server, |head| {
+        *head = head.replace("if-none-match", "x-ignored");
+        false
+    });
+    for command in [format!("add {URL} cleo.sam"), format!("withdraw {URL} Ann")] {
+        sandbox.fails(&format!("cohort {command}"), "must heed If-None-Match");
+    }
+    assert_eq!(keys(&sandbox, "study"), copied);
+    assert_eq!(carriers(&sandbox, URL), "Ann@100");
+}
+
+#[test]
+fn a_listing_that_lags_serves_no_withdrawn_sample() {
+    if !has_tool(&format!("{WEED} version")) {
+        return;
+    }
+    let mut sandbox = Sandbox::new();
+    let server = Server::start_with(&mut sandbox, &[]);
+    copy_from_a_folder(&sandbox);
+    s3(&sandbox, "cd earlier; for file in $(ls); do s3 /study/confirmed/$file -T $file; done");
+    let listed: u64 = sandbox.shell("cat manifests").trim().parse().unwrap();
+    // The listings begin after the newer manifests, and have the older receipt or none.
+    let in_log = format!("log%2F&start-after=study/log/{}.x", 9_999_999_999 - listed);
+    for in_receipts in [format!("confirmed%2F{}-", listed - 1), "nothing%2F".into()] {
+        let in_log = in_log.clone();
+        meddling(&mut sandbox, &server, move |head| {
+            *head = head.replace("log%2F", &in_log).replace("confirmed%2F", &in_receipts);
+            false
+        });
+        assert_eq!(carriers(&sandbox, URL), "Ann@100");
+    }
+}
+
 /// Amazon may answer so to the repeats of a write whose first try is still under way.
 #[test]
 fn a_write_that_is_refused_for_a_conflict_loses_nothing_whether_its_first_try_arrives_or_not() {
