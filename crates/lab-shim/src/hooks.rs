@@ -7,6 +7,8 @@ use core::ptr::null_mut;
 use core::sync::atomic::{AtomicI64, AtomicPtr, Ordering::Relaxed};
 
 const SECOND_NS: i64 = 1_000_000_000;
+/// A read that waits notices within so long that its fault has ended.
+const LOOK_AGAIN_NS: i64 = SECOND_NS / 4;
 const CLOCK_REALTIME: c_int = 0;
 const CLOCK_MONOTONIC: c_int = 1;
 const CLOCK_REALTIME_COARSE: c_int = 5;
@@ -110,13 +112,34 @@ fn sleep_until(monotonic_ns: i64) {
 }
 
 fn paced(fd: c_int, bytes: isize) -> isize {
-    if let Some((knobs, rate)) = turned(|knobs| &knobs.read_bytes_per_s)
+    if let Some((knobs, _)) = turned(|knobs| &knobs.read_bytes_per_s)
         && bytes > 0
         && path_of(fd, |path| knobs.is_input(path))
     {
-        sleep_until(knobs.charge(bytes as i64, rate, monotonic_ns()));
+        knobs.read_bytes.fetch_add(bytes as i64, Relaxed);
+        let mut unpaid_bytes = bytes as i64;
+        while unpaid_bytes > 0
+            && let Some((_, rate)) = turned(|knobs| &knobs.read_bytes_per_s)
+        {
+            unpaid_bytes = pay(knobs, unpaid_bytes, rate);
+        }
     }
     bytes
+}
+
+/// Waits for so many bytes, but only while the disk has this rate. Returns how many are left to wait for.
+fn pay(knobs: &Knobs, bytes: i64, rate: i64) -> i64 {
+    let end_ns = knobs.charge(bytes, rate, monotonic_ns());
+    loop {
+        let now_ns = monotonic_ns();
+        if now_ns >= end_ns {
+            return 0;
+        }
+        if knobs.read_bytes_per_s.load(Relaxed) != rate {
+            return bytes.min((end_ns - now_ns).saturating_mul(rate) / SECOND_NS);
+        }
+        sleep_until(end_ns.min(now_ns + LOOK_AGAIN_NS));
+    }
 }
 
 fn unless_full(fd: c_int, write: impl FnOnce() -> isize) -> isize {

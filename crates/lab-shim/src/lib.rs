@@ -51,7 +51,6 @@ pub struct Knobs {
 impl Knobs {
     /// Pays for a read, and returns the monotonic time at which it may return.
     fn charge(&self, bytes: i64, bytes_per_s: i64, now_ns: i64) -> i64 {
-        self.read_bytes.fetch_add(bytes, Relaxed);
         let cost_ns = bytes.saturating_mul(1_000_000_000) / bytes_per_s;
         let after = |paid_ns: i64| paid_ns.max(now_ns - BURST_NS).saturating_add(cost_ns);
         let (Ok(before) | Err(before)) =

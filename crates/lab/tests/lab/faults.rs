@@ -147,6 +147,24 @@ fn reads_and_syncs_are_slowed() {
 }
 
 #[test]
+fn a_read_that_is_under_way_ends_with_its_fault() {
+    let Some(rig) = rig() else { return };
+    let input = rig.input_dir(VICTIM);
+    fs::write(input.join("reads"), [0; 500_000]).unwrap();
+    for afterwards in [None, Some(10_000_000)] {
+        rig.fault(ReadRate(VICTIM, Some(1))).unwrap();
+        let mut command = rig.shell(VICTIM, "dd if=reads of=/dev/null bs=500000 && touch done");
+        let mut reader = command.current_dir(&input).spawn().unwrap();
+        std::thread::sleep(Duration::from_secs(2));
+        assert!(!input.join("done").exists(), "it has not waited");
+        rig.fault(ReadRate(VICTIM, afterwards)).unwrap();
+        eventually(|| input.join("done").exists());
+        assert!(reader.wait().unwrap().success());
+        fs::remove_file(input.join("done")).unwrap();
+    }
+}
+
+#[test]
 fn a_clock_jumps_on_one_node() {
     let Some(rig) = rig() else { return };
     rig.fault(Clock(VICTIM, -86_400_000)).unwrap();
