@@ -42,6 +42,8 @@ pub enum Founding {
     Same,
     /// One whose reference has gained contigs.
     Grown,
+    /// One whose copy of this reference was damaged. It keeps its options.
+    Mended,
 }
 
 impl Settings {
@@ -156,10 +158,11 @@ impl Cohort {
         host: &Host,
     ) -> Result<Option<Founding>> {
         let present = snapshot.settings()?;
+        if wanted.files == present.files && !snapshot.has_sound_files(&present)? {
+            return Ok(self.mend_files(snapshot, &present, host)?.then_some(Founding::Mended));
+        }
         if present.options == wanted.options {
-            let is_sound =
-                snapshot.has_sound_files(&present)? || self.mend_files(snapshot, &present, host)?;
-            return Ok(is_sound.then_some(Founding::Same));
+            return Ok(Some(Founding::Same));
         }
         let theirs = spec_of(&*self.open_job(
             snapshot,

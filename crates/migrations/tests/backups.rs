@@ -4,7 +4,7 @@ use std::process::Command;
 
 #[test]
 fn each_old_backup_converts_to_one_catalog_that_keeps_the_invariants() {
-    for version in 3..=7 {
+    for version in 3..=8 {
         let archive = format!(
             "{}/../../golden/released/{version}-cluster.tar.gz",
             env!("CARGO_MANIFEST_DIR")

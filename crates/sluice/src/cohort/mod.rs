@@ -131,6 +131,9 @@ async fn init(session: Session, matches: &ArgMatches, registry: Registry) -> Res
             format!("{url} is an empty cohort; `sluice cohort add {url} FILE...` counts files")
         }
         Founding::Same => format!("{url} is a cohort with these options already"),
+        Founding::Mended => {
+            format!("{url} has a sound copy of its reference again, and keeps its options")
+        }
     };
     Ok(Outcome::new(json!({ "url": url, "is_new": is_new }), text))
 }

@@ -1,8 +1,9 @@
-//! The disks and the backups of clusters that spoke versions 3 to 7. `golden/released/N-cluster.sh`
+//! The disks and the backups of clusters that spoke versions 3 to 8. `golden/released/N-cluster.sh`
 //! made each, and says what it holds. Some of that is in a snapshot, and the rest in the log.
 
 mod unknowns;
 mod version_7;
+mod version_8;
 mod withheld;
 
 use crate::sandbox::{Sandbox, has_tool, until};
