@@ -1,8 +1,4 @@
-//! What a version's changes are counted from.
-//!
-//! The commit of a version that tells changes notes it as *offered*, and a later commit notes it as *delivered*. If the
-//! command is killed between the two, its user may or may not have those changes. So the next ones are compared
-//! with the last delivered version, and with every offered one.
+//! What a version's changes are counted from: every version that their user [may have](crate::deliveries).
 
 use crate::manifest::{Manifest, Version, VersionId};
 use crate::register::{Register, Scope};
@@ -15,7 +11,7 @@ use std::collections::{BTreeMap, BTreeSet, HashMap};
 /// The version since which an update is to tell what has changed.
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub enum Since {
-    /// The last whose changes were delivered.
+    /// The last whose changes were delivered to this user.
     LastDelivered,
     /// This one.
     Version(VersionId),
@@ -32,9 +28,13 @@ impl Cohort {
         since: Since,
     ) -> Result<Vec<Baseline>> {
         let manifest = &snapshot.manifest;
-        let named =
-            if let Since::Version(id) = &since { Some(id) } else { manifest.delivered.as_ref() };
-        let told = manifest.offered.iter().chain(named).filter_map(|id| manifest.versions.get(id));
+        let own = manifest.deliveries_of(self.user);
+        let had = match since {
+            Since::Start => return Ok(vec![Baseline::Empty]),
+            Since::Version(id) => vec![id],
+            Since::LastDelivered => own.versions().collect(),
+        };
+        let told = had.iter().filter_map(|id| manifest.versions.get(id));
         let told = told.fold(Members::default(), |all, version| all.union(&version.members));
         let gone = told.difference(&manifest.current);
         let successors = snapshot.entries(gone.iter().map(|id| register.former[&id].file))?;
@@ -50,16 +50,22 @@ impl Cohort {
             remembered(*id, version, manifest, register, &present_names, &by_digest)
                 .ok_or_else(|| self.forgotten(*id))
         };
-        let offered = manifest.offered.iter().map(recall);
-        match (since, &manifest.delivered) {
-            (Since::Start, _) => Ok(vec![Baseline::Empty]),
-            (Since::Version(id), _) => Ok(vec![recall(&id)?]),
-            (Since::LastDelivered, Some(id)) => [recall(id)].into_iter().chain(offered).collect(),
-            // Such changes replace all that their reader has, so they can do without an erased name.
-            (Since::LastDelivered, None) => {
-                Ok([Baseline::Empty].into_iter().chain(offered.flatten()).collect())
-            }
-        }
+        let is_first = since == Since::LastDelivered && own.delivered.is_none();
+        let start = is_first.then_some(Ok(Baseline::Empty));
+        start.into_iter().chain(had.iter().map(recall)).collect()
+    }
+
+    /// The warning for a user's first changes, if she may have meant to carry on from somebody else's.
+    pub(crate) fn passed_over(&self, manifest: &Manifest, since: Option<Since>) -> Option<String> {
+        let is_first = manifest.deliveries_of(self.user).delivered.is_none();
+        let others = manifest.deliveries.values().chain([&manifest.unclaimed]);
+        let last = others.filter_map(|other| other.delivered).max()?;
+        (is_first && since == Some(Since::LastDelivered)).then(|| {
+            format!(
+                "every sample is new, since only other users have had changes so far; to carry on \
+                 from the last of those, give --since {last}"
+            )
+        })
     }
 
     /// That version may be older than the last delivered one, if its own delivery was late.
@@ -80,17 +86,12 @@ impl Cohort {
     /// Records that a version's changes have been published, so that the next ones count from it.
     pub fn note_delivery(&self, version: &crate::Updated) -> Result<()> {
         let id = version.version;
+        let Some(since) = version.since else { return Ok(()) };
         let noted = log::commit(&self.place, |next| {
             next.versions
                 .entry(id)
                 .or_insert_with(|| Version { sums: Vec::new(), ..version.record.clone() });
-            if next.delivered.is_some_and(|later| later > id) {
-                // Its reader may apply these after the later ones.
-                next.offered.insert(id);
-            } else {
-                next.delivered = Some(id);
-                next.offered.retain(|other| *other > id);
-            }
+            next.note_delivery(self.user, id, since);
             Ok(true)
         });
         noted.map(drop)
@@ -141,11 +142,10 @@ fn corrected(register: &Register, members: &Members, revision: u64) -> BTreeSet<
     present.chain(former).filter(|name| later.contains(&name_hash(name))).cloned().collect()
 }
 
-/// The labels of withdrawn reads that the next changes must name.
+/// The labels of withdrawn reads that some user's next changes must name.
 pub fn untold_labels(manifest: &Manifest, register: &Register) -> BTreeSet<NameHash> {
-    let baselines = manifest.delivered.iter().flat_map(|id| manifest.offered.iter().chain([id]));
-    let told =
-        baselines.fold(Members::default(), |all, id| all.union(&manifest.versions[id].members));
+    let had = manifest.handed_out().map(|id| &manifest.versions[&id]);
+    let told = had.fold(Members::default(), |all, version| all.union(&version.members));
     let told = told.intersection(&manifest.erased);
     let labels = told.iter().filter_map(|id| register.former.get(&id));
     &labels.flat_map(|member| member.labels.iter().copied()).collect()

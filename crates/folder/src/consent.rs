@@ -35,7 +35,7 @@ impl Register {
         self.persons.withdraw(&ruling, &mut self.numbering);
         self.barred.extend(preview.dropped_files.iter().map(|name| self.files[name].stamp));
         self.take_out(&preview.dropped_files);
-        self.remarks.retain(|name, _| !self.persons.withdrawn_names().contains(name));
+        self.erase_withdrawn_remarks();
         self.follow_persons(&files);
         Ok(preview)
     }

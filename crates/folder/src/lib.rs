@@ -27,6 +27,7 @@ mod carrying;
 mod chain;
 mod changes;
 mod consent;
+mod deliveries;
 mod division;
 mod indexing;
 mod input;
@@ -75,6 +76,8 @@ pub struct Cohort {
     cache: reader::Cache,
     registry: Registry,
     work: Workplace,
+    /// The hash of the name under which deliveries are recorded.
+    user: u64,
 }
 
 /// What a command may use of this machine.
@@ -111,7 +114,13 @@ impl Cohort {
             cache: Default::default(),
             registry,
             work,
+            user: 0,
         })
+    }
+
+    /// The same, for a user whose changes count from her own deliveries.
+    pub fn for_user(self, name: &str) -> Cohort {
+        Cohort { user: sluice_protocol::name_hash(name), ..self }
     }
 
     fn snapshot(&self) -> Result<Snapshot<'_>> {

@@ -13,7 +13,7 @@ pub struct Listing {
     pub id: String,
     /// The versions that can be read, oldest first.
     pub versions: Vec<ListedVersion>,
-    /// The last version whose changes were delivered.
+    /// The last version whose changes were delivered to this user.
     pub delivered: Option<VersionId>,
     /// The files that the next version will have.
     pub files: Vec<ListedFile>,
@@ -87,7 +87,7 @@ impl Cohort {
             Ok(Some(Listing {
                 id: manifest.cohort.clone(),
                 versions,
-                delivered: manifest.delivered,
+                delivered: manifest.deliveries_of(self.user).delivered,
                 samples: files.iter().flat_map(|file| file.samples.iter().cloned()).collect(),
                 files,
                 withdrawn_samples: register.persons.withdrawn_names().len(),

@@ -3,6 +3,7 @@
 //! A manifest is a line of JSON, and a line with the hash of that. It has only numbers and hashes, so it can stay for
 //! ever. That is what makes a commit safe: a number that was once taken can never be taken again.
 
+use crate::deliveries::Deliveries;
 use crate::pack::{Layers, Pack};
 use serde::{Deserialize, Serialize};
 use sluice_protocol::{ContentHash, LEDGER, MemberId, Members, Partition};
@@ -56,10 +57,12 @@ pub struct Manifest {
     pub index: Vec<IndexLayers>,
     /// The last is the *head*.
     pub versions: BTreeMap<VersionId, Version>,
-    /// The last version whose changes were surely delivered.
-    pub delivered: Option<VersionId>,
-    /// The others whose changes may have been delivered since.
-    pub offered: BTreeSet<VersionId>,
+    /// By the hash of their user's name.
+    #[serde(default)]
+    pub deliveries: BTreeMap<u64, Deliveries>,
+    /// Those that format 8 has recorded for all users together.
+    #[serde(flatten)]
+    pub unclaimed: Deliveries,
     pub tickets: BTreeMap<TicketId, Holder>,
 }
 
@@ -228,11 +231,12 @@ impl Manifest {
     /// Gives up the versions that fail a test, except the head. Changes can still count from those that were delivered.
     pub fn keep_versions(&mut self, is_kept: impl Fn(VersionId, &Version) -> bool) {
         let head = self.head().map(|(id, _)| id);
+        let handed_out = BTreeSet::from_iter(self.handed_out());
         self.versions.retain(|id, version| {
             if Some(*id) != head && !is_kept(*id, version) {
                 version.sums.clear();
             }
-            version.has_sums() || self.delivered == Some(*id) || self.offered.contains(id)
+            version.has_sums() || handed_out.contains(id)
         });
     }
 
@@ -240,7 +244,6 @@ impl Manifest {
     pub fn check_invariants(&self) -> Result<(), &'static str> {
         let stored = self.stored();
         let in_batches: usize = self.batches.iter().map(|batch| batch.members.len()).sum();
-        let mut baselines = self.delivered.iter().chain(&self.offered);
         let rules = [
             (in_batches == stored.len(), "each member is in one batch"),
             (self.needed().difference(&stored).is_empty(), "every needed member is stored"),
@@ -250,7 +253,10 @@ impl Manifest {
                     || self.index.iter().all(|index| !index.members.intersects(&self.erased)),
                 "an erasure leaves no index",
             ),
-            (baselines.all(|id| self.versions.contains_key(id)), "delivered versions are known"),
+            (
+                self.handed_out().all(|id| self.versions.contains_key(&id)),
+                "delivered versions are known",
+            ),
             (
                 self.head().is_none_or(|(_, head)| head.has_sums() && !head.is_thin),
                 "the head has its sums",

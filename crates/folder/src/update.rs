@@ -48,6 +48,8 @@ pub struct Updated {
     pub bad_files: sluice_protocol::BadFiles,
     #[serde(skip)]
     pub(crate) record: Version,
+    #[serde(skip)]
+    pub(crate) since: Option<Since>,
     /// The ledger's summary with the changes. These name the withdrawn, so it is not stored.
     #[serde(skip)]
     pub(crate) ledger: Vec<u8>,
@@ -165,7 +167,7 @@ impl<'a> Night<'a> {
             since.map(|since| self.cohort.baselines(self.snapshot, &self.register, since));
         let mut ledger = Vec::new();
         match self.review(earlier, baselines.transpose()?.unwrap_or_default(), &mut ledger)? {
-            Review::Sound(findings) => self.sum(earlier, *findings, ledger, summary_key),
+            Review::Sound(findings) => self.sum(earlier, *findings, ledger, summary_key, since),
             Review::Relabelled { unfit, renamed } if unfit.is_empty() => {
                 self.copy(&renamed).map(|()| None)
             }
@@ -195,6 +197,7 @@ impl<'a> Night<'a> {
             counters: findings.counters,
             warnings,
             record,
+            since: None,
             ledger: Vec::new(),
         }
     }
@@ -243,6 +246,7 @@ impl<'a> Night<'a> {
         findings: Findings,
         ledger: Vec<u8>,
         summary_key: u64,
+        since: Option<Since>,
     ) -> Result<Option<Updated>> {
         let Snapshot { manifest, reader } = self.snapshot;
         let summary =
@@ -309,15 +313,14 @@ impl<'a> Night<'a> {
             next.versions.values_mut().for_each(|earlier| earlier.judged = Default::default());
             next.index.retain(|_| !self.afresh);
             next.versions.insert(id, record.clone());
-            next.offered.extend(changes.is_some().then_some(id));
+            if let Some(since) = since {
+                next.note_offer(self.cohort.user, id, since);
+            }
             Ok(applies)
         })?;
-        Ok(is_committed.then(|| Updated {
-            is_new: true,
-            changes,
-            ledger,
-            ..self.outcome(id, record, findings)
-        }))
+        let mut outcome = self.outcome(id, record, findings);
+        outcome.warnings.extend(self.cohort.passed_over(manifest, since));
+        Ok(is_committed.then_some(Updated { is_new: true, changes, since, ledger, ..outcome }))
     }
 
     fn write(

@@ -20,8 +20,6 @@ pub type Columns = BTreeMap<Person, Reads>;
 /// What an update delivers.
 #[derive(Debug, Default)]
 pub struct Delivery {
-    /// Whether it replaces all that its reader has.
-    pub is_whole: bool,
     /// The samples that are new or have changed.
     pub fresh: Columns,
     /// Those that have left.
@@ -313,7 +311,7 @@ impl<F: Folder> Referee<F> {
         if !is_read {
             return Ok(());
         }
-        self.reader.retain(|person, _| !delivery.is_whole && !delivery.gone.contains(person));
+        self.reader.retain(|person, _| !delivery.gone.contains(person));
         self.reader.extend(delivery.fresh.clone());
         let wanted = self.columns();
         Promise::RightAnswer.require(self.reader == wanted, || {

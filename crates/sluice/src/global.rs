@@ -82,6 +82,10 @@ impl Global {
         Ok(contact)
     }
 
+    pub fn user(&self) -> String {
+        self.user.clone().unwrap_or_else(Client::login_name)
+    }
+
     pub fn client(&self) -> Result<Client> {
         self.client_with(&self.contact()?)
     }

@@ -154,7 +154,9 @@ async fn run(
         Command::Jobs => interrupts.or(jobs::list(&global)).await,
         Command::Nodes => interrupts.or(admin::nodes(&global)).await,
         Command::Data(command) => interrupts.or(data::run(&global, command, registry)).await,
-        Command::Cohort(command) => interrupts.or(cohort::run(command, matches, registry)).await,
+        Command::Cohort(command) => {
+            interrupts.or(cohort::run(command, &global.user(), matches, registry)).await
+        }
         Command::Share(sharing) => interrupts.or(access::share(&global, sharing, registry)).await,
         Command::Unshare(sharing) => interrupts.or(access::unshare(&global, sharing)).await,
         Command::Shares => interrupts.or(access::list(&global)).await,

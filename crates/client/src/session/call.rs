@@ -112,13 +112,18 @@ impl Client {
         self.security.expiry_warning()
     }
 
+    /// The user's name, unless she gives another.
+    pub fn login_name() -> String {
+        std::env::var("USER")
+            .or_else(|_| std::env::var("LOGNAME"))
+            .unwrap_or_else(|_| format!("uid-{}", rustix::process::getuid().as_raw()))
+    }
+
     /// Loads the credential, and contacts nobody yet.
     pub fn new(contact: &Contact) -> Result<Client> {
         let security = contact.security()?;
         Ok(Client {
-            user: std::env::var("USER")
-                .or_else(|_| std::env::var("LOGNAME"))
-                .unwrap_or_else(|_| format!("uid-{}", rustix::process::getuid().as_raw())),
+            user: Client::login_name(),
             machine: rustix::system::uname().nodename().to_string_lossy().into_owned(),
             timeout: Duration::from_secs(30),
             observer: Arc::new(drop),

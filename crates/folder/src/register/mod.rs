@@ -65,6 +65,7 @@ pub struct Register {
 /// What is said of a label, such as a sample's sex.
 #[derive(Serialize, Deserialize)]
 pub struct Remark {
+    /// It is empty once a withdrawal has erased it.
     pub text: String,
     /// The revision in which that last changed.
     pub revision: u64,
@@ -166,7 +167,17 @@ impl Register {
         if self.remarks.is_empty() {
             return None;
         }
-        self.remarks.get(&name_hash(label)).map(|remark| &remark.text)
+        let text = self.remarks.get(&name_hash(label)).map(|remark| &remark.text);
+        text.filter(|text| !text.is_empty())
+    }
+
+    /// The revision stays, since a sample that is readmitted without her remark has changed.
+    pub fn erase_withdrawn_remarks(&mut self) {
+        for name in self.persons.withdrawn_names() {
+            if let Some(remark) = self.remarks.get_mut(name).filter(|said| !said.text.is_empty()) {
+                *remark = Remark { text: String::new(), revision: self.revision };
+            }
+        }
     }
 
     /// Those of some remarks that it lacks. It keeps none on anybody who is withdrawn.

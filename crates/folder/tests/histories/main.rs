@@ -185,7 +185,7 @@ impl Folder for Played {
         if is_confirmed {
             refused(self.cohort.note_delivery(&updated))?;
         }
-        Ok((updated.version, Delivery { is_whole: changes.since.is_none(), fresh, gone }))
+        Ok((updated.version, Delivery { fresh, gone }))
     }
 
     fn sweep(&mut self, keeps_all: bool) -> Result<(), Refused> {

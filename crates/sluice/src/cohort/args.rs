@@ -34,7 +34,7 @@ pub enum Command {
         #[command(flatten)]
         output: OutputArgs,
         /// The version that the changes in -o count from, or none to call every sample new [default: the last whose
-        /// changes were delivered]
+        /// changes were delivered to you]
         #[arg(long, value_name = "VERSION", value_parser = since, requires = "output")]
         since: Option<Since>,
         /// Make the sums and the index again from the stored counts, in place of any that are damaged

@@ -49,6 +49,11 @@ impl Session {
         Ok(Session { url: url.display().to_string(), cohort, _scratch: scratch })
     }
 
+    fn for_user(self, name: &str) -> Session {
+        let cohort = Arc::into_inner(self.cohort).expect("no call has begun");
+        Session { cohort: cohort.for_user(name).into(), ..self }
+    }
+
     /// Runs a call on another thread, so that Ctrl-C is heard meanwhile.
     async fn call<T: Send + 'static>(
         &self,
@@ -59,13 +64,24 @@ impl Session {
     }
 }
 
-pub async fn run(command: Command, matches: &ArgMatches, registry: &Registry) -> Result<Outcome> {
+pub async fn run(
+    command: Command,
+    user: &str,
+    matches: &ArgMatches,
+    registry: &Registry,
+) -> Result<Outcome> {
     let open = |Url { url }: Url| Session::new(&url, Machine::default(), registry);
     match command {
         Command::Init { at } => init(open(at)?, matches, registry.clone()).await,
         Command::Add(args) => add::run(args, registry).await,
         Command::Update { at, output, since, afresh, machine } => {
-            deliver::update(Session::new(&at.url, machine, registry)?, output, since, afresh).await
+            deliver::update(
+                Session::new(&at.url, machine, registry)?.for_user(user),
+                output,
+                since,
+                afresh,
+            )
+            .await
         }
         Command::Withdraw { at, samples, confirm } => {
             withdraw(open(at)?, samples.into_iter().collect(), confirm).await
@@ -96,7 +112,7 @@ pub async fn run(command: Command, matches: &ArgMatches, registry: &Registry) ->
             Ok(Outcome::done(text))
         }
         Command::Ls { at, files } => {
-            let session = open(at)?;
+            let session = open(at)?.for_user(user);
             let listing = session.call(|cohort| Ok(cohort.list()?)).await?;
             let text = if files { files_in(&listing) } else { versions_in(&session.url, &listing) };
             let head = listing.versions.last().map(|listed| listed.version);

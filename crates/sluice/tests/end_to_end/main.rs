@@ -19,6 +19,7 @@ mod edits;
 mod faults;
 mod first_night;
 mod first_year;
+mod folder_readers;
 mod folders;
 mod formats;
 mod full_holders;
