@@ -592,7 +592,9 @@ impl MetaState {
                 if let Some((record, profile)) = unfinished.zip(profile.clone()) {
                     self.profiles.add(&record.spec, profile);
                 }
-                if let Ending::Committed(_) = ending {
+                // A fill would count the files that the job has set aside.
+                let has_all = report.bad_files.is_empty() || self.rules == Rules::Version8;
+                if matches!(ending, Ending::Committed(_)) && has_all {
                     self.note_fill(*job);
                 }
                 self.end(*job, ending, report, *unix_ms, provenance);
@@ -1054,6 +1056,9 @@ impl MetaState {
         };
         self.record_sheet(job, state == JobState::Committed);
         self.resolve_choice(job);
+        if state == JobState::Committed && self.rules == Rules::Present {
+            self.record_set_aside(job, &report.bad_files);
+        }
         let Some(record) = self.unfinished(job) else { return };
         let unchecked_files = std::mem::take(&mut record.unchecked_files);
         record.end = Some((state, message, JobReport { unchecked_files, ..report.clone() }));

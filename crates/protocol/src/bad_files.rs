@@ -69,7 +69,9 @@ impl BadFiles {
 
     /// Such a reason.
     pub fn is_not_new(file: &str) -> String {
-        format!("{file}, or a file that it replaces, has been counted before")
+        format!(
+            "{file}, or a file that it replaces, has been counted before, and its sample would lose those counts; mend it or take it out"
+        )
     }
 
     /// What the user is told if they are set aside.

@@ -229,10 +229,6 @@ impl Store {
         self.files.member_of(file)
     }
 
-    pub(crate) fn has_member_for(&self, key: &MemberKey) -> bool {
-        self.files.has_member_for(key)
-    }
-
     /// Whether a file has a member, or is to get one by carving.
     pub(crate) fn has_counted(&self, file: &DataFile) -> bool {
         self.member_of(file).is_some()

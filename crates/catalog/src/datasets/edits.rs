@@ -50,7 +50,7 @@ pub struct History {
     /// The [`name_hash`] of each [tail](tails) of the names of the files that were dropped. The names
     /// themselves are not kept, since a file may be dropped for privacy.
     pub(crate) dropped: VecDeque<u64>,
-    /// The files whose names other content has taken, or may take since they were dropped.
+    /// The files whose names other content has taken. Only version 8 records them.
     pub(crate) replaced: VecDeque<Predecessor>,
 }
 
@@ -419,6 +419,7 @@ impl MetaState {
             successors.get(&file.name).is_none_or(|new| new.hash.is_none() || new.hash != file.hash)
         };
         let former = removed.iter().map(|(_, file)| file).filter(is_replaced);
+        let former = former.filter(|_| self.rules == crate::Rules::Version8);
         let is_its = |store: &&Store| store.is_attached() && store.dataset == *name;
         let stores = Vec::from_iter(self.stores.values().filter(is_its));
         replaced.extend(former.map(|file| Predecessor {

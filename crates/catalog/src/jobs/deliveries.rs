@@ -11,7 +11,7 @@
 
 use super::remembered::DeliveredVersion;
 use crate::cohort::{MemberKey, Store, cohort_of};
-use crate::{JobRecord, MetaState, hash_of};
+use crate::{JobRecord, MetaState, Rules, hash_of};
 use rustc_hash::FxHashSet;
 use serde::{Deserialize, Serialize};
 use sluice_protocol::{
@@ -40,7 +40,7 @@ impl JobRecord {
         self.spec.changes.is_some()
     }
 
-    fn may_be_applied(&self) -> bool {
+    pub(super) fn may_be_applied(&self) -> bool {
         self.tells_changes() && (self.is_delivered || self.handover.has_begun)
     }
 
@@ -75,8 +75,8 @@ impl JobRecord {
             && self.pools_like(other)
     }
 
-    /// Whether no label differs between the two.
-    pub(super) fn has_cohort_of(&self, other: &JobRecord) -> bool {
+    /// Whether the two were given the same files, names and remarks. One may have set some files aside.
+    pub(super) fn has_input_of(&self, other: &JobRecord) -> bool {
         self.names_like(other)
             && self.fingerprint.datasets.first() == other.fingerprint.datasets.first()
             && self.handover.remarks == other.handover.remarks
@@ -92,6 +92,12 @@ pub(super) const START_AGAIN: &str =
     "or give --since none, and replace what you have by its samples";
 
 impl MetaState {
+    /// Whether no label differs between two jobs. One that has yet to end sets nothing aside that the other has counted.
+    fn have_one_cohort(&self, one: &JobRecord, other: &JobRecord) -> bool {
+        one.has_input_of(other)
+            && (self.rules == Rules::Version8 || one.set_aside().eq(other.set_aside()))
+    }
+
     pub(crate) fn new_handover(&self, spec: &JobSpec) -> Handover {
         let cohort = cohort_of(spec);
         Handover { remarks: cohort.map(|cohort| hash_of(&cohort.remarks)), ..Handover::default() }
@@ -150,7 +156,7 @@ impl MetaState {
 
     /// The job from which those changes count. If a whole output has another cohort than the changes with other
     /// options before it, they count from those.
-    fn start_of(
+    pub(super) fn start_of(
         &self,
         (user, dataset): (&str, &str),
         lineage: Option<ContentHash>,
@@ -164,7 +170,7 @@ impl MetaState {
         let earlier = self.nights(user, dataset).rev().take_while(|_| !own.tells_changes());
         for (job, record) in earlier.filter(|(job, record)| *job < night && record.may_be_applied())
         {
-            if !record.has_cohort_of(own) {
+            if !self.have_one_cohort(record, own) {
                 start = start.min(job);
             }
             if record.is_settled() {
@@ -321,7 +327,7 @@ impl MetaState {
         let ((_, old), (_, between)) = (in_store(jobs[0])?, in_store(jobs[1])?);
         let lost = old.difference(between);
         // The labels of erased members are listed in any case, unless the night has the first one's cohort.
-        let is_told = lost.difference(store.held()).is_empty() || !first.has_cohort_of(last);
+        let is_told = lost.difference(store.held()).is_empty() || !first.has_input_of(last);
         let brings_back = !files_of(store, &lost).is_disjoint(&self.files_counted(jobs[2])?);
         Some(is_told && !brings_back && between.difference(old).difference(now).is_empty())
     }
@@ -371,7 +377,7 @@ impl MetaState {
             let is_skipped = since.filter(|since| *since >= job).is_none_or(|since| {
                 night.spec.changes == Some(Since::LastDelivered)
                     && !self.jobs[&since].tells_changes()
-                    && !self.jobs[&since].has_cohort_of(record)
+                    && !self.have_one_cohort(&self.jobs[&since], record)
             });
             if is_skipped && may_be_applied && !self.may_pass_over(since, job, later) {
                 return Err(Refusal::conflict(format!(
@@ -390,7 +396,7 @@ impl MetaState {
         };
         let first = since.and_then(|job| self.jobs.get(&job));
         let ends = || first.into_iter().chain([last]);
-        ends().any(|end| middle.has_cohort_of(end) && middle.surely_pools_like(end))
+        ends().any(|end| self.have_one_cohort(middle, end) && middle.surely_pools_like(end))
             || (since.is_none()
                 || ends().any(|end| end.handover.remarks == middle.handover.remarks))
                 && (middle.names_like(last) || self.keeps_members(between, night) == Some(true))

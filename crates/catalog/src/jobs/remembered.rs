@@ -99,8 +99,12 @@ impl MetaState {
         let shares_store = version.as_ref().zip(store).is_some_and(|(had, is)| had.store == is.id);
         if !then.surely_pools_like(night) && !shares_store {
             return None;
-        } else if then.has_cohort_of(night) {
-            return Some(Baseline::Version(earlier, now.clone(), None));
+        } else if then.has_input_of(night) {
+            let set_aside = BTreeSet::from_iter(then.set_aside());
+            let mut files = self.input_of(job, &night.spec).ok()?;
+            files.retain(|file| set_aside.contains(&file.name));
+            let mended = files.into_iter().filter_map(|file| store?.member_of(file));
+            return Some(Baseline::Version(earlier, now.difference(&mended.collect()), None));
         }
         let (version, store) = (version?, store?);
         // A night that was accepted before a withdrawal still has the member.

@@ -40,10 +40,12 @@ impl MetaState {
         self.datasets.get(name).filter(|entry| entry.id() == *id)
     }
 
-    /// Whether that data set has other files or withdrawals now than the job has counted.
+    /// Whether that data set has other files, withdrawals or persons now than the job has counted.
     pub fn is_outdated(&self, job: JobId) -> bool {
         self.dataset_counted_by(job).is_some_and(|entry| {
-            self.jobs[&job].fingerprint.datasets.first() != Some(&Some(entry.countable_identity()))
+            let record = &self.jobs[&job];
+            record.fingerprint.datasets.first() != Some(&Some(entry.countable_identity()))
+                || record.reads.moved.intersects(&record.reads.lanes)
         })
     }
 
@@ -79,7 +81,9 @@ impl MetaState {
     pub fn version_within(&self, output: &str, reach: Reach) -> Option<(&Store, &Arc<Version>)> {
         let Resource::Job(job) = Resource::in_catalog(output) else { return None };
         let heads = self.stores.values().filter_map(|store| Some((store, store.head()?)));
-        let mut twins = heads.filter(|(_, head)| head.twin == Some(job));
+        // Version 8 has also filled stores with the files that a job had set aside.
+        let has_all = self.jobs.get(&job).is_none_or(|record| record.set_aside().next().is_none());
+        let mut twins = heads.filter(|(_, head)| head.twin == Some(job) && has_all);
         self.version_of(job).or_else(|| twins.next().filter(|_| reach == Reach::Records))
     }
 

@@ -43,5 +43,7 @@ impl MetaState {
             return;
         }
         self.rules = Rules::Present;
+        self.record_set_aside_of_version_8();
+        self.note_relabels_of_version_8();
     }
 }

@@ -345,6 +345,7 @@ impl MetaState {
         {
             Arc::make_mut(&mut record.reads).has_recorded_names = false;
         }
+        self.note_moved_lanes(&moved, |_, _| true);
         let id = self.datasets.get(name).map(Entry::id);
         self.remember(id.map(sluice_protocol::Fact::Relabel));
     }

@@ -2,8 +2,9 @@
 
 use crate::cohort::may_write;
 use crate::persons::{NameHash, Numbering, Persons};
-use crate::{Entry, MetaState, Origin, Resource, dataset_names};
+use crate::{Entry, MetaState, Origin, Resource, Rules, dataset_names};
 use serde::{Deserialize, Serialize};
+use sluice_protocol::encoding::since;
 use sluice_protocol::{
     Attachment, Fact, FileRule, Input, JobId, JobSpec, Lanes, Naming, Refusal, Sheet, name_hash,
 };
@@ -14,7 +15,7 @@ use std::sync::Arc;
 /// What a job reads of the data sets, also by way of other outputs.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Reads {
-    /// Every lane of which it may have reads.
+    /// Every lane of which it may have reads. Its commit takes out those of the files that it has set aside.
     pub lanes: Lanes,
     /// Whether it may lack the reads of some of them. Only its own list of samples can then tell.
     pub is_partial: bool,
@@ -24,6 +25,9 @@ pub struct Reads {
     pub(crate) sheet: Option<Sheet>,
     /// Its choice of samples, until it ends, if the table could not tell their lanes when it was accepted.
     unresolved: Option<Arc<Naming>>,
+    /// Those of its lanes that have been given to other persons since it was accepted.
+    #[serde(with = "since::Field::<9>")]
+    pub(crate) moved: Lanes,
 }
 
 /// Whether a job's sheet may be a mere try on a part of the data set. One that delivers changes is a night, also if
@@ -229,6 +233,45 @@ impl MetaState {
         }
     }
 
+    /// Notes that some lanes have changed hands, in the records of the jobs that have counted them under other names.
+    pub(super) fn note_moved_lanes(
+        &mut self,
+        moved: &Lanes,
+        has_other_names: impl Fn(JobId, &Reads) -> bool,
+    ) {
+        if self.rules == Rules::Version8 || moved.is_empty() {
+            return;
+        }
+        for (job, record) in &mut self.jobs {
+            let own = record.reads.lanes.intersection(moved);
+            if !own.is_empty() && has_other_names(*job, &record.reads) {
+                let reads = Arc::make_mut(&mut record.reads);
+                reads.moved = reads.moved.union(&own);
+            }
+        }
+    }
+
+    /// Version 8 has not noted which lanes a relabel moved, or when. So any of a job before the last such edit may have.
+    pub(crate) fn note_relabels_of_version_8(&mut self) {
+        let is_relabelled = |entry: &Entry| {
+            let fact = Fact::Relabel(entry.id());
+            self.memos.latest.iter().any(|memo| memo.fact == fact)
+        };
+        let may_be_outdated = |job: &JobId| {
+            self.dataset_counted_by(*job).is_some_and(|entry| {
+                entry.last_job_before_consent >= Some(*job)
+                    && !self.jobs[job].reads.has_recorded_names
+                    && is_relabelled(entry)
+            })
+        };
+        for job in Vec::from_iter(self.jobs.keys().copied().filter(may_be_outdated)) {
+            self.jobs.entry(job).and_modify(|record| {
+                let reads = Arc::make_mut(&mut record.reads);
+                reads.moved = reads.lanes.clone();
+            });
+        }
+    }
+
     /// Records the sheet of a job that is ending, if it commits.
     pub(crate) fn record_sheet(&mut self, job: JobId, commits: bool) {
         let record = self.jobs.get_mut(&job).filter(|record| record.reads.sheet.is_some());
@@ -259,6 +302,7 @@ impl MetaState {
                     Arc::make_mut(&mut record.reads).has_recorded_names = false;
                 }
             }
+            self.note_moved_lanes(&moved, |id, reads| id != job && reads.sheet.is_none());
             if fact.is_some() {
                 self.remember(fact);
             }

@@ -291,9 +291,11 @@ impl Night {
                 self.awaits_holders = true;
                 return self.next_step(cluster, running);
             }
-            coverage => self.set_aside.leave_out(coverage?),
+            coverage => coverage?,
         };
-        if let Some(refusal) = self.set_aside.refusal(spec, &coverage) {
+        self.set_aside.forget_stored(&coverage);
+        let coverage = self.set_aside.leave_out(coverage);
+        if let Some(refusal) = self.set_aside.refusal(cluster, job, spec, &coverage) {
             self.fail(cluster, None, refusal);
             return Ok(Next::Wait);
         }

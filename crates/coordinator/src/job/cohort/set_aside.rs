@@ -3,16 +3,16 @@
 //! It appends the others all the same, whose runs the workers have kept. So it meets every bad file, and the next night
 //! has only those to read. Where it would make its version, it then fails, unless it is to do without them.
 
+use super::night::file_keys;
 use crate::cluster::Cluster;
 use crate::job::RunningJob;
+use rustc_hash::FxHashSet;
 use sluice_catalog::cohort::Coverage;
-use sluice_protocol::{BadFiles, JobSpec};
+use sluice_protocol::{BadFiles, JobId, JobSpec};
 
 #[derive(Default)]
 pub(super) struct SetAside {
     pub files: BadFiles,
-    /// One of them that is not new.
-    counted: Option<String>,
 }
 
 impl SetAside {
@@ -30,10 +30,16 @@ impl SetAside {
         if bad.iter().any(|file| store.member_of(file).is_some()) {
             return false;
         }
-        let counted = bad.iter().find(|file| meta.is_in_a_store(spec, file));
-        self.counted = self.counted.take().or(counted.map(|file| file.name.clone()));
         self.files.absorb(map.bad_files());
         true
+    }
+
+    /// Forgets those that have been mended, and stored by another job. The night then counts them.
+    pub fn forget_stored(&mut self, coverage: &Coverage<'_>) {
+        if !self.files.is_empty() {
+            let lacking = FxHashSet::from_iter(coverage.lacking.iter().map(|file| &file.name));
+            self.files.0.retain(|name, _| lacking.contains(name));
+        }
     }
 
     /// Takes them out of the files that the night lacks.
@@ -48,13 +54,24 @@ impl SetAside {
     }
 
     /// Why the night fails, if it has come so far.
-    pub fn refusal(&self, spec: &JobSpec, coverage: &Coverage<'_>) -> Option<String> {
+    pub fn refusal(
+        &self,
+        cluster: &Cluster,
+        job: JobId,
+        spec: &JobSpec,
+        coverage: &Coverage<'_>,
+    ) -> Option<String> {
         let files = &self.files;
-        match &self.counted {
-            _ if files.are_too_many() => Some(files.refusal()),
-            _ if files.is_empty() || !coverage.lacking.is_empty() => None,
-            _ if !spec.sets_aside_bad_files => Some(files.refusal()),
-            Some(file) => Some(files.refusal_since(&BadFiles::is_not_new(file))),
+        if files.are_too_many() {
+            return Some(files.refusal());
+        } else if files.is_empty() || !coverage.lacking.is_empty() {
+            return None;
+        } else if !spec.sets_aside_bad_files {
+            return Some(files.refusal());
+        }
+        let keys = || file_keys(cluster, job, spec);
+        match cluster.meta().first_indispensable(job, spec, |name| files.has(name), keys) {
+            Some(file) => Some(files.refusal_since(&BadFiles::is_not_new(&file.name))),
             None => (coverage.files == 0).then(|| files.refusal_since(BadFiles::NOTHING_LEFT)),
         }
     }

@@ -48,7 +48,7 @@ impl MapStage {
         }
         tracing::warn!(reason, "the job reads on without a bad file");
         self.condemned.files.add(name, reason);
-        if may_commit && self.condemned.obstacle.is_none() && !self.is_new(cx, file) {
+        if may_commit && self.condemned.obstacle.is_none() && self.is_indispensable(cx, name) {
             self.condemned.obstacle = Some(BadFiles::is_not_new(name));
         }
         self.condemned.is_fatal = !may_commit || self.condemned.obstacle.is_some();
@@ -72,10 +72,10 @@ impl MapStage {
         cx.reconcile_in(std::time::Duration::ZERO);
     }
 
-    fn is_new(&self, cx: &Context, file: u32) -> bool {
-        let (meta, spec, data) = (cx.cluster.meta(), &cx.job.spec, self.locality.file(file));
-        let keys = self.file_keys(cx.cluster, spec);
-        !meta.is_in_a_store(spec, data) && !meta.is_in_an_output(spec, &keys, (file as usize, data))
+    fn is_indispensable(&self, cx: &Context, name: &str) -> bool {
+        let (meta, spec) = (cx.cluster.meta(), &cx.job.spec);
+        let keys = || self.file_keys(cx.cluster, spec);
+        meta.first_indispensable(cx.job.id, spec, |other| other == name, keys).is_some()
     }
 
     /// Fails the job if it has bad files that it cannot do without, once it has found them all.

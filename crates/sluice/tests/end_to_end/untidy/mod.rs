@@ -1,6 +1,7 @@
 //! Input as people have it.
 
 mod bad_files;
+mod counted;
 mod lists;
 mod taken_over;
 mod unknown_contigs;

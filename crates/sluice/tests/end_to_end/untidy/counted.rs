@@ -1,0 +1,160 @@
+//! A job is taken for what it has counted, while files go bad and are restored in place.
+
+use super::{REFERENCE, sam, write_reference};
+use crate::samples::columns;
+use crate::sandbox::{Sandbox, until};
+use serde_json::Value;
+use sluice::local_cluster::Signal;
+
+fn run(options: &str) -> String {
+    format!("run variants {REFERENCE} --set-aside-bad-files {options} data:cohort")
+}
+
+fn write_sound(sandbox: &Sandbox, name: &str, sample: &str, at: u32) {
+    sandbox.write(&format!("reads/{name}.sam"), sam(sample, &[("c", at)]));
+}
+
+fn write_bad(sandbox: &Sandbox, name: &str, sample: &str, at: u32) {
+    let malformed = sam(sample, &[("c", at)]).replacen("\t1M\t", "\t1?\t", 1);
+    sandbox.write(&format!("reads/{name}.sam"), malformed);
+}
+
+/// Ann's and Bea's files are adopted, and so is Xena's, which has then been damaged.
+fn with_a_damaged_file() -> Sandbox {
+    let sandbox = Sandbox::with_cluster("--threads 1 --schedulers 1");
+    write_reference(&sandbox, "reference.fa", &["c"]);
+    write_sound(&sandbox, "ann", "Ann", 100);
+    write_sound(&sandbox, "bea", "Bea", 200);
+    restore(&sandbox);
+    sandbox.shell("sluice data adopt cohort $PWD/reads");
+    write_bad(&sandbox, "xena", "Xena", 300);
+    sandbox
+}
+
+fn restore(sandbox: &Sandbox) {
+    write_sound(sandbox, "xena", "Xena", 300);
+}
+
+fn fail_over(sandbox: &Sandbox) {
+    let workers = sandbox.workers_up();
+    sandbox.signal("scheduler", Signal::KILL);
+    sandbox.restart();
+    until("the workers are back", || sandbox.workers_up() == workers);
+}
+
+#[track_caller]
+fn changes(sandbox: &Sandbox, options: &str) -> String {
+    sandbox.ok(&run(&format!("--deliver changes --overwrite -o night {options}")));
+    sandbox.shell("tail -n +3 night/changes.tsv | xargs echo -n")
+}
+
+#[test]
+fn a_withdrawal_removes_just_the_outputs_that_have_her_column() {
+    let sandbox = with_a_damaged_file();
+    let mut jobs = vec![sandbox.ok(&run("--regions c:1-900"))];
+    jobs.push(sandbox.ok(&run("--deliver changes")));
+    fail_over(&sandbox);
+    jobs.push(sandbox.ok(&run("--deliver changes")));
+    restore(&sandbox);
+    jobs.push(sandbox.ok(&run("--deliver changes")));
+    jobs.push(sandbox.ok(&run("--regions c:1-900")));
+    fail_over(&sandbox);
+    let had = Vec::from_iter(jobs.iter().map(|job| columns(&sandbox, job)));
+    assert_eq!(had, [&["Ann Bea"; 3][..], &["Ann Bea Xena"; 2]].concat());
+
+    let answer = sandbox.ok("data withdraw cohort Xena --outputs");
+    let named = answer["outputs"].as_array().unwrap().iter().map(|output| &output["job"]);
+    assert!(named.eq(jobs[3..].iter().map(|job| &job["job"])), "{answer}");
+    assert!(jobs[..3].iter().all(|job| columns(&sandbox, job) == "Ann Bea"));
+}
+
+#[test]
+fn a_restored_file_is_in_the_next_changes_though_the_last_output_is_gone() {
+    let sandbox = with_a_damaged_file();
+    assert_eq!(changes(&sandbox, ""), "Ann added Bea added");
+    sandbox.ok("data rm job-1");
+    assert_eq!(changes(&sandbox, ""), "");
+    restore(&sandbox);
+    sandbox.ok("data rm job-2");
+    sandbox.ok(&run("--min-alt-reads 2"));
+    fail_over(&sandbox);
+    assert_eq!(changes(&sandbox, ""), "Xena added");
+    assert_eq!(changes(&sandbox, ""), "");
+}
+
+#[test]
+fn a_sample_that_only_a_later_delivery_has_counted_is_withdrawn() {
+    let sandbox = with_a_damaged_file();
+    assert_eq!(changes(&sandbox, ""), "Ann added Bea added");
+    restore(&sandbox);
+    assert_eq!(changes(&sandbox, "--min-alt-reads 2 --since 1"), "Xena added");
+    sandbox.ok("data withdraw cohort Xena");
+    assert_eq!(changes(&sandbox, ""), "Xena withdrawn");
+}
+
+#[test]
+fn a_new_leader_fills_no_store_for_an_output_that_lacks_a_file() {
+    let sandbox = with_a_damaged_file();
+    assert_eq!(columns(&sandbox, &sandbox.ok(&run(""))), "Ann Bea");
+    restore(&sandbox);
+    fail_over(&sandbox);
+    sandbox.fails("fetch 1 --alleles c:100:A:C,c:101:A:C -o answer", "no cohort store");
+}
+
+#[test]
+fn a_bad_file_is_not_set_aside_if_its_sample_has_lost_another() {
+    for (first, second) in [
+        ("--deliver changes", "--deliver changes"),
+        ("--regions c:1-900", "--regions c:1-900 --deliver changes"),
+        ("--regions c:1-900", "--regions c:1-900"),
+    ] {
+        let sandbox = with_a_damaged_file();
+        sandbox.ok(&run(&format!("{first} -o monday")));
+        // Ann's loss is no reason to refuse Xena's file.
+        write_sound(&sandbox, "cleo", "Cleo", 400);
+        sandbox.ok("data add cohort reads/cleo.sam --remove ann.sam");
+        write_bad(&sandbox, "bea-redone", "Bea", 250);
+        sandbox.ok("data add cohort reads/bea-redone.sam --remove bea.sam");
+        sandbox.fails(&run(second), "bea-redone.sam, or a file that it replaces, has been counted");
+
+        sandbox.ok("data drop cohort bea-redone.sam");
+        assert_eq!(columns(&sandbox, &sandbox.ok(&run(&format!("{second} -o tuesday")))), "Cleo");
+        // Now she has nothing left to lose.
+        sandbox.ok("data add cohort reads/bea-redone.sam");
+        assert_eq!(columns(&sandbox, &sandbox.ok(&run(second))), "Cleo");
+    }
+}
+
+#[test]
+fn nor_if_only_the_sheet_says_that_it_is_hers() {
+    let sandbox = with_a_damaged_file();
+    let write_sheet = |file: &str| {
+        sandbox.write("sheet", format!("file,sample\nann.sam,P1\n{file},P2\nxena.sam,P3\n"))
+    };
+    write_sheet("bea.sam");
+    assert_eq!(changes(&sandbox, "--sample-sheet sheet"), "P1 added P2 added");
+    write_bad(&sandbox, "library-17", "Library17", 250);
+    sandbox.ok("data add cohort reads/library-17.sam --remove bea.sam");
+    write_sheet("library-17.sam");
+    let night = run("--deliver changes --sample-sheet sheet");
+    sandbox.fails(&night, "library-17.sam, or a file that it replaces, has been counted");
+}
+
+#[test]
+fn a_question_warns_that_the_persons_have_changed_since_its_output() {
+    let sandbox = with_a_damaged_file();
+    let warns = || sandbox.shell("sluice fetch data:cohort 2>&1").contains("has changed since job");
+    let relabel = |lines: &str| -> Value {
+        sandbox.write("sheet", format!("file,sample\n{lines}"));
+        sandbox.ok("data relabel cohort --sample-sheet sheet")
+    };
+    relabel("ann.sam,Ann\nbea.sam,Bea\nxena.sam,Xena\n");
+    changes(&sandbox, "--sample-sheet sheet");
+    relabel("ann.sam,Ann\nbea.sam,Bea\nxena.sam,Yara\n");
+    assert!(!warns(), "it has not counted the only file that has moved");
+    relabel("ann.sam,Bea\nbea.sam,Ann\nxena.sam,Yara\n");
+    fail_over(&sandbox);
+    assert!(warns());
+    assert_eq!(changes(&sandbox, "--sample-sheet sheet"), "Ann changed Bea changed");
+    assert!(!warns());
+}
