@@ -228,6 +228,9 @@ pub struct Entry {
     has_been_counted: bool,
     /// The cohorts in folders that it was exported to or imported from, by their URLs.
     links: BTreeMap<String, Link>,
+    /// What an export or an import must not undo.
+    #[serde(with = "sluice_protocol::encoding::since::Field::<9>")]
+    events: BTreeSet<sluice_protocol::CohortEvent>,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -450,6 +453,7 @@ impl Entry {
             unknown_links: BTreeSet::new(),
             has_been_counted: false,
             links: BTreeMap::new(),
+            events: BTreeSet::new(),
         }
     }
 

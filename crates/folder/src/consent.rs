@@ -185,7 +185,7 @@ impl Cohort {
             register
                 .former_names
                 .extend(labels.iter().map(|label| (name_hash(label), label.clone())));
-            register.readmitted.extend(names);
+            register.note_readmission(&names);
             register.barred.clear();
             register.consents += 1;
             Ok(Some(()))
@@ -206,6 +206,7 @@ impl Cohort {
                 )));
             }
             register.persons.relabel(&files, sheet, &mut register.numbering);
+            register.note_relabel(&preview);
             files.retain(|file| {
                 let lines = sheet.map(|sheet| lines_for(sheet, &file.name, &file.labels.header));
                 let is_named = lines.as_ref().is_none_or(|lines| !lines.is_empty());

@@ -124,6 +124,17 @@ impl Cohort {
         Ok(present.former_keys.contains(&self.settings_for(program)?.0.key))
     }
 
+    /// Whether a job makes the same table of the same records as the cohort's own does.
+    pub(crate) fn sums_like(&self, snapshot: &Snapshot<'_>, program: &Program) -> Result<bool> {
+        let present = snapshot.settings()?;
+        if present.options == program.options {
+            return Ok(true);
+        }
+        let own =
+            self.open_job(snapshot, &present, LabelRules::default(), Description::default())?;
+        Ok(spec_of(&*own)?.summary_key == self.settings_for(program)?.1.summary_key)
+    }
+
     fn settings_for(&self, program: &Program) -> Result<(Settings, CohortSpec, Host)> {
         let mut host = self.host()?;
         for file in &program.on_demand {

@@ -3,6 +3,7 @@
 //! The two number their lanes and their members independently. So a file is known by its name and its content, a
 //! person by the hash of a name, and a file's records by their [mark](StoredFile::mark).
 
+use crate::encoding::since;
 use crate::{
     BasePart, BlobId, ContentHash, DataFile, FileLabels, FilePart, Header, JobSpec, Location,
     MemberId, Members, Program,
@@ -26,6 +27,8 @@ pub enum Carry {
     Fetch { store: u64, blobs: Vec<BlobId> },
     /// Take a batch in, by transfers on this session.
     Put(Box<ImportedBatch>),
+    /// Only check the right to fetch, so that an export is refused for it before it has changed anything.
+    MayFetch,
 }
 
 /// One of a data set's cohort stores.
@@ -44,19 +47,60 @@ pub enum WhichStore {
 pub struct Link {
     /// The withdrawn names that are known to be erased there.
     pub erased: BTreeSet<u64>,
-    /// The names that the data set has readmitted since the last export or import.
+    /// The names that version 8 had readmitted since the last export or import. The upgrade makes [events](CohortEvent) of them.
     pub readmitted: BTreeSet<u64>,
+    /// The hash of the id of the cohort that lay there. Version 8 did not record it.
+    #[serde(with = "since::Field::<9>")]
+    pub cohort: Option<u64>,
+}
+
+/// Something that has happened to a data set or a cohort, and that an export or an import must not undo.
+///
+/// Each side keeps its own events, and takes in the other's once the two agree. So an event that only one side has is
+/// later than all that the other side knows, wherever that was moved or copied. This is a stored format.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum CohortEvent {
+    /// A withdrawal was undone.
+    Readmission {
+        /// The hash of its name.
+        name: u64,
+        /// Tells it from that name's other readmissions.
+        id: u64,
+    },
+    /// Some reads were given to other persons. The number tells it from other relabels.
+    Relabel(u64),
+    /// Version 8 has changed a cohort's persons, and has not recorded whether by a relabel.
+    PossibleRelabel(u64),
+    /// The cohort whose id has this hash was joined with the data set. Only that data set keeps this.
+    Joining(u64),
+}
+
+impl CohortEvent {
+    /// The id of whatever version 8 has done, which did not tell one such event from another.
+    pub const OF_VERSION_8: u64 = 0;
+}
+
+/// A cohort that is a data set's own, or is about to become that.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct JoinedCohort {
+    /// The hash of its id.
+    pub cohort: u64,
+    /// Those of its events that the data set lacks, once all checks have passed.
+    pub events: BTreeSet<CohortEvent>,
 }
 
 /// A change to a [`Link`].
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum LinkStep {
-    /// Records are about to be carried.
+    /// What version 8 sent in place of [`LinkStep::Join`].
     Begin,
     /// The cohort has withdrawn just these names, and has erased them.
     Erased(BTreeSet<u64>),
     /// The cohort is gone.
     Forget,
+    /// Records are about to be carried.
+    #[serde(with = "since::Variant::<9>")]
+    Join(JoinedCohort),
 }
 
 /// Whose the reads of one file are.
@@ -182,6 +226,10 @@ pub struct Transcript {
     pub unhashed_files: u64,
     /// By their URLs.
     pub links: BTreeMap<String, Link>,
+    /// Its own, and those of the cohorts that it has been joined with.
+    pub events: BTreeSet<CohortEvent>,
+    /// The store's members that no worker which is up can supply now. An import sends them again.
+    pub unreadable: Members,
     /// Whether a store is still to be filled with what a job has counted.
     pub is_filling: bool,
     /// The store, if there is such a one.

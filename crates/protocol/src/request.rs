@@ -176,7 +176,8 @@ impl Request {
         use Request::*;
         match self {
             Carry { step, .. } => {
-                !matches!(step, crate::Carry::Transcript { .. } | crate::Carry::Fetch { .. })
+                use crate::Carry::*;
+                !matches!(step, Transcript { .. } | Fetch { .. } | MayFetch)
             }
             Submit(_)
             | Cancel(_)

@@ -5,7 +5,8 @@ use crate::outcome::Outcome;
 use crate::show;
 use anyhow::Result;
 use serde_json::json;
-use sluice_protocol::{AuditEntry, Principal, Request, Resource, Sharing};
+use sluice_protocol::{AuditEntry, Principal, Refusal, Request, Resource, Sharing};
+use std::collections::BTreeSet;
 use std::convert::Infallible;
 use std::path::Path;
 
@@ -43,11 +44,24 @@ fn principal(text: &str) -> Result<Principal, Infallible> {
     Ok(group.unwrap_or_else(|| Principal::User(text.into())))
 }
 
+fn check_users_can_exist(principals: &[Principal]) -> Result<()> {
+    for principal in principals {
+        if let Principal::User(name) = principal
+            && !sluice_wire::is_holders_name(name)
+        {
+            let why = format!("no user can be called {name:?}; separate several names by spaces");
+            return Err(sluice_client::Error::Refused(Refusal::invalid(why)).into());
+        }
+    }
+    Ok(())
+}
+
 pub async fn share(
     global: &Global,
     SharingArgs { what, whom }: SharingArgs,
     registry: &sluice_mapreduce::Registry,
 ) -> Result<Outcome> {
+    check_users_can_exist(&whom)?;
     let text = format!("{what} is shared with {}", names(&whom));
     let mut client = global.client()?;
     client.change(Request::Share(Sharing { resource: what.clone(), with: whom })).await?;
@@ -59,12 +73,21 @@ pub async fn share(
 
 pub async fn unshare(global: &Global, SharingArgs { what, whom }: SharingArgs) -> Result<Outcome> {
     let mut client = global.client()?;
-    client.change(Request::Unshare(Sharing { resource: what.clone(), with: whom.clone() })).await?;
     let real = without_links(&what);
+    let mut sharers = BTreeSet::new();
+    let mut others = Vec::new();
     for Sharing { resource, with } in client.sharings().await? {
-        if real.covers(&without_links(&resource)) && with.iter().any(|one| whom.contains(one)) {
-            client.change(Request::Unshare(Sharing { resource, with: whom.clone() })).await?;
+        let is_meant = resource == what || real.covers(&without_links(&resource));
+        if is_meant && with.iter().any(|one| whom.contains(one)) {
+            sharers.extend(with);
+            others.extend((resource != what).then_some(resource));
         }
+    }
+    let without_share = Vec::from_iter(whom.iter().filter(|one| !sharers.contains(one)).cloned());
+    // An earlier release has shared with any name, and that can still be undone.
+    check_users_can_exist(&without_share)?;
+    for resource in [what.clone()].into_iter().chain(others) {
+        client.change(Request::Unshare(Sharing { resource, with: whom.clone() })).await?;
     }
     client.confirm_withdrawals().await?;
     // Someone may still have it through a group, or a name may have been mistyped.
@@ -75,7 +98,13 @@ pub async fn unshare(global: &Global, SharingArgs { what, whom }: SharingArgs) -
     let rest = client.sharings().await?.into_iter().filter(covers);
     let rest = rest.map(|it| format!("{} is still shared with {}", it.resource, names(&it.with)));
     let rest = Vec::from_iter(rest).join("\n");
-    Ok(Outcome::done(if rest.is_empty() { format!("{what} is shared with nobody") } else { rest }))
+    let text = if rest.is_empty() { format!("{what} is shared with nobody") } else { rest };
+    // This is no error, since a command whose answer was lost must be safe to repeat.
+    let warning =
+        format!("{what} was not shared with {}; check the spelling", names(&without_share));
+    let warnings = Vec::from_iter((!without_share.is_empty()).then_some(warning));
+    let without_share = Vec::from_iter(without_share.iter().map(Principal::to_string));
+    Ok(Outcome::done(text).with("had_no_share", without_share).warning(warnings))
 }
 
 /// A folder by its real path, as far as this machine can tell.

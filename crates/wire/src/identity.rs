@@ -43,6 +43,12 @@ pub struct Identity {
     pub name: String,
 }
 
+/// Whether a credential can be issued to this name.
+pub fn is_holders_name(name: &str) -> bool {
+    (1..=MAX_NAME_BYTES).contains(&name.len())
+        && name.bytes().all(|byte| byte.is_ascii_alphanumeric() || b"._-@".contains(&byte))
+}
+
 impl Identity {
     /// Whether this is `scheduler.pem`, `worker.pem` or `operator.pem`, whose holders may give
     /// themselves any name.
@@ -59,8 +65,7 @@ impl Identity {
 
     /// Whether the name is safe in a URI, in a file name and in a log.
     pub(crate) fn is_well_named(&self) -> bool {
-        (1..=MAX_NAME_BYTES).contains(&self.name.len())
-            && self.name.bytes().all(|byte| byte.is_ascii_alphanumeric() || b"._-@".contains(&byte))
+        is_holders_name(&self.name)
     }
 
     pub(crate) fn uri(&self) -> String {

@@ -34,7 +34,7 @@ pub use frame::{
     GREETING, MAX_FRAME_BYTES, Receiver, Sender, compress, framed, framed_with, into_socket,
     move_to_current_runtime, with_socket,
 };
-pub use identity::{Certificate, Identity};
+pub use identity::{Certificate, Identity, is_holders_name};
 pub use resends::{SegmentCounter, Segments};
 pub use security::{Security, SecurityArgs};
 pub use session::{Session, Uplink};

@@ -1,12 +1,15 @@
-//! The cohorts in folders that have some of a data set's records, so that a withdrawal can name them.
+//! The cohorts in folders that have some of a data set's records, so that a withdrawal can name them, and the
+//! [events](CohortEvent) that no export or import may undo.
 
 use crate::persons::NameHash;
-use crate::{Entry, MetaState};
-use sluice_protocol::{Link, LinkStep, Refusal};
-use std::collections::BTreeSet;
+use crate::{Entry, MetaState, Rules, hash_of};
+use sluice_protocol::{CohortEvent, Fact, JoinedCohort, LinkStep, Refusal};
+use std::collections::{BTreeMap, BTreeSet};
 
 /// Each may list every withdrawn name.
 const MAX_LINKS: usize = 32;
+/// A data set takes in no more events than this, since each transcript lists them all.
+const MAX_EVENTS: usize = 200_000;
 
 impl Entry {
     /// Their URLs.
@@ -20,11 +23,9 @@ impl Entry {
         lacking.map(|(url, _)| url.clone()).collect()
     }
 
-    pub(crate) fn readmit_in_links(&mut self, names: &BTreeSet<NameHash>) {
-        for link in self.links.values_mut() {
-            link.erased = &link.erased - names;
-            link.readmitted.extend(names);
-        }
+    /// No other state of this data set has it, not even in a history that a restore has lost.
+    fn new_event_id(&self, id_offset: u64) -> u64 {
+        hash_of(&(self.id(), self.persons.revision(), id_offset)).id().0
     }
 }
 
@@ -41,6 +42,11 @@ impl MetaState {
             return Err(Refusal::conflict(format!("{name} was removed and made anew meanwhile")));
         }
         match step {
+            LinkStep::Join(joined) if entry.events.len() + joined.events.len() > MAX_EVENTS => {
+                Err(Refusal::too_large(format!(
+                    "{name} and {url} have had over {MAX_EVENTS} readmissions and relabels; make a new data set"
+                )))
+            }
             _ if entry.links.contains_key(url) => Ok(()),
             LinkStep::Forget => Err(Refusal::not_found(format!(
                 "{name} has no export to {url}; `sluice data ls {name}` lists them"
@@ -54,19 +60,83 @@ impl MetaState {
     }
 
     pub(crate) fn change_link(&mut self, name: &str, url: &str, step: &LinkStep) {
-        let Some(Entry { links, persons, .. }) = self.datasets.get_mut(name) else { return };
+        let Some(Entry { links, persons, events, .. }) = self.datasets.get_mut(name) else {
+            return;
+        };
         let withdrawn = persons.withdrawn_names();
         match step {
             LinkStep::Begin => _ = links.entry(url.into()).or_default(),
+            LinkStep::Join(JoinedCohort { cohort, events: theirs }) => {
+                let link = links.entry(url.into()).or_default();
+                if link.cohort.replace(*cohort).is_some_and(|earlier| earlier != *cohort) {
+                    link.erased.clear();
+                }
+                events.extend(theirs);
+                events.insert(CohortEvent::Joining(*cohort));
+            }
             LinkStep::Erased(names) => {
                 // A name may have been readmitted while the export ran.
-                let earlier = links.remove(url).unwrap_or_default().readmitted;
-                links.insert(
-                    url.into(),
-                    Link { erased: names & withdrawn, readmitted: &(&earlier & names) - withdrawn },
-                );
+                let link = links.entry(url.into()).or_default();
+                link.erased = names & withdrawn;
+                link.readmitted = &(&link.readmitted & names) - withdrawn;
             }
             LinkStep::Forget => _ = links.remove(url),
+        }
+    }
+
+    pub(crate) fn note_readmission(&mut self, dataset: &str, names: &BTreeSet<NameHash>) {
+        let rules = self.rules();
+        let Some(entry) = self.datasets.get_mut(dataset) else { return };
+        entry.links.values_mut().for_each(|link| link.erased = &link.erased - names);
+        match rules {
+            Rules::Version8 => {
+                entry.links.values_mut().for_each(|link| link.readmitted.extend(names))
+            }
+            Rules::Present => {
+                let id = entry.new_event_id(self.numbering.offset);
+                entry
+                    .events
+                    .extend(names.iter().map(|&name| CohortEvent::Readmission { name, id }));
+            }
+        }
+    }
+
+    pub(crate) fn note_relabel(&mut self, dataset: &str) {
+        if self.rules() == Rules::Present
+            && let Some(entry) = self.datasets.get_mut(dataset)
+        {
+            entry.events.insert(CohortEvent::Relabel(entry.new_event_id(self.numbering.offset)));
+        }
+    }
+
+    /// Finds the events of version 8 in its memos and its links. A cohort that has readmitted the same name gives that
+    /// the same id, so the two agree unless a link shows that one side has gone further.
+    pub(crate) fn recover_cohort_events(&mut self) {
+        let id = CohortEvent::OF_VERSION_8;
+        let mut readmitted = BTreeMap::<_, Vec<_>>::new();
+        let mut relabelled = BTreeSet::new();
+        for memo in &self.memos.latest {
+            match &memo.fact {
+                Fact::Consent { dataset, label, files: None, .. } => {
+                    readmitted.entry(dataset).or_default().push(*label)
+                }
+                Fact::Relabel(dataset_id) => _ = relabelled.insert(dataset_id),
+                _ => {}
+            }
+        }
+        for (dataset, entry) in &mut self.datasets {
+            if relabelled.contains(&entry.id()) {
+                entry.events.insert(CohortEvent::Relabel(id));
+            }
+            for &name in readmitted.get(dataset).into_iter().flatten() {
+                // She has withdrawn again, and a cohort that counts her has readmitted her since.
+                if !entry.links.values().any(|link| link.erased.contains(&name)) {
+                    entry.events.insert(CohortEvent::Readmission { name, id });
+                }
+            }
+            let untold =
+                entry.links.values_mut().flat_map(|link| std::mem::take(&mut link.readmitted));
+            entry.events.extend(untold.map(|name| CohortEvent::Readmission { name, id: id + 1 }));
         }
     }
 }

@@ -15,6 +15,8 @@ const PAGE_ITEMS: usize = 20_000;
 pub struct Surveyed<'a> {
     pub store: &'a Store,
     pub lost: Members,
+    /// See [`Transcript::unreadable`].
+    pub unreadable: Members,
     pub next_member: MemberId,
 }
 
@@ -34,7 +36,7 @@ impl Entry {
     pub fn transcript(&self, store: Option<&Surveyed<'_>>, from: u64) -> Transcript {
         let (files, persons) = (&self.dataset.files, self.persons());
         let batches = store.map_or(&[][..], |surveyed| surveyed.store.batches());
-        let of_store = store.map(|Surveyed { store, lost, next_member }| {
+        let of_store = store.map(|Surveyed { store, lost, next_member, .. }| {
             let batches = Vec::from_iter(batches.iter().map(|batch| batch.id()));
             (store.id, batches, store.current(), lost, next_member)
         });
@@ -46,6 +48,9 @@ impl Entry {
         if from == 0 {
             page.consents = self.consents();
             page.links.clone_from(&self.links);
+            page.events.clone_from(&self.events);
+            page.unreadable =
+                store.iter().flat_map(|surveyed| surveyed.unreadable.iter()).collect();
             page.store = store.and_then(|surveyed| surveyed.store.outline(surveyed.next_member));
             page.roll = Roll {
                 withdrawn: persons.withdrawn_names().clone(),

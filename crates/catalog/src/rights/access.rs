@@ -478,7 +478,13 @@ fn uses(facts: &Facts, request: &Request) -> Result<Vec<Use>, Refusal> {
                 Carry::Link { url, step: LinkStep::Forget } => format!("end of the export {url}"),
                 Carry::Link { url, .. } => format!("export to or import from {url}"),
                 Carry::Open(_) => "new cohort store for an import".into(),
-                Carry::Fetch { .. } => "export of a batch".into(),
+                Carry::Fetch { .. } | Carry::MayFetch => {
+                    let what =
+                        if *step == Carry::MayFetch { "export" } else { "export of a batch" };
+                    // Only the owner may export, since only she can see to its withdrawals.
+                    let read = of(Action::Read, Resource::in_catalog(name), what);
+                    return Ok(vec![read, of_edit(name, what.into(), &[])]);
+                }
                 Carry::Put(_) => "import of a batch".into(),
             };
             vec![of_edit(name, what, &[])]

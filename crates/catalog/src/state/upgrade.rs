@@ -45,5 +45,6 @@ impl MetaState {
         self.rules = Rules::Present;
         self.record_set_aside_of_version_8();
         self.note_relabels_of_version_8();
+        self.recover_cohort_events();
     }
 }

@@ -41,6 +41,7 @@ impl Leader {
                 let surveyed = store.map(|store| Surveyed {
                     store,
                     lost: self.cluster.lost_members(store),
+                    unreadable: self.cluster.unreadable_members(store),
                     next_member: self.cluster.next_member(store.id),
                 });
                 let mut page = entry.transcript(surveyed.as_ref(), from);
@@ -74,6 +75,7 @@ impl Leader {
                     StoreChange::Open((*spec).into()).of(StoreId(self.cluster.fresh_id()));
                 return self.change(request_id, opening);
             }
+            Carry::MayFetch => return Ok(Some(Reply::Done)),
             Carry::Fetch { store, blobs } => {
                 check_are_of_batches(self.store_of(&name, store)?, &blobs)?;
                 let source = Resource::Dataset(name);

@@ -2,6 +2,7 @@
 //! without bound: a job is in the log, and a worker says the same to every leader, so the successor
 //! would fall too.
 
+mod closed_folders;
 mod divisions;
 mod extremes;
 mod last_copy;

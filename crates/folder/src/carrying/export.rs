@@ -1,6 +1,6 @@
 //! Brings a cohort the records of a data set's files that it lacks, one of the cluster's batches at a time.
 
-use super::{Carried, DataSet, Errand};
+use super::{Carried, DataSet, Errand, Standing};
 use super::{columns, rolls};
 use crate::add::lines_for;
 use crate::manifest::Batch;
@@ -28,6 +28,20 @@ const WINDOW_BYTES: u64 = 1 << 30;
 /// Some files of the data set, by the members that they have there.
 type Wanted<'a> = BTreeMap<MemberId, (&'a CarriedFile, &'a StoredFile)>;
 
+/// What a night says of the data set's persons. That is empty for those of whom only the cohort says anything.
+fn remarks_to_follow(
+    data_set: &Roll,
+    night: &Description,
+    register: &Register,
+) -> BTreeMap<String, String> {
+    let mut remarks = columns::remarks_by_person(data_set, night);
+    let persons = data_set.files.iter().flat_map(|file| &file.persons);
+    for person in persons.filter(|person| register.remark_on(person).is_some()) {
+        remarks.entry(person.clone()).or_default();
+    }
+    remarks
+}
+
 impl Cohort {
     /// Makes this a copy of a data set's store, which is created if need be. The data set calls it `link`. Files that
     /// were added only here stay.
@@ -43,6 +57,7 @@ impl Cohort {
             link,
             store,
             is_export: true,
+            standing: Standing::Strangers,
             carried: Carried::default(),
         };
         let exists = log::latest(&self.place)?.is_some();
@@ -50,18 +65,18 @@ impl Cohort {
             let settings = self.retrying(|snapshot| snapshot.settings().map(Some))?;
             errand.store = super::store_like(data_set, &settings)?;
         } else if !exists {
-            let outline = errand.transcript()?.store.ok_or_else(|| errand.no_store())?;
-            let (program, _) =
-                self.registry.forget_files(&data_set.complete_program(&outline.program)?)?;
-            self.init_like(&outline, &program)?;
+            let transcript = errand.transcript()?;
+            let (outline, program) = errand.check_source(&transcript)?;
+            self.init_like(outline, &program)?;
         }
-        errand.exchange_withdrawals()?;
+        errand.join()?;
         // An erasure does not wait for what cannot be carried.
         let mut had = BTreeSet::new();
         let outcome =
             errand.retrying(|errand, transcript| errand.export_files(transcript, &mut had));
         let ending = errand.exchange_withdrawals().and_then(|()| errand.finish(outcome.is_ok()));
-        outcome.and(ending).map(|()| errand.carried)
+        outcome.and(ending)?;
+        self.scrub().map(|()| errand.carried)
     }
 
     /// Gives the lines of the cluster's sheet to those files for which too little is known of the header to make any.
@@ -146,7 +161,7 @@ impl Register {
 }
 
 impl Errand<'_> {
-    fn no_store(&self) -> Failure {
+    pub(super) fn no_store(&self) -> Failure {
         let name = self.data_set.name();
         Failure::Input(match self.store {
             WhichStore::Key(_) => format!(
@@ -170,10 +185,8 @@ impl Errand<'_> {
         let (settings, register) = cohort.retrying(|snapshot| {
             Ok(Some((snapshot.settings()?, snapshot.register(&Scope::whole())?)))
         })?;
-        if !settings.keys().any(|key| key == outline.key) || outline.ranges != settings.bounds {
-            self.store = WhichStore::Key(settings.key);
-            return Err(self.no_store());
-        } else if !transcript.roll.withdrawn.is_subset(register.persons.withdrawn_names()) {
+        self.check_store_fits(outline, &settings)?;
+        if !transcript.roll.withdrawn.is_subset(register.persons.withdrawn_names()) {
             return self.exchange_withdrawals().map(|()| None);
         }
         let (program, description) =
@@ -181,20 +194,14 @@ impl Errand<'_> {
         if cohort.follow_reference(&settings, &program)? {
             return Ok(None);
         }
+        self.check_file_names(transcript, &register)?;
         let is_ahead = cohort.has_outgrown(&settings, &program)?;
-        let wanted = self.wanted_files(transcript, &register, had, is_ahead)?;
+        let wanted = self.wanted_files(transcript, &register, had, is_ahead);
+        let remarks = remarks_to_follow(&transcript.roll, &description, &register);
         drop(register);
         let sheet = description.sheet.as_ref();
-        if let Some(file) =
-            sheet.and_then(|sheet| columns::first_unrecorded(&transcript.roll, sheet))
-        {
-            let name = self.data_set.name();
-            return Err(Failure::Input(format!(
-                "data:{name} has not recorded whose reads {file} has, as after an upgrade; run a night with its \
-                 sheet, or `sluice data relabel {name}`, and export again"
-            )));
-        }
-        cohort.record_remarks(&columns::remarks_by_person(&transcript.roll, &description))?;
+        self.check_is_recorded(transcript, sheet)?;
+        cohort.record_remarks(&remarks)?;
         sheet.map_or(Ok(()), |sheet| cohort.follow_sheet(&transcript.roll, sheet))?;
         for (members, blobs) in &transcript.batches {
             let some = Wanted::from_iter(
@@ -222,23 +229,12 @@ impl Errand<'_> {
         register: &Register,
         had: &BTreeSet<u64>,
         is_ahead: bool,
-    ) -> Result<Wanted<'t>> {
+    ) -> Wanted<'t> {
         let mut wanted = Wanted::new();
-        let known = BTreeSet::from_iter(transcript.roll.attributions().map(|told| told.content));
         self.carried.known_files = 0;
         self.carried.lacking_files.clear();
         for (file, stored) in transcript.roll.files.iter().zip(&transcript.stored) {
             let own = register.files.get(&file.name);
-            if let Some(other) = own.filter(|own| own.hash != file.attribution.content)
-                && !known.contains(&other.hash)
-            {
-                return Err(Failure::Input(format!(
-                    "{url} has another file called {0} than data:{1}; take it out with `sluice cohort drop {url} {0}`",
-                    file.name,
-                    self.data_set.name(),
-                    url = self.cohort.url,
-                )));
-            }
             let own = own.filter(|own| own.hash == file.attribution.content);
             let is_alike = |own: &Entry| {
                 own.member.as_ref().is_some_and(|(_, member)| member.mark == stored.mark)
@@ -262,7 +258,7 @@ impl Errand<'_> {
                 .lacking_files
                 .push(format!("{} that are not hashed yet", transcript.unhashed_files));
         }
-        Ok(wanted)
+        wanted
     }
 }
 

@@ -4,7 +4,7 @@
 //! of their records, and never counts a part of the cohort.
 
 use super::rolls;
-use super::{Carried, DataSet, Errand};
+use super::{Carried, DataSet, Errand, Standing};
 use crate::pack::Hashing;
 use crate::register::{Register, Scope};
 use crate::settings::Settings;
@@ -57,9 +57,10 @@ impl Cohort {
             link,
             store,
             is_export: false,
+            standing: Standing::Strangers,
             carried: Carried::default(),
         };
-        errand.exchange_withdrawals()?;
+        errand.join()?;
         errand.finish(false)?;
         errand.retrying(|errand, transcript| errand.import_files(transcript, &settings))?;
         errand.exchange_withdrawals()?;
@@ -141,13 +142,7 @@ impl Errand<'_> {
             self.exchange_withdrawals()?;
             return self.finish(false).map(|()| None);
         }
-        if let Some(file) = rolls::first_misnamed(transcript, &roll) {
-            let (url, name) = (&cohort.url, self.data_set.name());
-            return Err(sluice_mapreduce::Failure::Input(format!(
-                "data:{name} and {url} give reads of {file} to different samples; if the data set is right, \
-                 first run `sluice data export {name} {url}`, and otherwise `sluice data relabel {name}` and a night"
-            )));
-        }
+        self.check_import(transcript, &register, &roll, settings)?;
         let files = files_for(&transcript.roll, &roll);
         let known = rolls::Contents::of(&transcript.roll);
         let is_unknown = |told: &&Attribution| {
@@ -169,13 +164,6 @@ impl Errand<'_> {
                 cohort.night(snapshot, settings, &register, transcript)?;
             return self.data_set.open_store(program, &host, &settings.bounds).map(|()| None);
         };
-        if store.ranges != settings.bounds {
-            return Err(sluice_mapreduce::Failure::Input(format!(
-                "the cohort store of data:{} has other ranges than {}; import into a new data set",
-                self.data_set.name(),
-                cohort.url
-            )));
-        }
 
         let mut lacking = BTreeMap::new();
         let mut common = 0;
@@ -183,7 +171,7 @@ impl Errand<'_> {
             let Some(entry) = register.files.get(&file.name) else { continue };
             let (id, member) = entry.member.as_ref().expect("each file has a member");
             common += 1;
-            if theirs.member.is_none()
+            if theirs.member.is_none_or(|member| transcript.unreadable.contains(member))
                 || theirs.is_wanted && !entry.is_wanted && theirs.mark != member.mark
             {
                 let stored = StoredFile {

@@ -1,8 +1,11 @@
 //! Carries a cluster's cohort store to a cohort, and back.
 //!
 //! ```text
-//! compare the two rolls ─► withdraw on both sides ─► carry the files that the other lacks ─► erase, and make a version
+//! pass a pair's proven withdrawals ─► check ─► join ─► follow names and drops ─► carry the files ─► erase, make a version
 //! ```
+//!
+//! A name may refuse, but only lanes may erase. A command that its checks refuse has changed nothing, but for the
+//! withdrawals that are proven between a data set and its own cohort. Those do not wait for whatever else is wrong.
 //!
 //! Every step is one commit on one side, and is chosen from what the two have then. So a command that is killed has
 //! only to be repeated. A batch is [numbered anew](sluice_mapreduce::cohort::renumber) on the way, and nothing here
@@ -11,14 +14,24 @@
 //! | module | has |
 //! |---|---|
 //! | `export`, `import` | how the records travel |
-//! | `withdrawals` | the part that both share |
+//! | `pairs` | whether a cohort is a data set's own |
+//! | `checks` | all other reasons for a refusal |
+//! | `proof` | which withdrawals may pass |
+//! | `withdrawals` | how they pass |
+//! | `events` | which side has the later word |
+//! | `scrub` | the search for damage that ends an export |
 //! | `columns` | how a night's sheet and remarks bear on the recorded persons |
 //! | `rolls` | how the two sides' files and persons compare |
 
+mod checks;
 mod columns;
+mod events;
 mod export;
 mod import;
+mod pairs;
+mod proof;
 mod rolls;
+mod scrub;
 mod withdrawals;
 
 pub use import::Night;
@@ -53,6 +66,8 @@ pub trait DataSet: Sync {
     fn complete_program(&self, program: &Program) -> Result<Program>;
     /// Makes the store of this program, whose files this host has, with these ranges.
     fn open_store(&self, program: Program, host: &Host, ranges: &PartitionBounds) -> Result<()>;
+    /// Fails unless this user may fetch its batches.
+    fn check_may_fetch(&self) -> Result<()>;
     /// Copies some blobs of one batch into new files.
     fn fetch(&self, store: u64, blobs: &[BasePart], paths: &[PathBuf]) -> Result<()>;
     /// Takes in a batch, whose blobs are these files.
@@ -92,7 +107,19 @@ struct Errand<'a> {
     link: &'a str,
     store: WhichStore,
     is_export: bool,
+    standing: Standing,
     carried: Carried,
+}
+
+/// How far an errand may change the two sides.
+#[derive(Clone, Copy, PartialEq)]
+enum Standing {
+    /// Not at all.
+    Strangers,
+    /// The cohort is the data set's own, so proven withdrawals pass.
+    Pair,
+    /// All checks have passed.
+    Joined,
 }
 
 /// The store of a data set that has a cohort's options, or else the one that an import would make.

@@ -3,7 +3,7 @@
 use crate::register::Register;
 use sluice_protocol::{
     AttributedLane, Attribution, CarriedFile, ContentHash, FilePart, Grounds, Roll, StoredFile,
-    Transcript, Withdraw, name_hash,
+    Transcript, name_hash,
 };
 use std::collections::{BTreeMap, BTreeSet, HashMap};
 
@@ -88,48 +88,21 @@ pub fn withdrawals_for(receiver: &Roll, sender: &Roll) -> Roll {
     Roll { others, withdrawn, ..Roll::default() }
 }
 
-/// The ordinary withdrawal of those of these persons who have a column in the data set. It needs none of the files
-/// that the cohort has judged.
-pub fn by_names(data_set: &Roll, news: &Roll) -> Withdraw {
-    let judged = Contents::of(news);
-    let mut request = Withdraw { is_confirmed: true, ..Withdraw::default() };
-    for CarriedFile { name, attribution, persons, .. } in &data_set.files {
-        let has_column = |person: &&String| {
-            let holder = name_hash(person);
-            let is_theirs =
-                |lane: &AttributedLane| lane.holder == Some(holder) && lane.has_reads == Some(true);
-            news.withdrawn.contains(&holder) && attribution.lanes.iter().any(is_theirs)
-        };
-        request.labels.extend(persons.iter().filter(has_column).cloned());
-        let rest = judged.like(attribution).and_then(|told| told.lane(FilePart::Rest));
-        request.ungrouped.extend(rest.and_then(|rest| Some((name.clone(), rest.has_reads?))));
-    }
-    request
-}
-
-/// A file in which the two give some reads to different persons, if that could make a withdrawal take the wrong ones.
-/// An export gives the cohort the data set's names, so there only the cohort's own withdrawals matter.
-pub fn first_dispute<'a>(data_set: &'a Roll, cohort: &Roll, is_export: bool) -> Option<&'a String> {
-    let theirs = Contents::of(cohort);
-    let only_there = &cohort.withdrawn - &data_set.withdrawn;
-    let only_here = &data_set.withdrawn - &cohort.withdrawn;
-    let is_disputed = |here: &AttributedLane, there: &AttributedLane| {
-        let is_settled = here.grounds == Grounds::Settled;
-        let by_cohort =
-            is_withheld(here, &only_there) || is_settled && there.grounds == Grounds::Withdrawn;
-        let by_data_set =
-            is_withheld(there, &only_here) || is_settled && there.grounds == Grounds::Settled;
-        here.holder != there.holder
-            && here.has_reads == Some(true)
-            && !is_withheld(here, &data_set.withdrawn)
-            && (by_cohort || by_data_set && !is_export)
+/// The lanes of another record of a file that may have the reads of one of its lanes. Either record may know less of the header.
+pub fn counterparts<'a>(
+    own: &Attribution,
+    lane: &'a AttributedLane,
+    told: &'a Attribution,
+) -> impl Iterator<Item = &'a AttributedLane> + Clone + use<'a> {
+    let same =
+        told.lane(lane.part).filter(|_| lane.part != FilePart::Rest || own.detail == told.detail);
+    let is_vague = own.detail.min(told.detail) == 0;
+    let is_alike = move |other: &&AttributedLane| match is_vague {
+        true => other.has_reads == Some(true),
+        false => other.declared == lane.declared,
     };
-    let has_dispute = |file: &&CarriedFile| {
-        let Some(told) = theirs.like(&file.attribution) else { return false };
-        let mut lanes = file.attribution.lanes.iter();
-        lanes.any(|here| told.lane(here.part).is_some_and(|there| is_disputed(here, there)))
-    };
-    data_set.files.iter().find(has_dispute).map(|file| &file.name)
+    let others = if same.is_some() { &[][..] } else { &told.lanes };
+    same.into_iter().chain(others.iter().filter(is_alike))
 }
 
 /// A file of both whose reads a data set has settled or counted as somebody else's than a cohort has. The table that

@@ -1,20 +1,21 @@
 //! Makes the withdrawals of each side on the other, before anything else is carried.
 //!
-//! A withdrawal arrives as the hash of a name and a list of reads, since its own side has erased the name. It takes
-//! those reads, and then whatever else the receiver has under that name.
+//! A withdrawal arrives as the hash of a name and a list of reads, since its own side has erased the name. Only what
+//! has been [cleared](Cleared) can be made.
 
-use super::Errand;
-use super::rolls::{self, Contents};
+use super::events::Side;
+use super::proof::{Cleared, Verdicts};
+use super::{Errand, Standing, rolls};
 use crate::register::{Lines, Register, Scope};
 use sluice_mapreduce::{Failure, Result, Sheet};
 use sluice_protocol::{
-    CarriedFile, Consent, DataFile, LinkStep, Roll, Transcript, Withdraw, name_hash,
+    CarriedFile, CohortEvent, Consent, DataFile, LinkStep, Roll, Transcript, Withdraw, name_hash,
 };
 use std::collections::BTreeSet;
 
 impl Register {
     /// Gives those of its files that a data set has too to the persons that are recorded there.
-    fn follow_names_of(&mut self, data_set: &Roll) {
+    pub(super) fn follow_names_of(&mut self, data_set: &Roll) {
         let is_common = |file: &&CarriedFile| {
             self.files.get(&file.name).is_some_and(|own| own.hash == file.attribution.content)
         };
@@ -50,7 +51,8 @@ impl Register {
         self.uphold_withdrawals(files, &sheet);
     }
 
-    fn take_withdrawals(&mut self, news: &Roll) -> Result<()> {
+    fn take_withdrawals(&mut self, cleared: &Cleared) -> Result<()> {
+        let news = cleared.roll();
         if news.withdrawn.is_empty() {
             return Ok(());
         }
@@ -89,32 +91,27 @@ impl Register {
 }
 
 impl Errand<'_> {
-    /// Returns once each side has all that the other has withdrawn. An export also has the cohort follow the data
-    /// set's relabels and drops.
+    /// Passes the withdrawals that its standing allows. Once the two are joined those are all, and an export also has the
+    /// cohort follow the data set's relabels and drops.
     pub(super) fn exchange_withdrawals(&mut self) -> Result<()> {
         // A side that knows less of a header may never seem to have all.
         let mut sent = Vec::new();
-        let mut is_linked = false;
         self.retrying(|errand, transcript| {
             let register =
                 errand.cohort.retrying(|snapshot| snapshot.register(&Scope::whole()).map(Some))?;
             let roll = register.roll();
-            errand.check_can_be_reconciled(transcript, &register, &roll)?;
-            if !std::mem::replace(&mut is_linked, true)
-                && !transcript.links.contains_key(errand.link)
-            {
-                errand.data_set.link(LinkStep::Begin).inspect_err(|_| is_linked = false)?;
-            }
-            let news = rolls::withdrawals_for(&transcript.roll, &roll);
+            let cohort = Side { roll: &roll, events: &register.events };
+            let cleared = errand.clear(Verdicts::on(Side::of(transcript), cohort), false)?;
+            let news = cleared.roll();
             // An empty data set can be edited only by giving it files, so these come with those.
-            if news.withdrawn.is_empty() || sent.contains(&news) || transcript.roll.files.is_empty()
+            if news.withdrawn.is_empty() || sent.contains(news) || transcript.roll.files.is_empty()
             {
-                return errand.update_cohort(&transcript.roll).map(Some);
+                return errand.update_cohort(transcript).map(Some);
             }
-            let mut request = rolls::by_names(&transcript.roll, &news);
+            let mut request = cleared.as_request(&transcript.roll);
             if request.labels.is_empty() {
                 errand.data_set.take_roll(transcript.state, news.clone())?;
-                sent.push(news);
+                sent.push(news.clone());
             } else {
                 request.labels = request.labels.into_iter().take(Consent::MAX_LABELS).collect();
                 request.state = Some(transcript.state);
@@ -125,72 +122,36 @@ impl Errand<'_> {
         })
     }
 
-    fn check_can_be_reconciled(
-        &self,
-        transcript: &Transcript,
-        register: &Register,
-        roll: &Roll,
-    ) -> Result<()> {
-        let (url, name) = (&self.cohort.url, self.data_set.name());
-        let link = transcript.links.get(self.link);
-        let known = Contents::of(&transcript.roll);
-        if self.is_export
-            && link.is_none()
-            && roll.attributions().next().is_some()
-            && roll.attributions().all(|told| known.like(told).is_none())
-        {
-            return Err(Failure::Input(format!(
-                "{url} has none of the files of data:{name}, and so seems to be another cohort; name a new \
-                 folder, or first join the two with `sluice data import {name} {url}`"
-            )));
+    fn clear(&self, verdicts: Verdicts, is_for_cohort: bool) -> Result<Cleared> {
+        assert!(self.standing != Standing::Strangers, "no withdrawal passes between strangers");
+        if self.standing == Standing::Pair {
+            return Ok(verdicts.proven());
         }
-        let only_there = &roll.withdrawn - &transcript.roll.withdrawn;
-        let only_here = &transcript.roll.withdrawn - &roll.withdrawn;
-        let readmitted_there = &only_here & &register.readmitted;
-        if let Some(link) = link {
-            for (names, undone, side, other) in [
-                (&link.readmitted, &only_there, "data", "cohort"),
-                (&link.erased, &readmitted_there, "cohort", "data"),
-            ] {
-                let Some(hash) = names.intersection(undone).next() else { continue };
-                let named =
-                    transcript.roll.files.iter().chain(&roll.files).flat_map(|file| &file.persons);
-                let sample = named.into_iter().find(|person| name_hash(person) == *hash);
-                let at = |side: &str| if side == "data" { name } else { url.as_str() };
-                return Err(Failure::Input(format!(
-                    "{} was withdrawn from both data:{name} and {url}, and has been readmitted to only one; \
-                     run `sluice {other} readmit {}` for it too, or else `sluice {side} withdraw {}`",
-                    sample.map_or("a sample", String::as_str),
-                    at(other),
-                    at(side),
-                )));
-            }
-        }
-        match rolls::first_dispute(&transcript.roll, roll, self.is_export) {
-            None => Ok(()),
-            Some(file) => Err(Failure::Input(format!(
-                "data:{name} and {url} give reads of {file} to different samples, so a withdrawal could \
-                 take the wrong ones; relabel the side that is wrong, or if those reads are withdrawn \
-                 from {url}, withdraw their sample from data:{name}"
-            ))),
-        }
+        verdicts.all().map_err(|objection| self.refusal_for(&objection, is_for_cohort))
     }
 
-    fn update_cohort(&mut self, data_set: &Roll) -> Result<()> {
+    fn update_cohort(&mut self, transcript: &Transcript) -> Result<()> {
+        let data_set = &transcript.roll;
+        let follows = self.is_export && self.standing == Standing::Joined;
         let dropped = self.cohort.edit(&Scope::whole(), |register, _| {
-            let revision = register.persons.revision();
+            let before = (register.persons.revision(), register.events.len());
             let mut dropped = BTreeSet::new();
-            if self.is_export {
+            if follows {
+                self.check_names_may_follow(transcript, register)?;
                 register.follow_names_of(data_set);
                 register.persons.learn_former(&data_set.others, &mut register.numbering);
             }
-            let news = rolls::withdrawals_for(&register.roll(), data_set);
-            register.take_withdrawals(&news)?;
-            if self.is_export {
+            let roll = register.roll();
+            let cohort = Side { roll: &roll, events: &register.events };
+            let cleared = self.clear(Verdicts::on(cohort, Side::of(transcript)), true)?;
+            register.take_withdrawals(&cleared)?;
+            if follows {
                 dropped = register.files_dropped_by(data_set);
                 register.take_out(&dropped);
+                let is_shared = |event: &&CohortEvent| !matches!(event, CohortEvent::Joining(_));
+                register.events.extend(transcript.events.iter().filter(is_shared));
             }
-            Ok((register.persons.revision() != revision).then_some(dropped))
+            Ok(((register.persons.revision(), register.events.len()) != before).then_some(dropped))
         })?;
         self.carried.dropped_files.extend(dropped.into_iter().flatten());
         Ok(())
@@ -213,11 +174,13 @@ impl Errand<'_> {
             self.carried.has_erased |= updated.has_erased;
             self.carried.warnings.extend(updated.warnings);
         }
-        let link = transcript.links.get(self.link).cloned().unwrap_or_default();
-        let is_recorded =
-            link.readmitted.is_empty() && link.erased == &withdrawn & &transcript.roll.withdrawn;
+        let id = name_hash(&manifest.cohort);
+        let link = transcript.links.get(self.link);
+        let link = link.filter(|link| link.cohort.is_none_or(|cohort| cohort == id));
+        let is_due =
+            link.is_some_and(|link| link.erased != &withdrawn & &transcript.roll.withdrawn);
         // An earlier command may have been killed between its update and its sweep.
-        if needs_version || manifest.is_erasing || !is_recorded && cohort.has_leftovers()? {
+        if needs_version || manifest.is_erasing || is_due && cohort.has_leftovers()? {
             let swept = cohort.sweep(None)?;
             if swept.has_untold_withdrawals {
                 self.carried.warnings.push(crate::sweep::untold_withdrawal(&cohort.url));
@@ -225,12 +188,15 @@ impl Errand<'_> {
             if swept.awaits_update {
                 return self.finish(needs_version);
             }
+        } else if is_due {
+            // Or its sweep may have failed at the old versions on S3, which no listing of objects shows.
+            cohort.place.delete_hidden(&crate::log::garbage_by(&manifest))?;
         }
         let is_owed = |(url, link): &(&String, &sluice_protocol::Link)| {
             *url != self.link && !transcript.roll.withdrawn.is_subset(&link.erased)
         };
         self.carried.exports =
             transcript.links.iter().filter(is_owed).map(|(url, _)| url.clone()).collect();
-        if is_recorded { Ok(()) } else { self.data_set.link(LinkStep::Erased(withdrawn)) }
+        if is_due { self.data_set.link(LinkStep::Erased(withdrawn)) } else { Ok(()) }
     }
 }

@@ -45,12 +45,15 @@ pub struct Register {
     pub former_names: BTreeMap<NameHash, String>,
     /// The [stamps](Entry::stamp) of files that are withdrawn, so that they stay out without being read.
     pub barred: BTreeSet<u64>,
-    /// The names that have ever been readmitted, so that an export does not silently withdraw them again.
+    /// The names that version 8 has readmitted. They become [events](Register::events) when it is read.
     pub readmitted: BTreeSet<NameHash>,
     /// How often the reference has gained contigs, after which a file may give other records.
     pub references: u32,
     /// The files that the last `add` of each has found bad. A withdrawal [masks](Register::mask_set_aside) them.
     pub set_aside: sluice_protocol::BadFiles,
+    /// What an export or an import must not undo.
+    #[serde(with = "sluice_protocol::encoding::since::Field::<9>")]
+    pub events: BTreeSet<sluice_protocol::CohortEvent>,
     /// What is said of single labels. It has only their hashes, since no withdrawal could tell whose every name is.
     #[serde(skip)]
     pub remarks: BTreeMap<NameHash, Remark>,
@@ -65,7 +68,7 @@ pub struct Register {
 /// What is said of a label, such as a sample's sex.
 #[derive(Serialize, Deserialize)]
 pub struct Remark {
-    /// It is empty once a withdrawal has erased it.
+    /// It is empty once a withdrawal or an export has erased it.
     pub text: String,
     /// The revision in which that last changed.
     pub revision: u64,
@@ -186,7 +189,7 @@ impl Register {
         remarks: &'r BTreeMap<String, String>,
     ) -> Vec<(&'r String, &'r String)> {
         let is_news = |(label, remark): &(&String, &String)| {
-            self.remark_on(label) != Some(remark) && !self.is_withdrawn(label)
+            self.remark_on(label).map_or("", String::as_str) != *remark && !self.is_withdrawn(label)
         };
         remarks.iter().filter(is_news).collect()
     }

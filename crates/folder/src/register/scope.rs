@@ -169,6 +169,9 @@ impl Register {
         let (mut register, head): (Register, Head) =
             decode(format, &reader.read_layer(&stack[0], rows::HEAD)?)?;
         register.loaded.stack = stack.into();
+        if format < FORMAT {
+            register.recover_events();
+        }
         let is_withdrawn = |name: &NameHash| scope.keys.contains(&(*name, PERSON));
         // A longer name may end with that of a new file.
         let is_whole = scope.is_whole

@@ -108,6 +108,7 @@ impl DataSet for Linked<'_> {
             let store = store.map(|store| Surveyed {
                 store,
                 lost: Members::default(),
+                unreadable: Members::default(),
                 next_member: store.next_member(),
             });
             let mut all = entry.transcript(store.as_ref(), 0);
@@ -156,6 +157,10 @@ impl DataSet for Linked<'_> {
         let spec =
             JobSpec { cohort, ..JobSpec::new("", program, vec![Input::Dataset(NAME.into())]) };
         self.0.call(|| self.0.apply(StoreChange::Open(spec.into()).of(StoreId(1))))
+    }
+
+    fn check_may_fetch(&self) -> Result<()> {
+        Ok(())
     }
 
     fn fetch(&self, _: u64, blobs: &[BasePart], paths: &[PathBuf]) -> Result<()> {

@@ -2,6 +2,7 @@
 
 mod catalog;
 mod mirrored;
+mod two_studies;
 
 use sluice_folder::{Addition, Cohort, Since, Source, Workplace};
 use sluice_mapreduce::{Answer, Registry};

@@ -16,9 +16,10 @@ use sluice_protocol::{
     Program, RefusalCode, Request, Roll, Transcript, WhichStore, Withdraw,
 };
 use std::path::{Path, PathBuf};
-use std::sync::{Arc, Mutex};
+use std::sync::{Arc, Mutex, RwLock};
 use std::time::{Duration, Instant};
 use tokio::runtime::Handle;
+use tokio::sync::watch;
 
 /// How often an export asks whether the store has been filled.
 const FILL_POLL: Duration = Duration::from_millis(250);
@@ -32,6 +33,19 @@ struct Remote {
     runtime: Handle,
     /// The cluster's latest error, whose kind decides the exit status.
     error: Mutex<Option<Error>>,
+    is_abandoned: watch::Sender<bool>,
+    /// Is held for reading by each call.
+    calls: RwLock<()>,
+}
+
+/// Ends all calls when the command is interrupted. They run on threads of their own, and must not outlive the runtime.
+struct Abandonment<'a>(&'a Remote);
+
+impl Drop for Abandonment<'_> {
+    fn drop(&mut self) {
+        self.0.is_abandoned.send_replace(true);
+        drop(self.0.calls.write());
+    }
 }
 
 /// What a data set calls a cohort, whatever folder the command is run in.
@@ -52,6 +66,8 @@ impl Remote {
             registry: registry.clone(),
             runtime: Handle::current(),
             error: Mutex::default(),
+            is_abandoned: watch::Sender::new(false),
+            calls: RwLock::default(),
         }))
     }
 
@@ -59,7 +75,16 @@ impl Remote {
         &self,
         call: impl AsyncFnOnce(&mut Client) -> sluice_client::Result<T>,
     ) -> sluice_mapreduce::Result<T> {
-        let outcome = self.runtime.block_on(async { call(&mut *self.client.lock().await).await });
+        let _running = self.calls.read();
+        let mut is_abandoned = self.is_abandoned.subscribe();
+        let outcome = self.runtime.block_on(async {
+            tokio::select! {
+                biased;
+                _ = is_abandoned.wait_for(|is_abandoned| *is_abandoned) => None,
+                outcome = async { call(&mut *self.client.lock().await).await } => Some(outcome),
+            }
+        });
+        let outcome = outcome.ok_or_else(|| Failure::Fatal("interrupted".into()))?;
         outcome.map_err(|error| {
             let failure = Failure::Fatal(error.to_string());
             *self.error.lock().expect("no holder of this lock panics") = Some(error);
@@ -74,6 +99,7 @@ impl Remote {
         work: impl FnOnce(&Cohort, &Remote) -> sluice_mapreduce::Result<T> + Send + 'static,
     ) -> Result<T> {
         let remote = self.clone();
+        let _abandonment = Abandonment(self);
         let done = session.call(move |cohort| Ok(work(cohort, &remote)?)).await;
         let error = self.error.lock().expect("no holder of this lock panics").take();
         done.map_err(|failure| {
@@ -195,6 +221,10 @@ impl DataSet for Remote {
             self.spec(program, host, &user).map_err(|error| Failure::Input(error.to_string()))?;
         spec.cohort.divide_like(ranges);
         self.call(async |client| client.open_store(&self.name, &spec).await)
+    }
+
+    fn check_may_fetch(&self) -> sluice_mapreduce::Result<()> {
+        self.call(async |client| client.carry(&self.name, Carry::MayFetch).await)
     }
 
     fn fetch(

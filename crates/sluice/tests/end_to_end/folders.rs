@@ -3,6 +3,7 @@
 mod copies;
 mod exports;
 mod faults;
+mod refused_exports;
 
 use crate::sandbox::{Sandbox, VARIANTS};
 use serde_json::{Value, json};

@@ -313,10 +313,7 @@ impl MetaState {
                 self.change_persons(name, |persons, _, numbering| {
                     persons.readmit(labels, numbering)
                 });
-                let names = labels.iter().map(|label| name_hash(label)).collect();
-                self.datasets
-                    .entry(name.clone())
-                    .and_modify(|entry| entry.readmit_in_links(&names));
+                self.note_readmission(name, &labels.iter().map(|label| name_hash(label)).collect());
             }
             Step::Carry { roll, files } => self.take_roll(name, roll, files),
             Step::Relabel(sheet) => self.relabel(name, sheet.as_ref()),
@@ -346,6 +343,9 @@ impl MetaState {
             Arc::make_mut(&mut record.reads).has_recorded_names = false;
         }
         self.note_moved_lanes(&moved, |_, _| true);
+        if !moved.is_empty() {
+            self.note_relabel(name);
+        }
         let id = self.datasets.get(name).map(Entry::id);
         self.remember(id.map(sluice_protocol::Fact::Relabel));
     }

@@ -273,6 +273,30 @@ fn an_erasure_leaves_no_old_version_and_no_upload_and_a_delayed_commit_does_not_
 }
 
 #[test]
+fn an_import_records_no_erasure_while_an_old_version_may_have_the_sample() {
+    if !has_tool(&format!("{WEED} version")) {
+        return;
+    }
+    let mut sandbox = Sandbox::with_cluster("--threads 1 --schedulers 1");
+    let server = Server::start(&mut sandbox);
+    let enable = "<VersioningConfiguration><Status>Enabled</Status></VersioningConfiguration>";
+    s3(&sandbox, &format!("s3 '?versioning=' -X PUT -H content-type:text/xml -d '{enable}'"));
+    five_people(&sandbox, URL, "");
+    sandbox.shell(&format!(
+        "sluice cohort add {URL} ann.sam bea.sam; sluice data import cohort {URL}
+         sluice cohort withdraw {URL} Ann; sluice cohort update {URL}"
+    ));
+    meddling_with(&mut sandbox, &server, "403 Forbidden", |head| head.contains("versions="));
+    sandbox.fails(&format!("cohort sweep {URL}"), "");
+    meddling(&mut sandbox, &server, |_| false);
+    sandbox.ok(&format!("data import cohort {URL}"));
+    assert_eq!(sandbox.ok("data withdraw cohort Ann")["exports"], serde_json::json!([]));
+    let versions = s3(&sandbox, "s3 '?prefix=study%2Fdata%2F&versions='");
+    let objects = sandbox.ok(&format!("cohort verify {URL}"))["objects"].clone();
+    assert_eq!(versions.matches("<Version>").count(), objects);
+}
+
+#[test]
 fn a_question_that_a_withdrawal_overtakes_gives_nothing_of_that_sample() {
     if !has_tool(&format!("{WEED} version")) {
         return;
