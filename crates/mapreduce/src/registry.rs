@@ -338,7 +338,9 @@ impl Registry {
         const MAX_RECORD_BYTES: usize = 256 << 20;
         const MAX_SOUGHT_BYTES: u64 = 1 << 20;
         if sought == Sought::Header {
-            return Ok(Shown::Header(self.inspect_within(name, file, bytes, MAX_SOUGHT_BYTES)));
+            let watched = Watched { file, failure: std::sync::OnceLock::new() };
+            let found = self.inspect_within(name, &watched, bytes, MAX_SOUGHT_BYTES);
+            return watched.failure.into_inner().map_or(Ok(Shown::Header(found)), Err);
         }
         let workspace = Workspace::new(PathBuf::new(), MAX_RECORD_BYTES);
         let whole = InputSplit::whole(name, file, bytes, &workspace);
@@ -356,6 +358,28 @@ impl Registry {
                  run the same binary as client and as worker"
             ))
         })
+    }
+}
+
+/// Tells a file that could not be read from one that no job understands. Only the second has an unknown header.
+struct Watched<'a> {
+    file: &'a dyn ReadAt,
+    failure: std::sync::OnceLock<Failure>,
+}
+
+impl ReadAt for Watched<'_> {
+    fn read_at(&self, offset: u64, buffer: &mut [u8]) -> Result<usize> {
+        self.file
+            .read_at(offset, buffer)
+            .inspect_err(|failure| _ = self.failure.set(failure.clone()))
+    }
+
+    fn identity(&self) -> Option<u128> {
+        self.file.identity()
+    }
+
+    fn stamp(&self) -> Option<(u64, i64)> {
+        self.file.stamp()
     }
 }
 
