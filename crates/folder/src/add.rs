@@ -3,13 +3,14 @@
 use crate::Cohort;
 use crate::input::{Arrival, Incoming, Source, check_names_differ};
 use crate::place::LOG;
-use crate::register::{Entry, Lines, Register, Scope};
+use crate::register::{Entry, Register, Scope, lines_for};
 use crate::round::{Culprits, Fate, Round};
 use serde::Serialize;
+use sluice_catalog::persons::Names;
 use sluice_mapreduce::{BadFiles, Failure, Result, Sheet, disk};
 use sluice_plan::merging::MAX_BATCH_MEMBERS;
-use sluice_protocol::{Header, name_hash};
-use std::collections::BTreeMap;
+use sluice_protocol::{Header, check_one_file_each, name_hash};
+use std::collections::{BTreeMap, HashSet};
 use std::path::PathBuf;
 
 /// A round ends with the file that takes it past this size. That bounds its temporary files, and what a kill costs.
@@ -49,18 +50,18 @@ pub struct Added {
     pub bad_files: BadFiles,
 }
 
-/// What a sheet says of a file that has this path and this header.
-pub fn lines_for(sheet: &Sheet, path: &str, header: &Header) -> Lines {
-    let lines = sheet.lines_for(path);
-    let parts = header.parts(path);
-    let listed = parts.iter().filter_map(|part| part.id).chain([&b""[..]]);
-    let listed = listed.filter_map(|id| Some((id, lines.of_group(id)?)));
-    lines.groups().chain(listed).map(|(id, sample)| (id.into(), sample.into())).collect()
+/// Refuses a sheet that has one line for two of these files. Each round compares it with the cohort's files too, but by then
+/// the wrong one may have taken the line.
+pub fn check_lines_differ(sheet: &Sheet, sources: &[Source]) -> Result<()> {
+    let matches = sources
+        .iter()
+        .filter_map(|source| Some((sheet.lines_for(&source.path).path?, source.path.as_str())));
+    check_one_file_each(matches, &HashSet::new()).map_err(Failure::Input)
 }
 
 impl Addition {
     /// What its sheet says of a file, if it says anything.
-    pub(crate) fn lines_for(&self, source: &Source, header: &Header) -> Option<Lines> {
+    pub(crate) fn lines_for(&self, source: &Source, header: &Header) -> Option<Names> {
         let lines = lines_for(self.sheet.as_ref()?, &source.path, header);
         (!lines.is_empty()).then_some(lines)
     }
@@ -78,10 +79,9 @@ impl Register {
             return Some(Fate::Withdrawn);
         }
         let entry = entry?;
-        let mut lines = addition.lines_for(source, &entry.labels.header);
-        lines.iter_mut().for_each(|lines| lines.retain(|_, sample| !self.is_withdrawn(sample)));
-        let has_same_lines = lines.is_none_or(|lines| lines == entry.lines);
-        (entry.stamp == source.key() && !entry.is_wanted && has_same_lines).then_some(Fate::Known)
+        let said = addition.lines_for(source, &entry.labels.header);
+        let is_recorded = said.is_none_or(|said| self.has_recorded(&source.name, &said));
+        (entry.stamp == source.key() && !entry.is_wanted && is_recorded).then_some(Fate::Known)
     }
 }
 
@@ -124,6 +124,7 @@ impl Cohort {
     /// many are to be. If it fails, the rounds that it has committed stay.
     pub fn add(&self, addition: &Addition, progress: &(dyn Fn(u64, u64) + Sync)) -> Result<Added> {
         check_names_differ(&addition.sources)?;
+        addition.sheet.iter().try_for_each(|sheet| check_lines_differ(sheet, &addition.sources))?;
         let settings = self.retrying(|snapshot| snapshot.settings().map(Some))?;
         let remarks = addition.remarks.as_ref();
         let remarks = remarks.map(|path| self.registry.read_remarks(&settings.program(), path));
@@ -138,9 +139,12 @@ impl Cohort {
             let folder =
                 tempfile::tempdir_in(&self.work.scratch).map_err(disk(&self.work.scratch))?;
             self.retrying(|snapshot| {
-                let register = snapshot.register(&Scope::default())?;
-                let entries =
-                    snapshot.entries(left.iter().map(|source| name_hash(&source.name)))?;
+                let named = left.iter().filter(|_| addition.sheet.is_some());
+                let register =
+                    snapshot.register(&Scope::to_read(named.map(|source| &source.name)))?;
+                let unnamed = left.iter().filter(|_| addition.sheet.is_none());
+                let unnamed = snapshot.entries(unnamed.map(|source| name_hash(&source.name)))?;
+                let entries = if addition.sheet.is_some() { &register.files } else { &unnamed };
                 let has_sheet = register.persons.has_sheet() || addition.sheet.is_some();
                 had_bad_files |= !register.set_aside.is_empty();
                 left.retain(|source| {

@@ -4,15 +4,24 @@
 //! rule: a member is *erased* if it has a withdrawn lane or a withdrawn name.
 
 use crate::Cohort;
-use crate::add::lines_for;
 use crate::changes::untold_labels;
-use crate::register::{Member, Register, Scope};
+use crate::register::{Member, Register, Scope, lines_for};
+use sluice_catalog::Rules;
 use sluice_mapreduce::{Failure, Result, Sheet};
 use sluice_protocol::{DataFile, FilePart, Header, Members, Preview, Refusal, Withdraw, name_hash};
 use std::collections::BTreeSet;
 
 /// Stands in a header where that had a withdrawn name on another person's reads.
 const FORMER_NAME: &str = "(withdrawn)";
+
+/// What a withdrawal has done.
+#[derive(Debug)]
+pub struct Withdrawn {
+    /// Its [strangers](Preview::strangers) are the confirmed names under which it has found only a remark, and no reads.
+    pub preview: Preview,
+    /// The names that withdrawn reads had before a relabel. It has only noted those for the changes.
+    pub earlier_names: BTreeSet<String>,
+}
 
 impl Register {
     /// Makes a withdrawal.
@@ -29,9 +38,9 @@ impl Register {
             (ruling, preview) = self.persons.plan_withdrawal(&files, &request)?;
         }
         assert!(preview.unread.is_empty(), "each file's member has told what it has");
-        let has_column =
-            |label: &String| self.files.values().any(|entry| entry.columns.contains(label));
-        preview.strangers.retain(|label| self.remark_on(label).is_none() && !has_column(label));
+        if request.is_confirmed {
+            preview.strangers.retain(|label| !self.has_unrecorded_column(label));
+        }
         self.persons.withdraw(&ruling, &mut self.numbering);
         self.barred.extend(preview.dropped_files.iter().map(|name| self.files[name].stamp));
         self.take_out(&preview.dropped_files);
@@ -40,8 +49,18 @@ impl Register {
         Ok(preview)
     }
 
+    /// Whether a member has counted reads under this name, of which the table does not know whose they are.
+    fn has_unrecorded_column(&self, label: &str) -> bool {
+        let name = name_hash(label);
+        let present = self.files.values().filter_map(|entry| Some(&entry.member.as_ref()?.1));
+        present.chain(self.former.values()).any(|member| {
+            let mut labels = member.labels.iter().zip(&member.lanes_of_labels);
+            labels.any(|(label, lanes)| *label == name && lanes.is_empty())
+        })
+    }
+
     /// Whether a file has reads without a group. They have a column that none of its groups has.
-    fn has_ungrouped(&self, name: &str) -> bool {
+    pub(crate) fn has_ungrouped(&self, name: &str) -> bool {
         let entry = &self.files[name];
         let listed = self.persons.list(&entry.as_file(name));
         listed.presumed.difference(&listed.samples).any(|sample| entry.columns.contains(sample))
@@ -59,7 +78,7 @@ impl Register {
             let out = Vec::from_iter(persons.holders_in(file).filter(is_out).map(|(part, _)| part));
             entry.labels.withdrawn = persons.admit(file).unwrap_or_default();
             entry
-                .lines
+                .unlisted_lines
                 .retain(|id, sample| !is_withdrawn(sample) && !out.contains(&FilePart::group(id)));
             if let Header::Groups(groups) = &mut entry.labels.header {
                 let mut kept = std::mem::take(groups).into_vec();
@@ -133,9 +152,8 @@ impl Cohort {
     }
 
     /// Withdraws samples, all or none. From its commit on no version with any of them can be read, and no `add` counts
-    /// them. The next update and sweep erase them. The preview's [strangers](Preview::strangers) are earlier names of
-    /// withdrawn reads, which it has only noted for the changes.
-    pub fn withdraw(&self, labels: &BTreeSet<String>, is_confirmed: bool) -> Result<Preview> {
+    /// them. The next update and sweep erase them.
+    pub fn withdraw(&self, labels: &BTreeSet<String>, is_confirmed: bool) -> Result<Withdrawn> {
         let withdrawn = self.edit(&Scope::whole(), |register, manifest| {
             // The changes may need the name that withdrawn reads had before a relabel. That withdraws nobody.
             let mut earlier = &untold_labels(manifest, register) - register.persons.withdrawn_names();
@@ -147,8 +165,11 @@ impl Cohort {
             let (noted, meant) =
                 labels.iter().cloned().partition(|label| earlier.contains(&name_hash(label)));
             let request = Withdraw { labels: meant, is_confirmed, ..Withdraw::default() };
+            // What is said of a name that nobody has any more can only be erased in this way.
+            let remarked = labels.iter().filter(|label| register.remark_on(label).is_some());
+            let remarked = BTreeSet::from_iter(remarked.filter(|_| is_confirmed));
             let preview = register.withdraw(request).map_err(|refusal| self.refused(refusal))?;
-            if let Some(label) = preview.strangers.first() {
+            if let Some(label) = preview.strangers.iter().find(|label| !remarked.contains(label)) {
                 return Err(Failure::Input(format!(
                     "{url} has no sample {label}, and nobody was withdrawn; `sluice cohort ls {url} \
                      --files` lists them",
@@ -162,7 +183,7 @@ impl Cohort {
             let named = labels.iter().map(|label| (name_hash(label), label.clone()));
             register.former_names.extend(named);
             register.begin_erasure();
-            Ok(Some(Preview { strangers: noted, ..preview }))
+            Ok(Some(Withdrawn { earlier_names: noted, preview }))
         });
         Ok(withdrawn?.expect("it always makes a change"))
     }
@@ -198,20 +219,21 @@ impl Cohort {
     pub fn relabel(&self, sheet: Option<&Sheet>) -> Result<Preview> {
         let relabelled = self.edit(&Scope::whole(), |register, _| {
             let mut files = register.all_files();
-            let preview = register.persons.plan_relabel(&files, sheet);
+            let dropped = register.dropped.iter().copied().collect();
+let preview = register.persons.plan_relabel(&files, sheet, &dropped);
             let preview = preview.map_err(|refusal| self.refused(refusal))?;
             if let Some(name) = preview.unread.first() {
                 return Err(Failure::Input(format!(
                     "the read groups of {name} are too many to record; give it one line, without a read group"
                 )));
             }
-            register.persons.relabel(&files, sheet, &mut register.numbering);
-            register.note_relabel(&preview);
+            register.persons.relabel(&files, sheet, Rules::Present, &mut register.numbering);
+register.note_relabel(&preview);
             files.retain(|file| {
                 let lines = sheet.map(|sheet| lines_for(sheet, &file.name, &file.labels.header));
                 let is_named = lines.as_ref().is_none_or(|lines| !lines.is_empty());
                 let entry = register.files.get_mut(&file.name).filter(|_| is_named);
-                entry.map(|entry| entry.lines = lines.unwrap_or_default()).is_some()
+                entry.map(|entry| entry.keep_if_unlisted(lines.unwrap_or_default())).is_some()
             });
             register.uphold_withdrawals(&files, sheet.unwrap_or(&Sheet::default()));
             register.consents += 1;

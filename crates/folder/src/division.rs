@@ -22,7 +22,7 @@ impl Cohort {
         // Another writer may have replaced one, and the withdrawal is then made again.
         let shared = shared.intersection(&manifest.stored());
         let job =
-            self.open_job(snapshot, &snapshot.settings()?, after.rules(), after.description())?;
+            self.open_job(snapshot, &snapshot.settings()?, after.rules(), after.description()?)?;
         let ledger = reader.join(LEDGER, manifest.layers_of(&shared))?;
         let summed = indivisible(&*job, ledger.part(), &shared)?;
         let files = after.files.iter().filter(|(_, entry)| summed.contains(entry.member_id()));

@@ -48,9 +48,10 @@ mod update;
 mod upkeep;
 mod verify;
 
-pub use add::{Added, Addition};
+pub use add::{Added, Addition, check_lines_differ};
 pub use carrying::{Carried, DataSet, Night};
 pub use changes::Since;
+pub use consent::Withdrawn;
 pub use input::{Source, check_names_differ};
 pub use listing::{ListedFile, ListedVersion, Listing};
 pub use manifest::VersionId;

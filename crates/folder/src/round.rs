@@ -10,10 +10,11 @@
 use crate::add::Addition;
 use crate::input::{Arrival, Source};
 use crate::manifest::Batch;
-use crate::register::{Entry, Lines, Register, Scope};
+use crate::register::{Entry, Register, Scope};
 use crate::settings::Settings;
 use crate::{Cohort, Snapshot};
 use sluice_catalog::cohort::MemberKey;
+use sluice_catalog::persons::Names;
 use sluice_mapreduce::{
     Arriving, Description, Failure, Job, LocalOptions, MappedFiles, Naming, Result, Sheet,
     Workspace, tails,
@@ -58,7 +59,7 @@ impl Culprits {
 #[derive(PartialEq)]
 struct MapOrder {
     rules: LabelRules,
-    sheet: Sheet,
+    sheet: Option<Sheet>,
     /// The names and the paths of the new files.
     files: Vec<(String, PathBuf)>,
 }
@@ -79,42 +80,45 @@ pub struct Round<'a> {
 
 impl Round<'_> {
     fn scope(&self) -> Scope {
-        let has_sheet = self.addition.sheet.is_some();
-        let mut scope = Scope::default().with_sheet(has_sheet).with_remarks(self.remarks);
+        let sheet = self.addition.sheet.as_ref();
+        // A line without a file may be meant for any.
+        if sheet.is_some_and(|sheet| sheet.0.contains_key("")) {
+            return Scope::whole();
+        }
+        let mut scope = Scope::default().with_sheet(sheet.is_some()).with_remarks(self.remarks);
         for Arrival { source, file, .. } in &self.arrivals {
             let lines = self.addition.lines_for(source, &file.labels.header);
             scope.enter(file, &lines.unwrap_or_default(), []);
+            if let Some(path) = sheet.and_then(|sheet| sheet.lines_for(&source.path).path) {
+                scope.match_line(path);
+            }
         }
         scope
     }
 
-    /// Enters its files. The new ones are left without a member. Also returns the sheet by which they are to be mapped.
-    fn enter(&self, register: &mut Register) -> Result<(Vec<Fate>, Sheet)> {
+    /// Enters its files. The new ones are left without a member.
+    fn enter(&self, register: &mut Register) -> Result<Vec<Fate>> {
         let refused = |refusal| self.cohort.refused(refusal);
         register.persons.check_room_for(self.arrivals.len()).map_err(refused)?;
+        self.check_names_are_apart(register)?;
+        self.check_sheet(register)?;
         let mut sheet = Sheet::default();
         let mut files = Vec::new();
+        let mut counted_as = Vec::new();
         for arrival in &self.arrivals {
             let Some(marks) = register.persons.admit(&arrival.file) else { continue };
             let mut file = arrival.file.clone();
             file.labels.withdrawn = marks;
+            counted_as.push(register.holders_of(&file.name));
             let lines = self.enter_one(register, arrival.source, &file)?;
-            sheet.0.extend((!lines.is_empty()).then(|| (file.name.clone(), lines)));
+            sheet.0.extend(lines.map(|lines| (file.name.clone(), lines)));
             files.push(file);
         }
-        self.check_names_are_apart(register)?;
-        let entered = Vec::from_iter(&files);
-        register.persons.edit([], &entered, &mut register.numbering);
-        let naming = Naming { sheet: (!sheet.0.is_empty()).then(|| sheet.clone()), chosen: None };
-        if register.persons.reading(&files, Some(&naming)).map_err(refused)?.renames {
-            return Err(Failure::Input(format!(
-                "the sample sheet renames a sample that an earlier one has named; if it is right, first \
-                 run `sluice cohort relabel {} --sample-sheet FILE`",
-                self.cohort.url
-            )));
-        }
-        if naming.sheet.is_some() {
-            register.persons.record_sheet(&sheet, &entered, false, &mut register.numbering);
+        self.record_names(register, &files, &sheet)?;
+        for (file, before) in files.iter().zip(counted_as) {
+            if register.holders_of(&file.name) != before {
+                register.retire_member(&file.name);
+            }
         }
         register.uphold_withdrawals(&files, &sheet);
         register.record_remarks(self.remarks);
@@ -130,16 +134,61 @@ impl Round<'_> {
                 }
             }
         };
-        Ok((self.arrivals.iter().map(fate).collect(), sheet))
+        Ok(self.arrivals.iter().map(fate).collect())
     }
 
-    /// Returns the file's lines.
+    /// Refuses a sheet whose lines for these files can be meant in two ways.
+    fn check_sheet(&self, register: &Register) -> Result<()> {
+        let Some(sheet) = &self.addition.sheet else { return Ok(()) };
+        let given = self.arrivals.iter().map(|arrival| (&arrival.file, &*arrival.source.path));
+        let given = Vec::from_iter(given);
+        let names = BTreeSet::from_iter(given.iter().map(|(file, _)| &file.name));
+        let others = register.files.iter().filter(|(name, _)| !names.contains(name));
+        let others = Vec::from_iter(others.map(|(name, entry)| entry.as_file(name)));
+        let others = Vec::from_iter(others.iter().map(|file| (file, &*file.name)));
+        let dropped = register.dropped.iter().copied().collect();
+        let checked = register.persons.check_sheet(sheet, &given, &others, &dropped);
+        checked.map_err(|refusal| self.cohort.refused(refusal))
+    }
+
+    /// Brings the files into the table of persons, with the lines that the user's sheet has for each.
+    fn record_names(
+        &self,
+        register: &mut Register,
+        files: &[DataFile],
+        sheet: &Sheet,
+    ) -> Result<()> {
+        let refused = |refusal| self.cohort.refused(refusal);
+        let url = &self.cohort.url;
+        let Register { persons, numbering, .. } = register;
+        let entered = Vec::from_iter(files);
+        let present = persons.present_lanes().clone();
+        persons.edit([], &entered, numbering);
+        persons.screen(&persons.present_lanes().difference(&present), numbering);
+        let naming = Naming { sheet: (!sheet.0.is_empty()).then(|| sheet.clone()), chosen: None };
+        if persons.reading(files, Some(&naming)).map_err(refused)?.renames {
+            return Err(Failure::Input(format!(
+                "the sample sheet renames a sample that an earlier one has named; if it is right, first \
+                 run `sluice cohort relabel {url} --sample-sheet FILE`"
+            )));
+        }
+        let otherwise =
+            format!("add them under another, and then run `sluice cohort relabel {url}`");
+        persons.check_reserved_names(files, naming.sheet.as_ref(), &otherwise).map_err(refused)?;
+        if naming.sheet.is_some() {
+            persons.record_sheet(sheet, &entered, false, numbering);
+        }
+        register.recall_names();
+        Ok(())
+    }
+
+    /// Returns the lines that the sheet has for the file.
     fn enter_one(
         &self,
         register: &mut Register,
         source: &Source,
         file: &DataFile,
-    ) -> Result<Lines> {
+    ) -> Result<Option<Names>> {
         let Source { name, path, .. } = source;
         let url = &self.cohort.url;
         let hash = file.hash.expect("it has been hashed");
@@ -148,14 +197,15 @@ impl Round<'_> {
         let mut declared =
             file.labels.header.parts(name).into_iter().filter_map(|part| part.sample);
         let has_withdrawn_sample = declared.any(|sample| register.is_withdrawn(sample));
-        let lines = match (register.files.get(name), given) {
+        let is_named = || !register.names_in(name).is_ok_and(|names| names.is_empty());
+        match (register.files.get(name), &given) {
             (Some(old), _) if old.hash != hash && !self.addition.replaces => {
                 return Err(Failure::Input(format!(
                     "{url} has other content than {path} under the name {name}; give --replace if \
                      this takes its place, and otherwise add it under another name"
                 )));
             }
-            (Some(old), None) if old.hash != hash && !old.lines.is_empty() => {
+            (Some(old), None) if old.hash != hash && is_named() => {
                 return Err(Failure::Input(format!(
                     "a sample sheet has named the {name} that {path} replaces; give --sample-sheet again"
                 )));
@@ -169,43 +219,63 @@ impl Round<'_> {
                     "the sample sheet names neither {path} nor any of its read groups; add a line for it, or give --skip-unknown"
                 )));
             }
-            (_, Some(given)) => given,
-            (old, None) => old.map(|old| old.lines.clone()).unwrap_or_default(),
-        };
-        let is_counted = register.files.get(name).is_some_and(|old| {
-            let stored = old.as_file(name);
-            let has_same_columns =
-                register.columns_by(&stored, &old.lines) == register.columns_by(&stored, &lines);
-            old.hash == hash && !old.is_wanted && has_same_columns
-        });
+            _ => {}
+        }
+        let is_counted =
+            register.files.get(name).is_some_and(|old| old.hash == hash && !old.is_wanted);
         if !is_counted {
             register.retire_member(name);
         }
-        let (member, columns) =
-            register.files.remove(name).map(|old| (old.member, old.columns)).unwrap_or_default();
-        let entry = Entry {
+        let (member, columns, unlisted_lines) = match register.files.remove(name) {
+            Some(old) => (old.member, old.columns, old.unlisted_lines),
+            None => (None, Vec::new(), Names::new()),
+        };
+        let mut entry = Entry {
             bytes: source.bytes,
             hash,
             stamp: source.key(),
             labels: file.labels.clone(),
-            lines: lines.clone(),
+            unlisted_lines: Names::new(),
             member,
             columns,
             is_wanted: false,
         };
+        entry.keep_if_unlisted(given.clone().unwrap_or(unlisted_lines));
         register.files.insert(name.clone(), entry);
-        Ok(lines)
+        Ok(given)
     }
 
-    /// A line of a sheet also stands for the longer names that end with its own.
+    /// Two such names most likely come of naming another folder than last time. Only an export can bring both.
     fn check_names_are_apart(&self, register: &Register) -> Result<()> {
-        for name in register.files.keys().filter(|name| name.contains('/')) {
-            if let Some(tail) = tails(name).skip(1).find(|tail| register.files.contains_key(*tail))
-            {
+        let admitted = self.arrivals.iter().map(|arrival| &arrival.file);
+        let admitted = admitted.filter(|file| register.persons.admit(file).is_some());
+        let new =
+            admitted.map(|file| &*file.name).filter(|name| !register.files.contains_key(*name));
+        let new = BTreeSet::from_iter(new);
+        for name in register.files.keys().map(String::as_str).chain(new.iter().copied()) {
+            let clashes = |tail: &&str| {
+                new.contains(tail) || new.contains(name) && register.files.contains_key(*tail)
+            };
+            if let Some(tail) = tails(name).skip(1).find(clashes) {
                 return Err(Failure::Input(format!(
                     "{} would have files called both {name} and {tail}; name the same folder each \
                      time, or add one of them under another name",
                     self.cohort.url
+                )));
+            }
+        }
+        Ok(())
+    }
+
+    /// Refuses a line that the table has not taken. Only a file's counts show whether it has reads without a group.
+    fn check_lines_are_recorded(&self, register: &Register) -> Result<()> {
+        for Arrival { source, file, .. } in &self.arrivals {
+            let Some(said) = self.addition.lines_for(source, &file.labels.header) else { continue };
+            if register.renames_ungrouped(&file.name, &said) {
+                return Err(Failure::Input(format!(
+                    "the sample sheet gives the reads without a group in {} to another sample than is \
+                     recorded; if it is right, first run `sluice cohort relabel {} --sample-sheet FILE`",
+                    file.name, self.cohort.url
                 )));
             }
         }
@@ -233,10 +303,11 @@ impl Round<'_> {
 
     /// Enters its files, and says which are to be mapped, and how.
     fn plan(&self, register: &mut Register) -> Result<(Vec<Fate>, Vec<&Arrival<'_>>, MapOrder)> {
-        let (fates, sheet) = self.enter(register)?;
+        let fates = self.enter(register)?;
         let new = self.arrivals.iter().zip(&fates).filter(|(_, fate)| **fate == Fate::New);
         let new = Vec::from_iter(new.map(|(arrival, _)| arrival));
         let files = new.iter().map(|new| (new.file.name.clone(), new.local.clone())).collect();
+        let sheet = register.sheet_of(new.iter().map(|new| &new.file.name))?;
         Ok((fates, new, MapOrder { rules: register.rules(), sheet, files }))
     }
 
@@ -247,7 +318,7 @@ impl Round<'_> {
         order: &MapOrder,
     ) -> Result<Box<dyn Job>> {
         let description = Description {
-            sheet: Some(order.sheet.clone()).filter(|sheet| !sheet.0.is_empty()),
+            sheet: order.sheet.clone(),
             refuses_unknown: !self.addition.skips_unknown,
             ..Default::default()
         };
@@ -379,7 +450,7 @@ impl Round<'_> {
         }
         let mut applies = true;
         let edit = |register: &mut Register| {
-            (fates, _) = self.enter(register)?;
+            fates = self.enter(register)?;
             applies = self.give_members(register, counted, &members)?;
             Ok(applies)
         };
@@ -415,6 +486,7 @@ impl Round<'_> {
                 None => return Ok(false),
             }
         }
+        self.check_lines_are_recorded(register)?;
         Ok(register.files.values().all(|entry| entry.member.is_some()))
     }
 }
@@ -436,14 +508,6 @@ enum Stored {
 }
 
 impl Register {
-    /// The name that each of a file's read groups gets by some lines.
-    fn columns_by<'a>(&self, file: &'a DataFile, lines: &'a Lines) -> Vec<Option<&'a str>> {
-        let parts =
-            file.labels.header.parts(&file.name).into_iter().filter(|part| !part.is_presumed);
-        let line = |id: Option<&[u8]>| id.and_then(|id| lines.get(id)).or(lines.get(&b""[..]));
-        parts.map(|part| line(part.id).map(String::as_str).or(part.sample)).collect()
-    }
-
     /// Records a second member of a file, which no version will have, so that a withdrawal finds it in its batch.
     fn note_twin(&mut self, name: &str, id: MemberId, columns: Vec<String>) {
         let (_, first) = self.files[name].member.as_ref().expect("it has one");

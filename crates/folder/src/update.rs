@@ -131,7 +131,8 @@ impl<'a> Night<'a> {
         if register.lacks_description() {
             register = snapshot.register(&Scope::whole())?;
         }
-        let job = cohort.open_job(snapshot, &settings, register.rules(), register.description())?;
+        let job =
+            cohort.open_job(snapshot, &settings, register.rules(), register.description()?)?;
         Ok(Night { cohort, snapshot, settings, register, job, afresh })
     }
 

@@ -78,8 +78,8 @@ pub use sluice_protocol::{
     ReadSketcher, SequenceFormat,
 };
 pub use sluice_protocol::{
-    DeclaredGroup, FilePart, FileRule, Inspection, LabelRules, Naming, PersonId, Sheet, Whose,
-    name_hash,
+    DeclaredGroup, FilePart, FileRule, Inspection, LabelRules, Naming, PersonId, Sheet, SheetLines,
+    Whose, name_hash,
 };
 pub use sorter::Sorter;
 pub use stages::{

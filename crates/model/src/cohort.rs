@@ -1,7 +1,8 @@
 //! One data set as the model knows it: its files, whose their reads are, and who is withdrawn.
 
+use crate::checks::{Broken, Promise};
 use crate::history::Kind;
-use crate::home::Request;
+use crate::home::{Refused, Request};
 use crate::reads::{Content, Dataset, File, FileName, Lane, Life, Person, Reads, Sheet};
 use crate::referee::pick;
 use crate::truth::{Record, Upload};
@@ -20,6 +21,10 @@ pub(crate) struct Cohort {
     pub additions: BTreeMap<usize, Content>,
     /// Whose each lane is that it has ever had.
     pub holders: BTreeMap<Lane, Person>,
+    /// Every name that a sheet has given to each lane.
+    given_names: BTreeSet<(Lane, Person)>,
+    /// The lanes that came with a name in their headers that withdrawn reads have in theirs.
+    late: Reads,
     /// What has said so. A lane that is not here goes by its header.
     grounds: BTreeMap<Lane, Grounds>,
     /// Whether any job has had a sheet, and whether one is certain to be on record.
@@ -66,6 +71,26 @@ pub(crate) enum Verdict {
     Relabels,
 }
 
+/// Whether a job has to be refused for a name that withdrawn reads have had.
+#[derive(Clone, Copy, PartialEq)]
+pub(crate) enum Reservation {
+    None,
+    /// Others' reads have the name too, or had it first.
+    Possible,
+    Certain,
+}
+
+impl Reservation {
+    /// Says whether the job was rightly refused, and fails if it was wrongly accepted.
+    pub fn excuses(self, outcome: &Result<(), Refused>) -> Result<bool, Broken> {
+        Promise::RightAnswer.require(self != Reservation::Certain || outcome.is_err(), || {
+            "a lane is counted under the name in a withdrawn person's header".into()
+        })?;
+        let is_for_a_name = |why: &String| why.contains("as the reads of a withdrawn sample were");
+        Ok(self != Reservation::None && outcome.as_ref().is_err_and(is_for_a_name))
+    }
+}
+
 impl Cohort {
     pub fn new(name: Dataset, life: Life) -> Cohort {
         Cohort {
@@ -76,6 +101,8 @@ impl Cohort {
             seen: BTreeSet::new(),
             additions: BTreeMap::new(),
             holders: BTreeMap::new(),
+            given_names: BTreeSet::new(),
+            late: Reads::new(),
             grounds: BTreeMap::new(),
             has_sheet: false,
             has_recorded_sheet: false,
@@ -134,6 +161,9 @@ impl Cohort {
         }
         self.seen.insert(file.content);
         for lane in file.content.lanes(self.life) {
+            if !self.holders.contains_key(&lane) && self.heads_withdrawn_reads(lane.declared()) {
+                self.late.insert(lane);
+            }
             self.holders.entry(lane).or_insert(lane.declared());
         }
         true
@@ -198,6 +228,7 @@ impl Cohort {
     /// Follows a sheet that may or may not come on record.
     pub fn doubt(&mut self, sheet: &Sheet) {
         self.has_sheet = true;
+        self.given_names.extend(sheet.clone());
         self.counted.clear();
         for lane in sheet.keys() {
             self.grounds.entry(*lane).or_insert(Grounds::InDoubt);
@@ -229,6 +260,9 @@ impl Cohort {
             sheet.keys().copied().filter(|lane| self.holder(*lane) != sheet[lane]),
         );
         self.has_recorded_sheet = true;
+        self.given_names
+            .extend(sheet.keys().map(|lane| (*lane, self.holder(*lane))).collect::<Vec<_>>());
+        self.given_names.extend(sheet.clone());
         let contents = BTreeSet::from_iter(moved.iter().map(|lane| lane.content));
         self.counted.retain(|(_, name), _| !contents.contains(&self.files[name].content));
         self.has_sheet = true;
@@ -294,6 +328,50 @@ impl Cohort {
 
     fn is_all_withdrawn(&self, content: Content) -> bool {
         content.lanes(self.life).all(|lane| self.is_withdrawn(lane))
+    }
+
+    fn has_had_name(&self, lane: Lane, name: Person) -> bool {
+        [lane.declared(), self.holder(lane)].contains(&name)
+            || self.given_names.contains(&(lane, name))
+    }
+
+    /// Whether a user has withdrawn reads under another name that have this one in their header.
+    fn heads_withdrawn_reads(&self, name: Person) -> bool {
+        let mut withdrawn = self.withdrawals.values().flat_map(|withdrawal| &withdrawal.asked_for);
+        !self.withdrawals.contains_key(&name)
+            && withdrawn.any(|lane| lane.declared() == name && self.seen.contains(&lane.content))
+    }
+
+    /// Whether counting these lanes might count a withdrawn person under another name that her reads have had.
+    pub fn reservation(&self, lanes: &Reads, sheet: Option<&Sheet>) -> Reservation {
+        let column = |lane: &Lane| sheet.map_or(lane.declared(), |sheet| sheet[lane]);
+        let is_reserved = |name: Person| {
+            let mut withdrawn = self.holders.keys().filter(|lane| self.is_withdrawn(**lane));
+            !self.withdrawals.contains_key(&name)
+                && withdrawn.any(|lane| self.has_had_name(*lane, name))
+        };
+        let is_only_hers = |name: Person| {
+            let mut counted = self.holders.keys().filter(|lane| !self.is_withdrawn(**lane));
+            let is_open =
+                |lane: &Lane| self.late.contains(lane) && !self.grounds.contains_key(lane);
+            counted.all(|lane| !self.has_had_name(*lane, name) || is_open(lane))
+        };
+        let is_guess = |lane: &Lane| {
+            self.late.contains(lane)
+                && !self.grounds.contains_key(lane)
+                && column(lane) == lane.declared()
+                && self.heads_withdrawn_reads(lane.declared())
+                && is_only_hers(lane.declared())
+        };
+        let may_be_new =
+            |lane: &&Lane| !self.is_recorded(**lane) || self.doubled.contains(&lane.content);
+        if !self.is_lazy && lanes.iter().any(is_guess) {
+            Reservation::Certain
+        } else if lanes.iter().filter(may_be_new).any(|lane| is_reserved(column(lane))) {
+            Reservation::Possible
+        } else {
+            Reservation::None
+        }
     }
 
     /// All that a backup may have to be told of a person.
@@ -405,6 +483,14 @@ impl Cohort {
     }
 
     // Jobs.
+
+    /// The [reservation](Cohort::reservation) of a job over all files.
+    pub fn reservation_of(&self, kind: Kind, sheet: Option<&Sheet>) -> Reservation {
+        match kind {
+            Kind::Sort => Reservation::None,
+            _ => self.reservation(&self.present_lanes(), sheet),
+        }
+    }
 
     /// What a job would be made of if it were accepted now.
     pub fn record(&self, kind: Kind, sheet: Option<&Sheet>) -> Record {

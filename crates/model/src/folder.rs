@@ -180,10 +180,18 @@ impl<F: Folder> Referee<F> {
         if self.cohort.files.iter().any(|(other, old)| *other != name && *old == file) {
             return Ok(());
         }
+        let before = self.cohort.clone();
         let is_added = self.cohort.add(name, file, true);
         let mut sheet = self.cohort.sheet_for(Kind::Night, None).filter(|_| is_added);
         sheet.iter_mut().for_each(|sheet| sheet.retain(|lane, _| lane.content == content));
-        granted(self.folder.add(&[(name, file)].into(), sheet.as_ref()))?;
+        let lanes = content.lanes(FOLDER_LIFE).filter(|_| is_added).collect();
+        let outcome = self.folder.add(&[(name, file)].into(), sheet.as_ref());
+        if self.cohort.reservation(&lanes, sheet.as_ref()).excuses(&outcome)? {
+            self.marks.insert("a reserved name is refused");
+            self.cohort = before;
+            return Ok(());
+        }
+        granted(outcome)?;
         sheet
             .iter()
             .for_each(|sheet| _ = self.cohort.follow_sheet(sheet, Kind::Night, Verdict::Sound));
@@ -207,6 +215,9 @@ impl<F: Folder> Referee<F> {
         let outcome = self.folder.add(&self.cohort.files, Some(&sheet));
         if verdict != Verdict::Sound && outcome.is_err() {
             self.marks.insert("a sheet is refused");
+            return Ok(());
+        }
+        if self.cohort.reservation_of(Kind::Night, Some(&sheet)).excuses(&outcome)? {
             return Ok(());
         }
         granted(outcome)?;

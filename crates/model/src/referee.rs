@@ -1,7 +1,7 @@
 //! Plays a history on a home and on the truth, and compares the two.
 
 use crate::checks::{self, Broken, Numbers, Promise};
-use crate::cohort::{Cohort, Verdict};
+use crate::cohort::{Cohort, Reservation, Verdict};
 use crate::history::{Kind, Order, Step, Way};
 use crate::home::{Home, Refused, Request};
 use crate::reads::{Content, Dataset, File, FileName, Job, Life, Person, Reads};
@@ -273,6 +273,7 @@ impl<H: Home> Referee<H> {
         let sheet = cohort.sheet_for(kind, line);
         let record = cohort.record(kind, sheet.as_ref());
         let verdict = sheet.as_ref().map_or(Verdict::Sound, |sheet| cohort.judge(sheet));
+        let reservation = cohort.reservation_of(kind, sheet.as_ref());
         let job = Job(self.step);
         if record.reads.is_empty() {
             return Ok(());
@@ -280,6 +281,10 @@ impl<H: Home> Referee<H> {
         let outcome = self.home.submit(job, record.request, sheet.as_ref());
         if verdict != Verdict::Sound && outcome.is_err() {
             self.mark(true, "a sheet is refused");
+            return Ok(());
+        }
+        if reservation.excuses(&outcome)? {
+            self.mark(true, "a reserved name is refused");
             return Ok(());
         }
         granted(outcome)?;
@@ -300,9 +305,11 @@ impl<H: Home> Referee<H> {
 
     fn submit(&mut self, order: Order) -> Result<Option<Job>, Broken> {
         let mut sheet = None;
+        let mut reservation = Reservation::None;
         let record = match order {
             Order::Over(dataset, kind) => self.truth.now.cohort(dataset).map(|cohort| {
                 sheet = cohort.sheet_for(kind, None);
+                reservation = cohort.reservation_of(kind, sheet.as_ref());
                 sheet.iter().for_each(|sheet| cohort.doubt(sheet));
                 cohort.record(kind, sheet.as_ref())
             }),
@@ -323,7 +330,11 @@ impl<H: Home> Referee<H> {
             return Ok(None);
         };
         let job = Job(self.step);
-        granted(self.home.submit(job, record.request, sheet.as_ref()))?;
+        let outcome = self.home.submit(job, record.request, sheet.as_ref());
+        if reservation.excuses(&outcome)? {
+            return Ok(None);
+        }
+        granted(outcome)?;
         self.truth.jobs.insert(job, record);
         self.truth.now.jobs.insert(job, Fate::Running);
         Ok(Some(job))

@@ -133,6 +133,9 @@ pub struct AttributedLane {
     pub grounds: Grounds,
     /// Whether it has a column, unless only reading the file would show.
     pub has_reads: Option<bool>,
+    /// The names that it has had before a relabel, or in a job.
+    #[serde(with = "crate::encoding::since::Field::<9>")]
+    pub other_names: Vec<u64>,
 }
 
 /// Why a lane is taken for its holder's.

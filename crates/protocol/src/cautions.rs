@@ -148,8 +148,7 @@ impl Cautions {
         Ok(())
     }
 
-    /// The paths that match no file. Fails if one of them ends with a file's whole name, or if one is
-    /// the best match of two files, or of one and a dropped one: tomorrow's `barcode01.bam` may be another person's.
+    /// The paths that match no file. Fails if one can be meant in two ways.
     fn check_paths<'a>(
         &self,
         files: impl Iterator<Item = &'a str> + Clone,
@@ -158,35 +157,9 @@ impl Cautions {
         if self.paths.is_empty() {
             return Ok(Vec::new());
         }
-        let was_dropped = |path: &str| dropped.contains(&name_hash(path));
-        let mut taken = BTreeMap::new();
-        for file in files.clone() {
-            let Some(path) = tails(file).find(|tail| self.paths.contains(*tail)) else { continue };
-            // A file that has a dropped one's whole name is its replacement.
-            let former = (was_dropped(path) && !was_dropped(file)).then_some("a dropped file");
-            if let Some(other) = taken.insert(path, file).or(former) {
-                let [path, other, file] = [path, other, file].map(quoted);
-                return Err(format!(
-                    "the sample sheet names {path}, which is both {other} and {file}; give each a line of \
-                     its own, with enough of its path to tell them apart, or rename one"
-                ));
-            }
-        }
-        let names = HashSet::<_>::from_iter(files.clone());
-        let matched = HashSet::<_>::from_iter(files.flat_map(tails));
-        let unmatched =
-            Vec::from_iter(self.paths.iter().filter(|it| !matched.contains(it.as_str())));
-        let doubtful = unmatched
-            .iter()
-            .filter(|path| !was_dropped(path))
-            .find_map(|path| Some((*path, tails(path).skip(1).find(|tail| names.contains(tail))?)));
-        doubtful.map_or(Ok(unmatched), |(path, name)| {
-            let (path, name) = (quoted(path), quoted(name));
-            Err(format!(
-                "{name}: the sample sheet names {path}, which may or may not be this file; \
-                 name it as `sluice data ls` does, or leave that path out"
-            ))
-        })
+        let best_match = |file| Some((tails(file).find(|tail| self.paths.contains(*tail))?, file));
+        crate::check_one_file_each(files.clone().filter_map(best_match), dropped)?;
+        crate::unmatched_paths(self.paths.iter(), files, dropped)
     }
 }
 

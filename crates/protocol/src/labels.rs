@@ -167,6 +167,9 @@ pub struct Withdraw {
     pub ungrouped: BTreeMap<String, bool>,
     /// The labels of those of the [`Preview::members`] whose outputs could be read.
     pub members: BTreeMap<JobId, BTreeMap<MemberId, Vec<String>>>,
+    /// The unread files that cannot be read. Each stays, in case it has another's reads without a group.
+    #[serde(with = "crate::encoding::since::Field::<9>")]
+    pub unreadable: BTreeSet<String>,
 }
 
 /// See [`Consent::Relabel`].

@@ -28,6 +28,7 @@ impl FileRecord {
                 Basis::Settled => Grounds::Settled,
             },
             has_reads: (lane.reads != Presence::Presumed).then(|| lane.is_certain()),
+            other_names: lane.other_names.clone(),
         };
         Some(Attribution {
             name: self.name,
@@ -56,6 +57,7 @@ impl FileRecord {
                 None => Presence::Presumed,
             },
             is_withdrawn: told.grounds == Grounds::Withdrawn,
+            other_names: told.other_names.clone(),
             ..Lane::new(number(), told.part)
         };
         FileRecord {
@@ -134,8 +136,8 @@ impl Persons {
                 editor.record_as_told(told);
             }
             let record = FileRecord::as_told(told, LaneId::default);
-            for name in record.withdrawn_names() {
-                files.entry(name).and_modify(|files| files.extend(record.withheld_file(name)));
+            for (name, file) in record.withheld_files() {
+                files.entry(name).and_modify(|files| files.push(file));
             }
         }
         editor.finish();
@@ -182,6 +184,7 @@ impl Persons {
                         lane.holder = told.holder;
                         lane.basis = told.basis;
                     }
+                    told.other_names.iter().for_each(|name| lane.note_name(*name));
                     if lane.reads == Presence::Presumed {
                         lane.reads = told.reads;
                     }
@@ -189,32 +192,6 @@ impl Persons {
             });
         }
         editor.finish();
-    }
-
-    /// The lines by which a sheet gives each of a file's reads to their recorded person. There are none if its header
-    /// will do, unless they are `needed`. Returns nothing if too little is known of the header.
-    pub fn lines_of(&self, file: &DataFile, is_needed: bool) -> Option<BTreeMap<Vec<u8>, String>> {
-        let record = self.record(self.place_of(file)?);
-        let is_named = |lane: &Lane| lane.is_settled() || lane.holder != lane.declared;
-        let counted = || record.filled().filter(|lane| !self.is_withheld(lane));
-        if !is_needed && !counted().any(is_named) {
-            return Some(BTreeMap::new());
-        } else if record.detail < Detail::Groups {
-            // One line will do for a file that is all one person's.
-            let holder = record.certain().next()?.holder?;
-            let is_whole = record.filled().all(|lane| lane.holder == Some(holder));
-            let name =
-                self.spelling(holder, file).filter(|_| is_whole && !self.is_withdrawn(holder))?;
-            return Some([(Vec::new(), name)].into());
-        }
-        let parts = file.labels.header.parts(&file.name);
-        let line = |lane: &Lane| {
-            let id = parts.iter().find(|part| part.part == lane.part)?.id;
-            let is_idle = id.is_none() && lane.holder == lane.declared && parts.len() > 1;
-            let name = self.spelling(lane.holder.filter(|_| !is_idle)?, file)?;
-            Some((id.unwrap_or_default().to_vec(), name))
-        };
-        Some(counted().filter_map(line).collect())
     }
 }
 

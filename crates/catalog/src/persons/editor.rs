@@ -107,8 +107,8 @@ impl<'a> Editor<'a> {
             has_changed = true;
             let withdrawn = &before.withdrawn_names() | &after.withdrawn_names();
             touches_withdrawn |= !withdrawn.is_empty();
-            let is_news =
-                |name: &NameHash| before.withheld_file(*name) != after.withheld_file(*name);
+            let (remembered, to_remember) = (before.withheld_files(), after.withheld_files());
+            let is_news = |name: &NameHash| remembered.get(name) != to_remember.get(name);
             news.extend(withdrawn.into_iter().filter(is_news));
             for (record, sign, lanes) in [(&before, -1, &mut lost), (&after, 1, &mut gained)] {
                 record.lanes.iter().for_each(|lane| self.count(lane, record.is_present, sign));

@@ -224,13 +224,11 @@ impl<'a> Editor<'a> {
     /// Withdraws from a file that has just got its hash what is withdrawn from another with that content.
     fn withdraw_as_in(&mut self, place: Place, other: Place) {
         let other = self.table.record(other).clone();
-        for name in other.withdrawn_names() {
-            let Some(told) = other.withheld_file(name) else { continue };
-            self.change(place, |record, numbering| record.withdraw_as_told(name, &told, numbering));
+        let mut withheld = other.withheld_files();
+        for (name, told) in &withheld {
+            self.change(place, |record, numbering| record.withdraw_as_told(*name, told, numbering));
         }
-        if let Some(name) = other.withdrawn_names().pop_first().filter(|_| other.is_barred())
-            && let Some(told) = other.withheld_file(name)
-        {
+        if let Some((name, told)) = withheld.pop_first().filter(|_| other.is_barred()) {
             self.change(place, |record, _| {
                 record.withdraw_all_else(name, &told);
                 record.is_spared = other.is_spared;
@@ -321,6 +319,7 @@ impl FileRecord {
         }
         let mut new = Lane::new(numbering.lane(), part);
         new.within = old.ids().collect();
+        new.other_names.clone_from(&old.other_names);
         if old.is_withdrawn {
             new.mark = old.mark;
         }

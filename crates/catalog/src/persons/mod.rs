@@ -12,11 +12,14 @@ mod carrying;
 mod editor;
 mod excerpts;
 mod filling;
+mod finished_names;
 mod listing;
 mod losses;
+mod matching;
 mod recall;
 mod record;
 mod relabel;
+mod reserved;
 mod sheets;
 #[cfg(test)]
 mod tests;
@@ -24,8 +27,10 @@ mod withdrawal;
 
 pub use editor::Numbering;
 pub use excerpts::{PersonRecord, Records, TableHead};
+pub use finished_names::{Agreement, Names, Unnamed};
 pub use listing::Columns;
 pub use losses::Losses;
+pub use matching::Located;
 pub use recall::Imported;
 pub use record::NameHash;
 pub use sheets::Reading;

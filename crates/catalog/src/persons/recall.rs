@@ -32,9 +32,9 @@ impl Persons {
         let empty = |name: &NameHash| (*name, self.is_withdrawn(*name).then(Vec::new));
         let mut all = BTreeMap::from_iter(names.iter().map(empty));
         for record in self.with_withdrawn.iter().map(|place| self.record(*place)) {
-            for name in record.withdrawn_names() {
+            for (name, file) in record.withheld_files() {
                 if let Some(Some(files)) = all.get_mut(&name) {
-                    files.extend(record.withheld_file(name));
+                    files.push(file);
                 }
             }
         }
@@ -200,15 +200,19 @@ impl FileRecord {
         holders.chain(self.unplaced.iter().copied()).collect()
     }
 
-    /// What is remembered of one person's part of it, once it has a hash.
-    pub(super) fn withheld_file(&self, name: NameHash) -> Option<WithheldFile> {
-        let theirs = self.withdrawn().filter(|lane| lane.holder == Some(name));
-        Some(WithheldFile {
-            content: self.content.filter(|_| self.withdrawn_names().contains(&name))?,
-            parts: theirs.map(|lane| (lane.part, true)).collect(),
-            has_all_else: None,
-            is_dropped: self.is_barred() && !(self.is_spared && self.is_present),
-        })
+    /// What is remembered of each withdrawn person's part of it, once it has a hash.
+    pub(super) fn withheld_files(&self) -> BTreeMap<NameHash, WithheldFile> {
+        let mut files = BTreeMap::new();
+        let Some(content) = self.content else { return files };
+        let is_dropped = self.is_barred() && !(self.is_spared && self.is_present);
+        let empty =
+            || WithheldFile { content, parts: BTreeMap::new(), has_all_else: None, is_dropped };
+        files.extend(self.unplaced.iter().map(|name| (*name, empty())));
+        for lane in self.withdrawn() {
+            let Some(name) = lane.holder else { continue };
+            files.entry(name).or_insert_with(empty).parts.insert(lane.part, true);
+        }
+        files
     }
 
     /// Withdraws what another record of its content has given to a person, whichever of the two knows more of the header.

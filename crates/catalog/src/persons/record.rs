@@ -1,6 +1,7 @@
 //! The lanes of one file, and on what grounds each is somebody's.
 
 use serde::{Deserialize, Serialize};
+use sluice_protocol::encoding::since;
 use sluice_protocol::{ContentHash, FilePart, Header, LaneId};
 use std::collections::BTreeSet;
 
@@ -63,6 +64,12 @@ pub(super) struct Lane {
     /// The person who was withdrawn already when it came, for as long as it has been withheld as theirs.
     /// Nothing was ever made of it then, so its withdrawal needs no mark, and changes nobody else in its file.
     pub came_withheld: Option<NameHash>,
+    /// The names that it has had before a relabel, or in a job, as far as they are recorded.
+    #[serde(with = "since::Field::<9>")]
+    pub other_names: Vec<NameHash>,
+    /// The name in its header, if that was [reserved](super::reserved) when it came and no relabel has named it since.
+    #[serde(with = "since::Field::<9>")]
+    pub came_reserved: Option<NameHash>,
 }
 
 /// Why a lane is taken for its holder's.
@@ -107,6 +114,8 @@ impl Lane {
             mark,
             within: Vec::new(),
             came_withheld: None,
+            other_names: Vec::new(),
+            came_reserved: None,
         }
     }
 

@@ -8,24 +8,35 @@ use super::Persons;
 use super::editor::{Editor, Numbering};
 use super::record::{Basis, Detail, FileRecord, Lane, NameHash, Presence};
 use super::sheets::{Lines, Named};
-use sluice_protocol::{DataFile, FilePart, Lanes, Move, Preview, Refusal, Sheet, name_hash};
-use std::collections::BTreeSet;
+use crate::Rules;
+use sluice_protocol::{
+    DataFile, FilePart, Lanes, Move, Preview, Refusal, Sheet, name_hash, unmatched_paths,
+};
+use std::collections::{BTreeSet, HashSet};
 
 /// A reply lists so many of the reads that change hands.
 const MAX_LISTED_MOVES: usize = 10_000;
 
 impl Persons {
     /// Works out a relabel of these files, which are all that the data set has. Without a sheet they go by their headers.
+    /// `dropped` has the hashes of the tails of the names of the files that were dropped.
     pub fn plan_relabel(
         &self,
         files: &[DataFile],
         sheet: Option<&Sheet>,
+        dropped: &HashSet<u64>,
     ) -> Result<Preview, Refusal> {
         let named = self.relabelled(files, sheet);
         if named.is_empty() {
             return Err(Refusal::invalid(
                 "the sample sheet names none of its files; write the names that `sluice data ls NAME` gives",
             ));
+        }
+        if let Some(sheet) = sheet {
+            let located = Vec::from_iter(files.iter().map(|file| (file, file.name.as_str())));
+            self.check_sheet(sheet, &located, &[], dropped)?;
+            let names = files.iter().map(|file| file.name.as_str());
+            unmatched_paths(sheet.0.keys(), names, dropped).map_err(Refusal::invalid)?;
         }
         let mut preview = Preview::default();
         for Named { file, place, lines } in &named {
@@ -40,7 +51,6 @@ impl Persons {
                 preview.unread.push(file.name.clone());
                 continue;
             }
-            check_groups_exist(file, &record, lines)?;
             record.split_off(&lines.unknown_groups, Default::default);
             let given = self.new_holders(file, &record, lines)?;
             let is_placed =
@@ -86,11 +96,14 @@ impl Persons {
         &mut self,
         files: &[DataFile],
         sheet: Option<&Sheet>,
+        rules: Rules,
         numbering: &mut Numbering,
     ) -> (Lanes, BTreeSet<NameHash>) {
         let named = self.relabelled(files, sheet);
         let is_first = sheet.is_some() && self.awaits_first_sheet();
-        self.has_sheet = sheet.is_some();
+        // A sheet that only mends a few files says nothing against the others' headers.
+        let only_mends = rules == Rules::Present && !self.has_sheet && named.len() < files.len();
+        self.has_sheet = sheet.is_some() && !only_mends;
         self.revision += 1;
         let mut moved = Vec::new();
         let mut editor = Editor::new(self, numbering);
@@ -110,6 +123,11 @@ impl Persons {
                 for (lane, to) in record.lanes.iter_mut().zip(given) {
                     let Some((to, is_withdrawn)) = to else { continue };
                     moved.extend(lane.ids().filter(|_| lane.holder != Some(to)));
+                    let former = lane.holder.filter(|former| *former != to);
+                    if let Some(former) = former.filter(|_| rules == Rules::Present) {
+                        lane.note_name(former);
+                    }
+                    lane.came_reserved = None;
                     lane.give_to(to);
                     // A later sheet may still overrule a header.
                     if sheet.is_none() && !is_withdrawn {
@@ -203,20 +221,4 @@ impl Editor<'_> {
             }
         });
     }
-}
-
-fn check_groups_exist(
-    file: &DataFile,
-    record: &FileRecord,
-    lines: &Lines<'_>,
-) -> Result<(), Refusal> {
-    if record.detail < Detail::Groups
-        || lines.groups.keys().all(|part| record.lane(*part).is_some())
-    {
-        return Ok(());
-    }
-    Err(Refusal::invalid(format!(
-        "{} lacks a read group that the sample sheet gives it; correct the sheet",
-        file.name
-    )))
 }

@@ -57,6 +57,13 @@ impl<'a> Lines<'a> {
         Lines { path: lines.path, groups, rest, names, is_incomplete, unknown_groups: Vec::new() }
     }
 
+    /// Those that have been matched with their file already.
+    pub fn of_names(names: &'a super::Names) -> Lines<'a> {
+        let groups = names.iter().filter(|(id, _)| !id.is_empty());
+        let groups = groups.map(|(id, name)| (FilePart::group(id), name.as_str())).collect();
+        Lines { groups, rest: names.get(&b""[..]).map(String::as_str), ..Lines::default() }
+    }
+
     pub fn name_the_file(&self) -> bool {
         self.rest.is_some() || !self.groups.is_empty()
     }

@@ -502,6 +502,9 @@ impl Leaving<'_> {
             && !rest.is_withdrawn
             && (is_only_theirs || is_all_out && leaver.is_none());
         match file.filter(|_| matters).map(|file| (file, self.request.ungrouped.get(&file.name))) {
+            Some((file, None)) if self.request.unreadable.contains(&file.name) => {
+                preview.ungrouped_files.extend(leaver.is_none().then(|| file.name.clone()));
+            }
             Some((file, None)) => preview.unread.push(file.name.clone()),
             Some((_, Some(false))) => rest.reads = Presence::Empty,
             Some((file, Some(true))) => {

@@ -25,6 +25,7 @@ const MARKS: &[&str] = &[
     "a member is renamed",
     "a night must do without a file",
     "a rollback leads into a job",
+    "a reserved name is refused",
     "a sheet is refused",
     "a sheet overrules a header",
     "a step is overtaken",

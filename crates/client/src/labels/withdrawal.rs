@@ -137,10 +137,10 @@ fn judge(
 }
 
 /// Says how to go on, and keeps what the error says of whether a retry can help.
-fn unread(dataset: &str, file: &str, error: Error) -> Error {
+fn unread(file: &str, error: Error) -> Error {
     let reason = format!(
         "nobody was withdrawn, since {file} cannot be read to see whose its reads are ({error}); repeat \
-         this when it can, or first take it out with `sluice data drop {dataset} {file}`"
+         this when it can, or give --confirm, which keeps the file for any reads without a group that are another's"
     );
     match error {
         Error::Refused(refusal) => Error::Refused(Refusal { reason, ..refusal }),
@@ -260,9 +260,13 @@ impl Client {
         }
         let dataset = self.files_named(name, preview.unread).await?;
         for file in &dataset.files {
-            let found = self.has_undeclared(&dataset, file, registry).await;
-            let has_any = found.map_err(|error| unread(name, &file.name, error))?;
-            request.ungrouped.insert(file.name.clone(), has_any);
+            match self.has_undeclared(&dataset, file, registry).await {
+                Ok(has_any) => _ = request.ungrouped.insert(file.name.clone(), has_any),
+                Err(error) if request.is_confirmed && !matches!(error, Error::Unreachable(_)) => {
+                    request.unreadable.insert(file.name.clone());
+                }
+                Err(error) => return Err(unread(&file.name, error)),
+            }
         }
         self.preview(name, Consent::Withdraw(request.clone())).await
     }

@@ -1,9 +1,74 @@
 //! A night calls its columns what its sheet says, and a cohort calls them what the data set has recorded.
 
-use crate::add::lines_for;
-use sluice_mapreduce::{Description, Sheet};
-use sluice_protocol::{AttributedLane, CarriedFile, FilePart, Grounds, Header, Roll, name_hash};
+use crate::Cohort;
+use crate::register::{Register, Scope, lines_for};
+use sluice_mapreduce::{Description, Result, Sheet};
+use sluice_protocol::{
+    AttributedLane, CarriedFile, DataFile, FilePart, Grounds, Header, Roll, name_hash,
+};
 use std::collections::{BTreeMap, HashMap, HashSet};
+
+impl Register {
+    /// Whether its table cannot name all reads by itself.
+    pub(super) fn lacks_names(&self) -> bool {
+        self.persons.nameless_persons().next().is_some()
+            || self.files.values().any(|entry| !entry.is_listed())
+    }
+
+    /// Completes the names of some files that a data set has too. It keeps only the hash of a person's name between the return
+    /// of a file and the next night, so the name is sought in the `night`'s sheet. Returns whether anything was new.
+    fn take_names(&mut self, files: &[DataFile], night: Option<&Sheet>) -> bool {
+        let nameless = self.persons.nameless_persons().count();
+        self.recall_names();
+        let mut has_changed = false;
+        let mut unlisted = Sheet::default();
+        let mut said = Vec::new();
+        for (file, night) in files.iter().filter_map(|file| Some((file, night?))) {
+            let lines = lines_for(night, &file.name, &file.labels.header);
+            said.extend(lines.values().cloned());
+            if !self.files[&file.name].is_listed() {
+                has_changed |= !self.has_recorded(&file.name, &lines);
+                unlisted.0.insert(file.name.clone(), lines.clone());
+                self.files.entry(file.name.clone()).and_modify(|own| own.keep_if_unlisted(lines));
+            }
+        }
+        self.persons.learn_names(&said, &mut self.numbering);
+        self.uphold_withdrawals(files, &unlisted);
+        has_changed || self.persons.nameless_persons().count() < nameless
+    }
+
+    /// Names the files that an export has just entered, or refuses them.
+    pub(super) fn name_exported(
+        &mut self,
+        files: &[DataFile],
+        night: Option<&Sheet>,
+    ) -> Result<()> {
+        self.take_names(files, night);
+        let mut staying = files.iter().filter(|file| self.files.contains_key(&file.name));
+        staying.try_for_each(|file| self.names_in(&file.name).map(drop))
+    }
+}
+
+impl Cohort {
+    /// The same for the files that it [could not name](Register::lacks_names) so far.
+    pub(super) fn complete_names(&self, data_set: &Roll, night: Option<&Sheet>) -> Result<()> {
+        let complete = |register: &mut Register, _: &_| {
+            let own = |file: &CarriedFile| {
+                let own = register.files.get(&file.name)?;
+                (own.hash == file.attribution.content).then(|| own.as_file(&file.name))
+            };
+            let common = Vec::from_iter(data_set.files.iter().filter_map(own));
+            let nameless = register.persons.nameless_persons().count();
+            let persons = data_set.files.iter().flat_map(|file| &file.persons);
+            register.persons.learn_names(persons, &mut register.numbering);
+            let has_learnt = register.persons.nameless_persons().count() < nameless;
+            let has_changed = register.take_names(&common, night);
+            register.consents += 1;
+            Ok((has_learnt || has_changed).then_some(()))
+        };
+        self.edit(&Scope::whole(), complete).map(drop)
+    }
+}
 
 /// The lanes of a file that may have reads, each with the hash of its column's name in a night with this sheet.
 fn columns<'a>(
@@ -98,6 +163,7 @@ fn a_file_of_unknown_samples_does_not_bring_a_sheets_name_for_a_recorded_person(
             holder,
             grounds: Grounds::Settled,
             has_reads: Some(true),
+            other_names: Vec::new(),
         };
         let attribution = sluice_protocol::Attribution {
             name: name_hash(name),

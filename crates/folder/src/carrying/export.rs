@@ -2,10 +2,9 @@
 
 use super::{Carried, DataSet, Errand, Standing};
 use super::{columns, rolls};
-use crate::add::lines_for;
 use crate::manifest::Batch;
 use crate::reader::Chained;
-use crate::register::{Entry, Register, Scope};
+use crate::register::{Entry, Register, Scope, lines_for};
 use crate::settings::Settings;
 use crate::{Cohort, Snapshot, log};
 use sluice_mapreduce::cohort::{carve, labels_of, renumber};
@@ -13,7 +12,7 @@ use sluice_mapreduce::{
     Description, Failure, Job, Opened, PartBytes, Result, Sheet, disk, unwritable,
 };
 use sluice_protocol::{
-    BasePart, CarriedFile, CopyOrder, Header, LEDGER, MemberId, Members, Partition, Review, Roll,
+    BasePart, CarriedFile, CopyOrder, LEDGER, MemberId, Members, Partition, Review, Roll,
     StoreOutline, StoredFile, Transcript, WhichStore,
 };
 use std::collections::{BTreeMap, BTreeSet};
@@ -78,32 +77,6 @@ impl Cohort {
         outcome.and(ending)?;
         self.scrub().map(|()| errand.carried)
     }
-
-    /// Gives the lines of the cluster's sheet to those files for which too little is known of the header to make any.
-    fn follow_sheet(&self, data_set: &Roll, sheet: &Sheet) -> Result<()> {
-        let is_vague = |file: &&CarriedFile| !matches!(file.header, Header::Groups(_));
-        let vague = Vec::from_iter(data_set.files.iter().filter(is_vague));
-        if vague.is_empty() {
-            return Ok(());
-        }
-        let follow = |register: &mut Register, _: &_| {
-            let (mut files, mut before) = (Vec::new(), Vec::new());
-            for CarriedFile { name, attribution, .. } in &vague {
-                let own = register.files.get(name).filter(|own| own.hash == attribution.content);
-                files.extend(own.map(|own| own.as_file(name)));
-                before.extend(own.map(|own| own.lines.clone()));
-            }
-            register.follow_table(&files, |file| {
-                Some(lines_for(sheet, &file.name, &file.labels.header))
-            });
-            let after =
-                files.iter().map(|file| register.files.get(&file.name).map(|own| &own.lines));
-            let has_changed = !after.eq(before.iter().map(Some));
-            register.consents += 1;
-            Ok(has_changed.then_some(()))
-        };
-        self.edit(&Scope::whole(), follow).map(drop)
-    }
 }
 
 impl Register {
@@ -132,7 +105,7 @@ impl Register {
                 hash,
                 stamp,
                 labels: file.labels.clone(),
-                lines: Default::default(),
+                unlisted_lines: Default::default(),
                 member: None,
                 columns: Vec::new(),
                 is_wanted: stored.is_wanted,
@@ -142,8 +115,7 @@ impl Register {
         }
         self.persons.edit([], &Vec::from_iter(&files), &mut self.numbering);
         self.persons.learn(&roll.files, true, &mut self.numbering);
-        self.follow_table(&files, |file| Some(lines_for(sheet?, &file.name, &file.labels.header)));
-        Ok(())
+        self.name_exported(&files, sheet)
     }
 
     fn awaits_member(&self, name: &str) -> bool {
@@ -198,11 +170,14 @@ impl Errand<'_> {
         let is_ahead = cohort.has_outgrown(&settings, &program)?;
         let wanted = self.wanted_files(transcript, &register, had, is_ahead);
         let remarks = remarks_to_follow(&transcript.roll, &description, &register);
+        let is_unnamed = register.lacks_names();
         drop(register);
         let sheet = description.sheet.as_ref();
         self.check_is_recorded(transcript, sheet)?;
         cohort.record_remarks(&remarks)?;
-        sheet.map_or(Ok(()), |sheet| cohort.follow_sheet(&transcript.roll, sheet))?;
+        if is_unnamed {
+            cohort.complete_names(&transcript.roll, sheet)?;
+        }
         for (members, blobs) in &transcript.batches {
             let some = Wanted::from_iter(
                 members.iter().filter_map(|member| Some((member, *wanted.get(&member)?))),
@@ -393,12 +368,8 @@ impl Arrival<'_> {
         if files.is_empty() {
             return Ok(Some(0));
         }
-        let lines = copied
-            .values()
-            .map(|(file, _)| (file.name.clone(), register.files[&file.name].lines.clone()));
-        let lines = Sheet(lines.filter(|(_, lines)| !lines.is_empty()).collect());
-        let description =
-            Description { sheet: (!lines.0.is_empty()).then_some(lines), ..Description::default() };
+        let names = register.sheet_of(copied.values().map(|(file, _)| &file.name))?;
+        let description = Description { sheet: names, ..Description::default() };
         let job = &*cohort.open_job(snapshot, settings, register.rules(), description)?;
         let mut first = 0;
         let ticket = cohort.ticket(snapshot, |next| {

@@ -88,17 +88,15 @@ impl Cohort {
         register: &Register,
         transcript: &Transcript,
     ) -> Result<Night> {
-        let mut description = register.description();
+        let mut description = register.description()?;
         if let Some(Sheet(lines)) = &mut description.sheet {
             let present = rolls::by_name(&transcript.roll);
-            lines.retain(|name, _| present.contains_key(name));
-            for (name, entry) in register
-                .files
-                .iter()
-                .filter(|(name, entry)| entry.lines.is_empty() && present.contains_key(name))
-            {
-                let by_header = register.persons.lines_of(&entry.as_file(name), true);
-                lines.extend(by_header.map(|by_header| (name.clone(), by_header)));
+            lines.retain(|name, names| present.contains_key(name) && !names.is_empty());
+            for (name, entry) in &register.files {
+                if present.contains_key(name) && !lines.contains_key(name) {
+                    let by_header = register.persons.all_names(&entry.as_file(name)).ok();
+                    lines.extend(by_header.map(|by_header| (name.clone(), by_header)));
+                }
             }
         }
         let (host, _) = self.restore_files(snapshot, settings)?;

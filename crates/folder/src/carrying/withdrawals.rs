@@ -6,10 +6,10 @@
 use super::events::Side;
 use super::proof::{Cleared, Verdicts};
 use super::{Errand, Standing, rolls};
-use crate::register::{Lines, Register, Scope};
+use crate::register::{Register, Scope};
 use sluice_mapreduce::{Failure, Result, Sheet};
 use sluice_protocol::{
-    CarriedFile, CohortEvent, Consent, DataFile, LinkStep, Roll, Transcript, Withdraw, name_hash,
+    CarriedFile, CohortEvent, Consent, LinkStep, Roll, Transcript, Withdraw, name_hash,
 };
 use std::collections::BTreeSet;
 
@@ -29,26 +29,9 @@ impl Register {
             let files = Vec::from_iter(
                 common.iter().map(|file| self.files[&file.name].as_file(&file.name)),
             );
-            self.follow_table(&files, |_| None);
+            self.uphold_withdrawals(&files, &Sheet::default());
             self.consents += 1;
         }
-    }
-
-    /// Gives some files the lines that the table calls for. If that cannot tell, they get `otherwise` or keep theirs.
-    pub(super) fn follow_table(
-        &mut self,
-        files: &[DataFile],
-        otherwise: impl Fn(&DataFile) -> Option<Lines>,
-    ) {
-        let mut sheet = Sheet::default();
-        for file in files {
-            let entry = self.files.get_mut(&file.name).expect("these are its files");
-            if let Some(lines) = self.persons.lines_of(file, false).or_else(|| otherwise(file)) {
-                entry.lines = lines;
-            }
-            sheet.0.insert(file.name.clone(), entry.lines.clone());
-        }
-        self.uphold_withdrawals(files, &sheet);
     }
 
     fn take_withdrawals(&mut self, cleared: &Cleared) -> Result<()> {
@@ -57,9 +40,8 @@ impl Register {
             return Ok(());
         }
         self.persons.check_roll(news).map_err(|refusal| Failure::Input(refusal.reason))?;
-        let columns =
-            self.files.values().flat_map(|entry| entry.columns.iter().chain(entry.lines.values()));
-        let names = columns.chain(self.former_names.values());
+        let present = self.present_names();
+        let names = present.values().chain(self.former_names.values());
         let labels =
             names.filter(|name| news.withdrawn.contains(&name_hash(name))).cloned().collect();
         // Once the names are withdrawn, none can be taken to mean whoever has it in a header.

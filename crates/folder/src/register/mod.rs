@@ -4,10 +4,12 @@
 //! Who is who, and who is withdrawn, is decided by the same table of [`Persons`] as on a cluster.
 
 mod names;
+mod naming;
 mod rows;
 mod scope;
 mod set_aside;
 
+pub use naming::lines_for;
 pub use scope::Scope;
 
 use crate::Cohort;
@@ -16,13 +18,11 @@ use crate::manifest::Manifest;
 use crate::pack::Layers;
 use crate::reader::Reader;
 use serde::{Deserialize, Serialize};
-use sluice_catalog::persons::{NameHash, Numbering, Persons};
-use sluice_mapreduce::{ContentHash, Description, LabelRules, Result, Sheet};
+use sluice_catalog::persons::{NameHash, Names, Numbering, Persons};
+use sluice_mapreduce::{ContentHash, LabelRules, Result, tails};
+use sluice_protocol::encoding::since;
 use sluice_protocol::{DataFile, FileLabels, Lanes, Location, MemberId, Members, name_hash};
 use std::collections::{BTreeMap, BTreeSet};
-
-/// What a sample sheet says of one file: samples by read group. The empty group stands for all others.
-pub type Lines = BTreeMap<Vec<u8>, String>;
 
 #[derive(Default, Serialize, Deserialize)]
 pub struct Register {
@@ -54,6 +54,9 @@ pub struct Register {
     /// What an export or an import must not undo.
     #[serde(with = "sluice_protocol::encoding::since::Field::<9>")]
     pub events: BTreeSet<sluice_protocol::CohortEvent>,
+    /// The hashes of the tails of the names of the files that have left, so that no other file takes over their lines.
+    #[serde(with = "since::Field::<9>")]
+    pub dropped: BTreeSet<u64>,
     /// What is said of single labels. It has only their hashes, since no withdrawal could tell whose every name is.
     #[serde(skip)]
     pub remarks: BTreeMap<NameHash, Remark>,
@@ -82,7 +85,8 @@ pub struct Entry {
     /// Stands for its name, its length and its times when it was last hashed.
     pub stamp: u64,
     pub labels: FileLabels,
-    pub lines: Lines,
+    /// What a sheet has said of it, unless it [is listed](Entry::is_listed).
+    pub unlisted_lines: Names,
     /// It lacks one only while it is being added.
     pub member: Option<(MemberId, Member)>,
     /// The names of that member's labels.
@@ -150,20 +154,6 @@ impl Register {
     pub fn rules(&self) -> LabelRules {
         let withdrawn = self.persons.withdrawn_names().clone();
         LabelRules { withdrawn, files: self.persons.rules(), ..LabelRules::default() }
-    }
-
-    /// What a job over all files is told. Its summaries repeat the remarks, so it gets only those of its own labels.
-    pub fn description(&self) -> Description {
-        let named = self.files.iter().filter(|(_, entry)| !entry.lines.is_empty());
-        let sheet = Sheet(named.map(|(name, entry)| (name.clone(), entry.lines.clone())).collect());
-        let columns = self.files.values().flat_map(|entry| &entry.columns);
-        let remarks = columns.filter_map(|column| Some((column, self.remark_on(column)?)));
-        let remarks = remarks.map(|(label, remark)| (label.clone(), remark.clone())).collect();
-        Description {
-            sheet: (!sheet.0.is_empty()).then_some(sheet),
-            remarks,
-            refuses_unknown: false,
-        }
     }
 
     pub fn remark_on(&self, label: &str) -> Option<&String> {
@@ -252,6 +242,7 @@ impl Register {
         for name in names {
             self.retire_member(name);
             self.files.remove(name);
+            self.dropped.extend(tails(name).map(name_hash));
         }
         self.persons.edit(names.iter().map(String::as_str), &[], &mut self.numbering);
     }

@@ -42,7 +42,9 @@ impl Register {
         for (file, entry) in &self.files {
             let declared =
                 entry.labels.header.parts(file).into_iter().filter_map(|part| part.sample);
-            let given = entry.columns.iter().chain(entry.lines.values()).map(String::as_str);
+            let recorded = self.names_in(file).into_iter().flatten().map(|(_, name)| name);
+            names.extend(recorded.map(|name| (name_hash(&name), name)));
+            let given = entry.columns.iter().map(String::as_str);
             names.extend(declared.chain(given).map(|name| (name_hash(name), name.into())));
         }
         names

@@ -5,7 +5,7 @@
 //! row keeps a name.
 
 use super::rows::{self, Finder, Key, Rows};
-use super::{Entry, Lines, Register};
+use super::{Entry, Register};
 use crate::log::Ticket;
 use crate::manifest::FORMAT;
 use crate::pack::Layers;
@@ -13,7 +13,7 @@ use crate::reader::Reader;
 use crate::{Snapshot, Workplace};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
-use sluice_catalog::persons::{NameHash, Persons, Records, TableHead};
+use sluice_catalog::persons::{NameHash, Names, Persons, Records, TableHead};
 use sluice_mapreduce::{ContentHash, Failure, Result, tails, unwritable};
 use sluice_protocol::encoding::{self, Version};
 use sluice_protocol::{DataFile, Header, Members, name_hash};
@@ -32,6 +32,8 @@ pub struct Scope {
     keys: BTreeSet<Key>,
     has_sheet: bool,
     entered: Vec<DataFile>,
+    /// The fewest folders in a path by which the sheet names one of those.
+    line_depth: Option<usize>,
 }
 
 fn depth_of(name: &str) -> usize {
@@ -57,11 +59,18 @@ impl Scope {
         }
     }
 
+    /// The same for a command that writes nothing back. Many rows are read faster together with all others.
+    pub fn to_read<'a>(names: impl IntoIterator<Item = &'a String>) -> Scope {
+        const MANY_FILES: usize = 10_000;
+        let scope = Scope::of_files(names);
+        if scope.keys.len() < MANY_FILES { scope } else { Scope::whole() }
+    }
+
     /// Adds a file that is to be entered, which may concern further `persons` than its header and its lines name.
     pub fn enter(
         &mut self,
         file: &DataFile,
-        lines: &Lines,
+        lines: &Names,
         persons: impl IntoIterator<Item = NameHash>,
     ) {
         let name = file.name.as_str();
@@ -72,6 +81,13 @@ impl Scope {
         self.keys.insert((content.id().0, RECORDS));
         self.keys.extend(persons.into_iter().map(|person| (person, PERSON)));
         self.entered.push(file.clone());
+    }
+
+    /// Adds the files that a line with this path may be meant for too.
+    pub fn match_line(&mut self, path: &str) {
+        let depth = depth_of(path);
+        self.line_depth = Some(self.line_depth.map_or(depth, |least| least.min(depth)));
+        self.keys.insert((name_hash(path), FILE));
     }
 
     /// Says that a sheet comes with those.
@@ -90,6 +106,7 @@ impl Scope {
 pub struct Totals {
     /// The members of the files.
     current: Members,
+    /// It is zero only if all of them go by their headers.
     files_with_lines: usize,
     wanted_files: usize,
     remarks: usize,
@@ -172,12 +189,13 @@ impl Register {
         if format < FORMAT {
             register.recover_events();
         }
-        let is_withdrawn = |name: &NameHash| scope.keys.contains(&(*name, PERSON));
+        let is_sought = |name: &NameHash| scope.keys.contains(&(*name, PERSON));
         // A longer name may end with that of a new file.
         let is_whole = scope.is_whole
             // It is then written whole too, so all segments of a stack have one format.
             || format < FORMAT
-            || head.table.withdrawn.iter().any(is_withdrawn)
+            || head.table.withdrawn.iter().any(is_sought)
+            || scope.line_depth.is_some_and(|depth| depth < head.totals.depth)
             || scope.entered.iter().any(|file| depth_of(&file.name) < head.totals.depth);
         let mut all = vec![Rows::default()];
         if is_whole {
@@ -205,12 +223,17 @@ impl Register {
         register.files = files?;
         register.persons = persons?;
         register.remarks = of_kind(format, &all, REMARK).collect::<Result<_>>()?;
+        if format < FORMAT {
+            register.take_over_lines_of_format_8();
+        }
         let has_sheet =
             scope.has_sheet || head.totals.files_with_lines > 0 && !scope.entered.is_empty();
         let is_plain = |file| register.persons.admit(file).is_some_and(|marks| marks.is_empty());
         if !is_whole
             && (has_sheet && register.persons.awaits_first_sheet()
-                || !scope.entered.iter().all(is_plain))
+                || !scope.entered.iter().all(is_plain)
+                || !scope.entered.is_empty()
+                    && register.persons.reserved_names().iter().any(is_sought))
         {
             return Register::read(reader, stack, &Scope::whole());
         } else if !is_whole {
@@ -237,7 +260,9 @@ impl Register {
             |test: fn(&Entry) -> bool| self.files.values().filter(|entry| test(entry)).count();
         Totals {
             current: others.current.union(&self.files.values().map(Entry::member_id).collect()),
-            files_with_lines: others.files_with_lines + count(|entry| !entry.lines.is_empty()),
+            files_with_lines: others.files_with_lines
+                + self.persons.named_files()
+                + count(|entry| !entry.unlisted_lines.is_empty()),
             wanted_files: others.wanted_files + count(|entry| entry.is_wanted),
             remarks: others.remarks + self.remarks.len(),
             depth: self.files.keys().map(|name| depth_of(name)).fold(others.depth, usize::max),

@@ -224,7 +224,7 @@ fn random_histories_on_a_folder_keep_every_promise() {
     println!("{survey}");
     assert!(survey.failures.is_empty());
     assert!(
-        search.seeds != (0..HISTORIES) || survey.marks.len() == 9,
+        search.seeds != (0..HISTORIES) || survey.marks.len() == 10,
         "some rare branch was not reached"
     );
 }

@@ -193,7 +193,9 @@ impl World {
         let name = self.listing(side)[&reads].clone();
         let labels = BTreeSet::from([name.clone()]);
         let outcome = match side {
-            Side::Folder(folder) => self.cohort(folder).withdraw(&labels, true),
+            Side::Folder(folder) => {
+                self.cohort(folder).withdraw(&labels, true).map(|done| done.preview)
+            }
             Side::DataSet(study) => {
                 let request = Withdraw { labels, is_confirmed: true, ..Withdraw::default() };
                 self.data_sets[study].0.consent(Consent::Withdraw(request))

@@ -409,6 +409,15 @@ impl<'a> Counter<'a> {
             out.premise(premise);
         }
         let samples = &self.header.samples;
+        if self.omitted_ungrouped
+            && crate::input::misnames_ungrouped(self.options, self.file, &self.header.read_groups)
+        {
+            let (problem, advice) = crate::input::misnamed();
+            return Err(sluice_mapreduce::Failure::Input(format!(
+                "{}: {problem}; {advice}",
+                self.file
+            )));
+        }
         // Nothing is known of a file that was not read.
         let met_ungrouped =
             self.saw_ungrouped || self.omitted_ungrouped || samples.left_out.is_everything();

@@ -26,7 +26,10 @@ pub use header::HeaderCache;
 pub use index_chunks::{IndexChunks, ProvedFiles};
 pub(crate) use lane_map::{LaneMap, LaneUse};
 pub(crate) use left_out::Owners;
-pub(crate) use samples::{Group, ReadGroup, Samples, group_of_lane, named_by_group, own_sample};
+pub(crate) use samples::{
+    Group, ReadGroup, Samples, group_of_lane, misnamed, misnames_ungrouped, named_by_group,
+    own_sample,
+};
 
 use crate::bgzf;
 use crate::count::{Counter, Read};

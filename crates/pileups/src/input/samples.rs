@@ -7,6 +7,7 @@ use crate::options::MapOptions;
 use crate::selection::{SampleSheet, checksum};
 use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
+use sluice_mapreduce::SheetLines;
 use sluice_mapreduce::pseudonyms::pseudonym;
 use sluice_mapreduce::{FilePart, Whose};
 use std::collections::BTreeMap;
@@ -181,6 +182,30 @@ pub fn named_by_group(
     named.filter(|group| owners.whose(Some(group)) != Whose::Withheld).map(otherwise).collect()
 }
 
+/// Whether a job would call a file's reads without a group after somebody who is withdrawn, though they are another's.
+/// Most files have none, so it fails only once it meets one.
+pub fn misnames_ungrouped(options: &MapOptions<'_>, path: &str, groups: &[ReadGroup]) -> bool {
+    let owners = Owners::of(&options.choice.rules, path);
+    matches!(owners.whose(None), Whose::Person(_))
+        && !groups.is_empty()
+        && !options.pileup.pooled
+        && options.sheet.is_none_or(|sheet| sheet.sample(path, None).is_none())
+        && owners.is_withdrawn(stem(path))
+        && options.choice.maps(stem(path))
+}
+
+/// Why a job cannot count such reads.
+pub fn misnamed() -> Problem {
+    (
+        "it has a withdrawn sample's name on another person's reads".into(),
+        "give the --sample-sheet that says whose they are",
+    )
+}
+
+fn ids_of(groups: &[ReadGroup]) -> Vec<&[u8]> {
+    groups.iter().map(|group| &group.id[..]).collect()
+}
+
 /// The read group of a lane, which is none for the rest of the file.
 pub fn group_of_lane(groups: &[ReadGroup], number: usize) -> Option<&ReadGroup> {
     groups.get(number.checked_sub(1)?)
@@ -201,9 +226,11 @@ impl LaneMap {
         let mut map = LaneMap::named(options.sheet, options.pileup.pooled, path, groups)?;
         let owners = Owners::of(&options.choice.rules, path);
         match options.sheet {
-            Some(sheet) if options.choice.is_in_a_folder || options.skips_unknown => {
-                sheet.check_groups(path, groups)?
+            // A folder has matched its user's sheet already, and gives each file its own names.
+            Some(sheet) if options.choice.is_in_a_folder => {
+                sheet.check_groups_exist(path, &ids_of(groups))?
             }
+            Some(sheet) if options.skips_unknown => sheet.check_groups(path, &ids_of(groups))?,
             sheet => check_sheet(sheet, owners, path, groups)?,
         }
         let declares_rest = map.declares_rest();
@@ -216,7 +243,8 @@ impl LaneMap {
             let id = group.map(|group| &group.id[..]);
             let is_in_sheet = options.sheet.is_some_and(|sheet| sheet.sample(path, id).is_some());
             // The rest of a file is mostly empty, and then its name must not stop a job.
-            let goes_by_name = is_in_sheet || group.is_none() && !declares_rest;
+            let goes_by_name = is_in_sheet
+                || group.is_none() && (!declares_rest || misnames_ungrouped(options, path, groups));
             if owners.withholds(group, name) || is_misnamed && goes_by_name {
                 lane.is_counted = false;
                 if !is_pooled {
@@ -225,10 +253,7 @@ impl LaneMap {
             } else if !options.choice.maps(&lane.sample) {
                 lane.is_counted = false;
             } else if is_misnamed {
-                return Err((
-                    "it has a withdrawn sample's name on another person's reads".into(),
-                    "give the --sample-sheet that says whose they are",
-                ));
+                return Err(misnamed());
             }
         }
         if options.choice.rules.is_on_store {
@@ -289,7 +314,7 @@ fn check_sheet(
     groups: &[ReadGroup],
 ) -> Result<(), Problem> {
     let Some(sheet) = sheet else { return Ok(()) };
-    sheet.check_groups(path, groups)?;
+    sheet.check_groups(path, &ids_of(groups))?;
     // The file's only line may have been a withdrawn sample's, and need not be kept.
     let is_settled = |group: Option<&ReadGroup>| {
         sheet.sample(path, group.map(|group| &group.id[..])).is_some()

@@ -110,6 +110,7 @@ impl Note {
         let names_others = |sheet: &SampleSheet| sheet.names_other_groups_than(read_groups);
         let is_alike = self.head.marks == hash(&marks(options, read_groups))
             && !(saw_unlisted && options.sheet.is_some_and(names_others))
+            && !(has_rest && crate::input::misnames_ungrouped(options, file, read_groups))
             && !(has_undeclared && has_regions != options.regions.is_some())
             && (options.skips_unknown
                 || self.contigs.iter().all(|contigs| contigs.skipped.is_empty()))

@@ -28,6 +28,20 @@ impl From<sluice_mapreduce::Sheet> for SampleSheet {
     }
 }
 
+impl sluice_mapreduce::SheetLines for SampleSheet {
+    fn has_path(&self, path: &str) -> bool {
+        self.0.contains_key(path)
+    }
+
+    fn line(&self, path: &str, group: &[u8]) -> Option<&str> {
+        self.0.get(path)?.get(group).map(String::as_str)
+    }
+
+    fn groups_of(&self, path: &str) -> impl Iterator<Item = &[u8]> {
+        SampleSheet::groups_of(self, path)
+    }
+}
+
 impl SampleSheet {
     /// Reads a table that has titles. Other columns than ours are ignored.
     pub fn read(path: &Path) -> Result<SampleSheet> {
@@ -134,59 +148,6 @@ impl SampleSheet {
         self.0.get("").is_some_and(|groups| groups.contains_key(group))
     }
 
-    /// Says what is wrong, and what to do, if a line that is meant for this file misses its groups.
-    pub fn check_groups(
-        &self,
-        file: &str,
-        groups: &[ReadGroup],
-    ) -> std::result::Result<(), (String, &'static str)> {
-        let listed = HashSet::<_>::from_iter(groups.iter().map(|group| &group.id[..]));
-        let has_unnamed = groups.iter().any(|group| self.sample(file, Some(&group.id)).is_none());
-        let mut shorter = tails(file).filter(|tail| self.0.contains_key(*tail)).skip(1);
-        if let Some(tail) =
-            shorter.find(|tail| has_unnamed || self.groups_of(tail).next().is_some())
-        {
-            let problem = format!("the sample sheet also has a line for any {tail}");
-            return Err((
-                problem,
-                "write more of the path in that line, or give each group a line",
-            ));
-        }
-        if let Some((own, first)) = self.sample(file, None).zip(groups.first())
-            && groups.iter().all(|ReadGroup { id, .. }| {
-                self.names_by_group_alone(file, id) && self.sample(file, Some(id)) != Some(own)
-            })
-        {
-            let group = first.id.escape_ascii();
-            let problem = format!(
-                "the sample sheet names read group {group} in any file, which leaves {own} none of this one's groups"
-            );
-            return Err((problem, "name a file in that line too"));
-        }
-        let mut named = tails(file).flat_map(|tail| self.groups_of(tail));
-        if let Some(group) = named.find(|group| !listed.contains(group)) {
-            let group = group.escape_ascii();
-            let problem =
-                format!("it lacks read group {group}, which the sample sheet gives this file");
-            return Err((problem, "correct the sheet, or the header with samtools reheader"));
-        }
-        let has_line = |group: &[u8]| {
-            tails(file)
-                .chain([""])
-                .any(|it| self.0.get(it).is_some_and(|it| it.contains_key(group)))
-        };
-        let unnamed = groups.iter().map(|group| &group.id[..]).filter(|group| !has_line(group));
-        let unnamed = HashMap::<_, _>::from_iter(unnamed.map(|group| (folded(group), group)));
-        let mut others = self.groups_of("").take_while(|_| !unnamed.is_empty());
-        let Some((theirs, ours)) = others.find_map(|it| Some((it, unnamed.get(&folded(it))?)))
-        else {
-            return Ok(());
-        };
-        let (theirs, ours) = (theirs.escape_ascii(), ours.escape_ascii());
-        let problem = format!("it has read group {ours}, where the sample sheet has {theirs}");
-        Err((problem, "correct the sheet, or give this group a line too"))
-    }
-
     /// Says what is wrong if a line names this group, which a read has but its header does not.
     pub fn check_unlisted(&self, group: &[u8]) -> std::result::Result<(), String> {
         match self.names_group(group) {
@@ -244,12 +205,6 @@ fn tidy_path(path: &str) -> String {
     }
     let steps = Path::new(path).components().filter(|step| step.as_os_str() != ".");
     PathBuf::from_iter(steps).to_string_lossy().into()
-}
-
-/// A name in lower case, and with one sign for all punctuation.
-fn folded(name: &[u8]) -> Vec<u8> {
-    let is_sign = |byte: &u8| byte.is_ascii_punctuation() || *byte == b' ';
-    name.iter().map(|byte| if is_sign(byte) { b'_' } else { byte.to_ascii_lowercase() }).collect()
 }
 
 /// Refuses a column that only looks like one of ours which is missing. It may mean something else, but

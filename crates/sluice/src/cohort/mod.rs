@@ -167,10 +167,11 @@ async fn withdraw(
         ungrouped_files,
         unknown_files,
         renamed_files,
-        strangers: earlier_names,
+        strangers,
         ..
-    } = done;
-    let samples = &samples - &earlier_names;
+    } = done.preview;
+    let earlier_names = done.earlier_names;
+    let samples = &(&samples - &earlier_names) - &strangers;
     warn_of(
         &unknown_files,
         "these files stay, since no sample sheet has named them; relabel them, and repeat this command",
@@ -193,8 +194,15 @@ async fn withdraw(
     if !earlier_names.is_empty() {
         lines.push(format!(
             "nobody was withdrawn as {}, which withdrawn reads were called before a relabel; the next \
-             changes will tell of that, and a later file with such a name will be counted",
+             changes will tell of that, and a later file with such a name needs a line in the sample sheet",
             list(&earlier_names)
+        ));
+    }
+    if !strangers.is_empty() {
+        lines.push(format!(
+            "no reads were withdrawn as {}, since no sample has that name; only its sex is erased, and \
+             later files with that name stay out",
+            list(&strangers)
         ));
     }
     for (files, what) in
@@ -208,6 +216,7 @@ async fn withdraw(
     let done = json!({
         "withdrawn": samples,
         "earlier_names": earlier_names,
+        "names_without_reads": strangers,
         "dropped_files": dropped_files,
         "kept_files": kept_files,
         "ungrouped_files": ungrouped_files,

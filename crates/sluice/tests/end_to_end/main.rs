@@ -41,6 +41,7 @@ mod lost_schedulers;
 mod misreported;
 mod missed_copies;
 mod mixed_data_sets;
+mod naming;
 mod nights;
 mod old_disks;
 mod old_files;

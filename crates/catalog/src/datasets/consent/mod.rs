@@ -14,7 +14,7 @@ pub use recording::Reads;
 use crate::blobs::Hidden;
 use crate::cohort::MemberKey;
 use crate::persons::{Held, Persons, Ruling};
-use crate::{DatasetEdit, Entry, MetaState};
+use crate::{DatasetEdit, Entry, MetaState, Rules};
 use serde::{Deserialize, Serialize};
 use sluice_protocol::{
     Consent, ContentHash, DataFile, DeclaredGroup, ExpiredOutput, Header, JobId, LabelRules, Lanes,
@@ -117,7 +117,9 @@ impl MetaState {
             }
             Consent::Relabel(Relabel { sheet, state }) => {
                 entry.check_state(*state)?;
-                let preview = entry.persons.plan_relabel(&entry.dataset.files, sheet.as_ref())?;
+                let dropped = entry.dropped().collect();
+                let preview =
+                    entry.persons.plan_relabel(&entry.dataset.files, sheet.as_ref(), &dropped)?;
                 (Step::Relabel(sheet.clone()), preview)
             }
             Consent::Describe { state, headers } => {
@@ -333,9 +335,10 @@ impl MetaState {
 
     fn relabel(&mut self, name: &str, sheet: Option<&Sheet>) {
         let mut moved = Default::default();
+        let rules = self.rules();
         self.change_persons(name, |persons, entry, numbering| {
             let news;
-            (moved, news) = persons.relabel(&entry.dataset.files, sheet, numbering);
+            (moved, news) = persons.relabel(&entry.dataset.files, sheet, rules, numbering);
             news
         });
         for record in self.jobs.values_mut().filter(|record| record.reads.lanes.intersects(&moved))
@@ -393,6 +396,9 @@ impl MetaState {
         for entry in datasets.into_iter().filter_map(|name| self.datasets.get(name)) {
             rules.withdrawn.extend(entry.persons.withdrawn_names());
             rules.files.extend(entry.persons.rules());
+            if self.rules() == Rules::Present {
+                entry.persons.complete_rules(&mut rules.files);
+            }
         }
         rules.into()
     }

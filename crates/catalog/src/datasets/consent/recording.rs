@@ -91,6 +91,12 @@ impl MetaState {
             reads.has_recorded_names &=
                 !reading.renames && (is_recorded || !reading.names_new_reads);
             rules.extend(reading.rules);
+            if let Some(naming) = naming.filter(|_| self.rules() == Rules::Present) {
+                let otherwise = "have the owner run `sluice data relabel` with that sheet";
+                let files = &entry.dataset.files;
+                entry.persons.check_reserved_names(files, naming.sheet.as_ref(), otherwise)?;
+                entry.persons.complete_rules(&mut rules);
+            }
         }
         self.check_rules_are_unambiguous(spec, &rules)?;
         reads.unresolved = spec.program.labels.naming.clone().filter(|_| reads.is_partial);
@@ -179,13 +185,22 @@ impl MetaState {
         name: &str,
         change: impl FnOnce(&mut Persons, &Entry, &mut Numbering) -> BTreeSet<NameHash>,
     ) {
+        let rules = self.rules();
         let Some(entry) = self.datasets.get_mut(name).filter(|entry| entry.has_lanes()) else {
             return;
         };
         self.numbering.offset = self.id_offset;
         let before = entry.persons.withdrawn_lanes().clone();
         let mut persons = std::mem::take(&mut entry.persons);
-        let change = || change(Arc::make_mut(&mut persons), entry, &mut self.numbering);
+        let change = || {
+            let persons = Arc::make_mut(&mut persons);
+            let present = persons.present_lanes().clone();
+            let news = change(persons, entry, &mut self.numbering);
+            if rules == Rules::Present {
+                persons.screen(&persons.present_lanes().difference(&present), &mut self.numbering);
+            }
+            news
+        };
         // A bug ends the change, and must not also take the table away with its withdrawals.
         let outcome = catch_unwind(AssertUnwindSafe(change));
         let after = persons.withdrawn_lanes().clone();
@@ -284,11 +299,15 @@ impl MetaState {
             let Some(entry) = self.datasets.get(name).filter(is_own) else { continue };
             let is_first = !is_trial(&spec) && !entry.persons.has_sheet();
             let fact = is_first.then(|| Fact::Sheet { dataset: entry.id() });
+            let rules = self.rules();
             let (mut moved, mut has_other_names) = (Lanes::default(), false);
             self.change_persons(name, |persons, entry, numbering| {
                 let files = entry.files_for(Some(job));
                 let recorded = persons.take_sheet(&sheet, &files, is_trial(&spec), numbering);
                 (moved, has_other_names) = (recorded.moved, recorded.has_other_names);
+                if has_other_names && rules == Rules::Present {
+                    persons.note_columns(&sheet, &files, numbering);
+                }
                 recorded.news
             });
             // A restore may have unsettled what an earlier job's sheet had settled. One that is yet to end is judged then.
