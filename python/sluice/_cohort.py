@@ -3,6 +3,7 @@
 from __future__ import annotations
 
 import os
+import re
 import tempfile
 from collections.abc import Iterable
 from pathlib import Path
@@ -20,7 +21,8 @@ class Cohort(Questions):
 
     def __init__(self, url: Place, *, version: int | None = None, program: Place | None = None) -> None:
         url = os.fspath(url)
-        self.url = url if url.startswith("s3://") else os.path.abspath(url)
+        # The program must see any URL as it was given, to refuse one that is not on S3.
+        self.url = url if re.match(r"[A-Za-z][A-Za-z0-9+-]*:/", url) else os.path.abspath(url)
         self.version = version
         self._no_cluster = Cluster("", credential="", program=program)
 

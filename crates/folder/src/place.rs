@@ -43,6 +43,7 @@ pub struct Draft {
 
 impl Place {
     pub fn new(url: &Path) -> Result<Place> {
+        sluice_storage::refuse_other_url(url)?;
         if is_s3(url) {
             return Object::parse(url.to_string_lossy().trim_end_matches('/')).map(Place::S3);
         }

@@ -71,6 +71,25 @@ pub fn is_s3(name: impl AsRef<Path>) -> bool {
     name.as_ref().as_os_str().as_encoded_bytes().starts_with(SCHEME.as_bytes())
 }
 
+/// Refuses a place to write to that begins like a URL and is not on S3. As a path it would be made on this machine.
+pub fn refuse_other_url(place: &Path) -> Result<()> {
+    let text = place.to_string_lossy();
+    let is_in_scheme = |letter: char| letter.is_ascii_alphanumeric() || "+-".contains(letter);
+    match text.split_once(":/") {
+        Some((scheme, _))
+            if scheme.starts_with(char::is_alphabetic)
+                && scheme.chars().all(is_in_scheme)
+                && !is_s3(place) =>
+        {
+            Err(Failure::Input(format!(
+                "{text} looks like a URL, and Sluice knows only {SCHEME}BUCKET/KEY; if you mean a folder of that name, \
+                 write ./{text}"
+            )))
+        }
+        _ => Ok(()),
+    }
+}
+
 /// The name of an object, or a prefix of names.
 #[derive(Clone)]
 pub struct Object {

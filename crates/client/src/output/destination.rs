@@ -91,6 +91,7 @@ impl Destination {
 
     /// The checks of [`Destination::new`] that come before [`Destination::read_old_output`].
     pub fn unread(path: &Path, overwrite: bool) -> Result<Destination> {
+        sluice_storage::refuse_other_url(path)?;
         let given = path.to_owned();
         let path = match is_s3(path) {
             true => Object::parse(crate::local_file::text(path)?)?.url().into(),
