@@ -93,9 +93,30 @@ impl Cohort {
     /// the same options is left as it is, but takes a reference that has only [gained contigs](sluice_protocol::Descent).
     pub fn init(&self, program: &Program, remarks: BTreeMap<String, String>) -> Result<Founding> {
         let (settings, spec, host) = self.settings_for(program)?;
+        if log::latest(&self.place)?.is_some() {
+            self.check_remarks_agree(&remarks)?;
+        }
         let founding = self.found(&settings, &spec, &host)?;
         self.record_remarks(&remarks)?;
         Ok(founding)
+    }
+
+    /// A repeated `init` may have the remarks from before a correction, or may be the correction.
+    fn check_remarks_agree(&self, remarks: &BTreeMap<String, String>) -> Result<()> {
+        let scope = Scope::default().with_remarks(remarks);
+        let register = self.retrying(|snapshot| snapshot.register(&scope).map(Some))?;
+        match register
+            .news_among(remarks)
+            .into_iter()
+            .find(|(label, _)| register.has_had_remark(label))
+        {
+            None => Ok(()),
+            Some((label, _)) => Err(Failure::Input(format!(
+                "{} has another sex for {label} than --sexes gives; leave that option out to keep the cohort's, or \
+                 correct the cohort with `sluice cohort add --sexes`",
+                self.url
+            ))),
+        }
     }
 
     /// The same for a copy of a store, whose latest job had this program.

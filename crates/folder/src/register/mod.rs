@@ -173,6 +173,11 @@ impl Register {
         }
     }
 
+    /// Whether it has a remark on this label, or one was taken back.
+    pub fn has_had_remark(&self, label: &str) -> bool {
+        self.remarks.contains_key(&name_hash(label))
+    }
+
     /// Those of some remarks that it lacks. It keeps none on anybody who is withdrawn.
     pub fn news_among<'r>(
         &self,
