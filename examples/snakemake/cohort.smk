@@ -6,29 +6,40 @@
 # is repeated. Changes that have appeared are not told again. So files that come after them wait for the next night.
 
 from pathlib import Path
+from urllib.parse import quote
 
 COHORT = config.get("cohort", "study")
+# Each cohort has its own markers of what is done. They only save work: the update adds whatever the cohort still lacks.
+DONE = f"done/{quote(COHORT, safe='')}"
 FILES = sorted(path.name for path in Path(config["reads"]).iterdir() if path.suffix in (".bam", ".cram"))
 
 
 rule update:
     input:
-        expand("added/{file}", file=FILES),
+        expand(DONE + "/added/{file}", file=FILES),
     output:
-        touch(f"updated/{config['night']}"),
+        touch(f"{DONE}/updated/{config['night']}"),
     params:
         changes=f"changes/{config['night']}",
+        begun=f"{DONE}/begun-{config['night']}",
+        reads=config["reads"],
     threads: workflow.cores
     shell:
-        "test -e {params.changes:q}/changes.tsv || sluice cohort update {COHORT:q} --threads {threads} -o {params.changes:q}"
+        """
+        test -e {params.changes:q} || touch {params.begun:q}
+        if ! test -e {params.begun:q} -a -e {params.changes:q}/changes.tsv; then
+            sluice cohort add {COHORT:q} --threads {threads} {params.reads:q}
+            sluice cohort update {COHORT:q} --threads {threads} -o {params.changes:q}
+        fi
+        """
 
 
 rule add:
     input:
         reads=str(Path(config["reads"], "{file}")),
-        cohort=ancient("cohort-made"),
+        cohort=ancient(f"{DONE}/made"),
     output:
-        touch("added/{file}"),
+        touch(DONE + "/added/{file}"),
     threads: 4
     retries: 2
     shell:
@@ -39,6 +50,6 @@ rule init:
     input:
         config["reference"],
     output:
-        touch("cohort-made"),
+        touch(f"{DONE}/made"),
     shell:
-        "sluice cohort init {COHORT:q} --reference {input:q} --genotypes"
+        "sluice cohort ls {COHORT:q} >/dev/null 2>&1 || sluice cohort init {COHORT:q} --reference {input:q} --genotypes"

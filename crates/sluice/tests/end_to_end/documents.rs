@@ -240,6 +240,23 @@ fn the_examples_for_slurm_and_snakemake_keep_a_cohort() {
 }
 
 #[test]
+fn the_snakemake_examples_leave_out_no_reads_after_a_trial_or_for_their_format() {
+    let Some(sandbox) = prepared_sandbox() else { return };
+    let expected = sandbox.cohort(3_000_000);
+    sandbox.shell(
+        r#"mkdir reads; cp cohort/S00[1-4].bam reads; samtools view -h -o reads/S005.sam cohort/S005.bam
+        flow() { snakemake --cores 4 --snakefile "$REPOSITORY/examples/snakemake/$1" --config reference=cohort/reference.fa "${@:2}" >&2; }
+        flow Snakefile bams=reads
+        flow cohort.smk reads=reads cohort=trial night=trial
+        sluice cohort init study --reference cohort/reference.fa
+        flow cohort.smk reads=reads night=monday
+        sluice fetch study -o whole"#,
+    );
+    assert_eq!(sandbox.vcf("counts"), expected);
+    assert_eq!(sandbox.vcf("whole"), expected);
+}
+
+#[test]
 fn bash_completes_commands_jobs_and_their_options() {
     let complete = |words: &str| {
         let script = format!(
