@@ -26,7 +26,7 @@ if TYPE_CHECKING:
     from typing_extensions import Unpack
 
 Place = str | os.PathLike[str]
-Option = Place | int | float | bool | Sequence[Place] | None
+Option = Place | int | float | bool | Iterable[Place] | None
 Names = str | list[str] | tuple[str, ...] | None
 
 _REPORT_EVERY_S = 1.0
@@ -433,9 +433,10 @@ def _flags(options: Mapping[str, Option]) -> Iterator[str]:
         if value is True:
             yield flag
         elif value is not None and value is not False:
-            if isinstance(value, (list, tuple)) and not value:
+            values = list(value) if isinstance(value, Iterable) and not isinstance(value, str) else [value]
+            if not values:
                 raise ValueError(f"`{name}` is empty, which would select everything; leave it out if that is meant")
-            for one in value if isinstance(value, (list, tuple)) else [value]:
+            for one in values:
                 yield f"{flag}={os.fspath(one) if isinstance(one, os.PathLike) else one}"
 
 

@@ -22,8 +22,8 @@ def read_output(folder: str | PathLike[str], kind: str) -> pa.Table:
     folder = Path(folder)
     if len(tables := list(folder.glob("*.parquet"))) == 1:
         return pq.read_table(tables[0])
-    # Hidden files, such as Sluice's own marks, are no parts.
-    files = sorted(file for file in folder.iterdir() if not file.name.startswith("."))
+    # Hidden files, such as Sluice's own marks, are no parts. Nor is the list of bad input.
+    files = sorted(file for file in folder.iterdir() if not file.name.startswith(".") and file.name != "set-aside.tsv")
     if any(file.suffix != ".tsv" for file in files):
         advice = 'fetch it with format="parquet"' if kind == "variants" else "fetch it, and read its files"
         raise SluiceError(f"this output of {kind} is neither Parquet nor tab-separated; {advice}")

@@ -1,10 +1,12 @@
 """A cohort in a folder, with no cluster."""
 
+import gzip
 import tempfile
 import unittest
 from pathlib import Path
 
 import sluice
+from sluice._tables import read_output
 
 
 class CohortTest(unittest.TestCase):
@@ -51,3 +53,23 @@ class CohortTest(unittest.TestCase):
             coverage = cohort.coverage(regions=["c", "virus"], skip_unknown=True)
         self.assertEqual(carriers["sample"].to_pylist(), ["Ann"])
         self.assertEqual(coverage["sample"].to_pylist(), ["Ann", "Cleo"])
+
+    def test_any_collection_of_names_is_excluded(self):
+        cohort = sluice.Cohort.init(self.folder / "study", reference=self.folder / "reference.fa")
+        cohort.add(self.folder.glob("*.sam"))
+        cohort.update()
+        with self.assertWarnsRegex(UserWarning, "Nobody"):
+            folder = cohort.fetch(self.folder / "shared", exclude_samples={"Bea", "Nobody"}, skip_unknown=True)
+        with gzip.open(folder / "variants.vcf.gz", "rt") as vcf:
+            self.assertEqual(next(line for line in vcf if line.startswith("#CHROM")).split()[9:], ["Ann", "Cleo"])
+
+    def test_a_url_that_pathlib_has_mangled_is_refused(self):
+        with self.assertRaisesRegex(sluice.SluiceError, "looks like a URL"):
+            sluice.Cohort.init(Path("s3://bucket/study"), reference=self.folder / "reference.fa")
+
+    def test_the_list_of_bad_files_is_no_part_of_an_output(self):
+        output = self.folder / "output"
+        output.mkdir()
+        (output / "part-00000.tsv").write_text("apple\t1\n")
+        (output / "set-aside.tsv").write_text("FILE\tREASON\nb.txt\tit is packed\n")
+        self.assertEqual(read_output(output, "wordcount").to_pydict(), {"word": ["apple"], "count": [1]})

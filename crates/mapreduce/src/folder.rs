@@ -1,12 +1,14 @@
 //! Which of a folder's files are input. The same rule serves a path, an adoption and a prefix on S3.
 //!
-//! Hidden files, indexes, the markers of other programs and files of another kind are passed over.
+//! Hidden files, indexes, markers, the list of bad files in an output, and files of another kind are passed over.
 //! Every other file is either read or refused, so no input is left out unless the user has asked.
 
 use crate::packing::{is_printed, packing, unpacked_name};
 use crate::{Failure, Result};
 use flate2::read::MultiGzDecoder;
-use sluice_protocol::{FileKind, INDEX_EXTENSIONS, STAGING_PREFIX, Subfolders, has_extension};
+use sluice_protocol::{
+    BadFiles, FileKind, INDEX_EXTENSIONS, STAGING_PREFIX, Subfolders, has_extension,
+};
 use std::ffi::OsStr;
 use std::io::{self, Read};
 use std::os::unix::fs::MetadataExt;
@@ -136,7 +138,11 @@ pub fn is_input(
 ) -> Result<bool> {
     let (name, is_nested) = (&*below.to_string_lossy(), below.iter().count() > 1);
     let is_index = has_extension(name, &INDEX_EXTENSIONS);
-    if is_hidden(below) || is_index || (is_nested && subfolders == Subfolders::Skip) {
+    if is_hidden(below)
+        || below.ends_with(BadFiles::FILE_NAME)
+        || is_index
+        || (is_nested && subfolders == Subfolders::Skip)
+    {
         return Ok(false);
     }
     let is_named_so = kind.matches(name);

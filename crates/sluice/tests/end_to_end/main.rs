@@ -38,6 +38,7 @@ mod large_messages;
 mod last_counts;
 mod late_copies;
 mod lost_schedulers;
+mod misread_arguments;
 mod misreported;
 mod missed_copies;
 mod mixed_data_sets;
