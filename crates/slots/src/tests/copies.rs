@@ -92,3 +92,16 @@ fn stand_ins_that_wait_for_each_other_do_not_keep_a_job_from_its_port_or_its_boo
         assert!(flows.any(|flow| flow == Flow::Job(JobId(2))), "behind {stand_ins} stand-ins");
     }
 }
+
+#[test]
+fn a_damaged_copy_frees_its_ports_as_soon_as_its_sender_has_stopped() {
+    let mut scenario = Scenario::with_slots(1);
+    scenario.want_copy(Purpose::ThirdCopy, 1);
+    scenario.sender_says(0, TransferEvent::Failed(Failure::LostBlob(BlobId(0))));
+    scenario.want_copy(Purpose::Repair, 1);
+    scenario.pass(Duration::from_millis(500));
+    assert_eq!(scenario.granted.len(), 1, "it may still be sending");
+    scenario.sender_says(0, TransferEvent::Stopped);
+    scenario.pass(Duration::from_millis(200));
+    assert_eq!(scenario.granted.len(), 2);
+}
