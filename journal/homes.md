@@ -54,7 +54,7 @@ A new store now deals its ranges to few sets, each in three racks. A move takes 
 | 64 | 256 | 31 | 129 |
 | 256 | 1,024 | 94 | 167 |
 
-So the sets wear: a repair spreads a lost worker's ranges over many, and its successor does not get all of them back. Nothing regroups them, nor the ranges of an older store, since that would copy data that are safe.
+So the sets wear: a repair spreads a lost worker's ranges over many, and its successor does not get all of them back. At first nothing regrouped them, since that would copy data that are safe. [They now are regrouped](which-copies-count.md#sets-of-homes).
 
 A home that put off a move until its rarer sets had gone left the loads uneven, and the store restless. The rarer range now goes at once in the other's place.
 

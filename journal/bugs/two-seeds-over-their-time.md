@@ -20,3 +20,5 @@ In the test without pauses, seed 48 of the first plan now loses 5.1 s. It runs a
 Seed 1418 passed again once [remote reads went first](../what-a-fault-costs.md#holders-of-only-copies), and now runs with the others. The bug is not mended: `third_copies_take_all_slots_of_an_idle_cluster` shows it without any luck.
 
 Seed 1100326 of `gangs` began to pass at the same time, though nothing was done for [a map that crawls](second-tries-are-raced-too-late.md). No test shows that bug now.
+
+Third copies [now take all slots of an idle cluster](third-copies-leave-slots-idle.md), and that test passes. This changed the course of the three worlds with a cut, which now lose under five seconds. That bug is not mended, and seed 141 shows it.

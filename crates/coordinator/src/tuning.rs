@@ -553,6 +553,10 @@ pub const ROOM_REPORT_LAG: Duration = Duration::from_secs(3);
 pub const THIRD_COPY_RESERVE_DIVISOR: u64 = 5;
 /// A range of a cohort store moves only if its home's load exceeds the other worker's by this factor.
 pub const MOVE_MARGIN: f64 = 1.1;
+/// Ranges are regrouped once no worker has come and no home has changed for this long. A lost machine is often replaced by then.
+pub const REGROUP_AFTER: Duration = Duration::from_secs(600);
+/// That is done only if a store has so many times the sets of homes that it would have afterwards.
+pub const REGROUP_MARGIN: f64 = 1.25;
 /// How often all ranges are looked at, for what no event reports, such as a disk that fills up.
 pub const REVIEW_HOMES_EVERY: Duration = Duration::from_secs(30);
 /// A worker to which a range was hurried keeps it for so long after it was last asked for.

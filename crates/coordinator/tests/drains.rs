@@ -1,9 +1,10 @@
-//! What a leader says of a draining worker that it has never met.
+//! What a leader says of a draining worker that it has never met, and which copies it counts.
 
 #[allow(dead_code, reason = "these leaders keep their log")]
 mod rig;
 
 use rig::hello;
+use sluice_catalog::DatasetEdit;
 use sluice_coordinator::{Change, Command, Event, Leader, LeaderInit, MetaState, SessionId};
 use sluice_protocol::*;
 use std::collections::BTreeMap;
@@ -23,6 +24,8 @@ struct Site {
     sessions: BTreeMap<&'static str, SessionId>,
     /// The worker that answers no question about its files.
     hung: Option<SessionId>,
+    /// On each worker.
+    free_bytes: u64,
 }
 
 impl Site {
@@ -32,8 +35,15 @@ impl Site {
         log.apply(&Change::Found(1));
         log.apply(&Change::Add { dataset, owner, token, absences });
         let leader = rig::leader(Default::default());
-        let mut site =
-            Site { log, term: 0, leader, now: Time(0), sessions: BTreeMap::new(), hung: None };
+        let mut site = Site {
+            log,
+            term: 0,
+            leader,
+            now: Time(0),
+            sessions: BTreeMap::new(),
+            hung: None,
+            free_bytes: 0,
+        };
         site.restart();
         site
     }
@@ -95,7 +105,8 @@ impl Site {
         for _ in 0..20 {
             self.now = self.now + Duration::from_secs(1);
             for session in self.sessions.clone().into_values() {
-                let heartbeat = ToLeader::Heartbeat { clock: self.now, free_bytes: 0 };
+                let heartbeat =
+                    ToLeader::Heartbeat { clock: self.now, free_bytes: self.free_bytes };
                 self.happen(Event::Received(session, heartbeat));
             }
             self.happen(Event::Tick);
@@ -330,4 +341,92 @@ fn a_worker_whose_disk_the_others_mount_is_not_drained() {
         site.drain();
         assert_eq!(site.is_drained(), server != "old");
     }
+}
+
+fn declared_twice(workers: &[&str]) -> Vec<DataFile> {
+    vec![DataFile { declared_copies: DeclaredCopies::Two, ..adopted_on(workers).remove(0) }]
+}
+
+fn compute_only() -> Inventory {
+    Inventory { is_compute_only: true, ..Inventory::default() }
+}
+
+#[test]
+fn two_declared_copies_on_one_machine_get_a_stand_in_and_two_listed_ones_do_not() {
+    let both = ["w", "other"];
+    for (files, machine, has_stand_in) in [
+        (declared_twice(&both), "a", true),
+        (declared_twice(&both), "b", false),
+        (adopted_on(&both), "a", false),
+    ] {
+        let mut site = Site::new(files);
+        site.join("other", machine, &[]);
+        site.join("third", "c", &[]);
+        site.pass_time();
+        assert_eq!(!site.log.stand_ins.is_empty(), has_stand_in, "on {machine}");
+    }
+}
+
+#[test]
+fn two_declared_copies_in_one_rack_get_a_stand_in() {
+    for (rack, has_stand_in) in [("left", true), ("right", false)] {
+        let mut site = Site::new(declared_twice(&["one", "other"]));
+        for (name, rack) in [("one", "left"), ("other", rack), ("third", "right")] {
+            site.join_with(
+                name,
+                name,
+                Inventory { rack: Some(rack.into()), ..Inventory::default() },
+            );
+        }
+        site.pass_time();
+        assert_eq!(!site.log.stand_ins.is_empty(), has_stand_in, "in {rack}");
+    }
+}
+
+#[test]
+fn an_adopted_copy_on_a_compute_only_worker_ends_no_stand_in_and_is_not_listed() {
+    let mut site = Site::new(adopted_on(&["w", "spot"]));
+    site.join_with("spot", "b", compute_only());
+    site.pass_time();
+    assert!(!site.log.stand_ins.is_empty());
+    assert_eq!(site.fewest_copies(), 1);
+}
+
+#[test]
+fn a_drain_does_not_rely_on_an_adopted_copy_on_a_compute_only_worker() {
+    for (inventory, is_drained) in [(Inventory::default(), true), (compute_only(), false)] {
+        let mut site = Site::new(adopted_on(&["old", "w", "spot"]));
+        site.join_with("spot", "c", inventory);
+        site.join("old", "b", &[]);
+        site.drain();
+        assert_eq!(site.is_drained(), is_drained);
+    }
+}
+
+impl Site {
+    fn fewest_copies(&mut self) -> u32 {
+        let Some(Reply::Datasets(all)) = self.ask(Request::Datasets) else { panic!("no listing") };
+        all.iter().map(|summary| summary.copies).min().unwrap()
+    }
+}
+
+#[test]
+fn the_listing_counts_a_file_that_only_an_unfinished_job_still_has() {
+    let mut files = adopted_on(&["w", "third"]);
+    let hash = Some(ContentHash::of(b"lone"));
+    files.push(DataFile { name: "lone".into(), hash, ..adopted_on(&["w"]).remove(0) });
+    let mut site = Site { free_bytes: 1 << 40, ..Site::new(files) };
+    site.join("third", "c", &[]);
+    let input = vec![Input::Dataset("reads".into())];
+    site.ask(Request::Submit(JobSpec::new("once", Program::new("job", ""), input).into()));
+    let (owner, request, absences) = Default::default();
+    let added = Dataset { name: "reads".into(), files: Vec::new(), copies: Copies::Exactly(2) };
+    let edit = Edit { remove: vec!["lone".into()], replace: false };
+    let token = "drop".into();
+    let edit = DatasetEdit { added, owner, edit, token, request, absences, consent: None };
+    site.log.apply(&Change::Edit(edit.into()));
+    site.elect();
+    site.join("third", "c", &[]);
+    assert_eq!(site.log.datasets["reads"].retired_files().count(), 1);
+    assert_eq!(site.fewest_copies(), 1);
 }

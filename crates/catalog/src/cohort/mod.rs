@@ -112,7 +112,7 @@ pub struct Version {
 pub struct Placement {
     /// The workers that are to have all of them.
     pub homes: Vec<String>,
-    /// Any others that have some.
+    /// Any others that have some, or may have on a disk that is away.
     pub others: Vec<String>,
 }
 

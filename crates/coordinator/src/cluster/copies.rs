@@ -1,25 +1,59 @@
 //! How a blob's copies are counted, and how many it needs.
 //!
-//! Only copies on workers that are up and not draining count, and they count as the
-//! [topology](sluice_slots::Spread) says: once for each machine, and only once in all if they share
-//! one of several racks. A blob is *confirmable* when it has the copies that an upload or a commit
-//! waits for, and *complete* when it also has its third. The copies of a
-//! [stand-in](super::stand_ins) include those that its file has of its own.
+//! Commits, repair, drains, stand-ins, listings and alerts all count with [`Cluster::counted`], for blobs, stores and
+//! adopted files alike. Whether a copy counts goes by its worker's [`Standing`]. Those that do are counted as the
+//! [topology](sluice_slots::Spread) says: once for each machine, and only once in all if they share one of several racks.
+//!
+//! A blob is *confirmable* when it has the lasting copies that an upload or a commit waits for, and *complete* when it
+//! also has its third. The copies of a [stand-in](super::stand_ins) include those that its file has of its own.
 
 use super::Cluster;
+use super::workers::WorkerInfo;
 use sluice_protocol::{BlobId, Copies};
 use sluice_slots::{NodeId, Spread};
 use std::borrow::Cow;
 
+/// What the copies on a worker are worth, the least first.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) enum Standing {
+    /// It is down, or is compute-only and may vanish at any time. Its copies never count, though they may be read.
+    Void,
+    /// It drains. Its copies guard the data until others replace them, but no other copy is spared for their sake.
+    Leaving,
+    Lasting,
+}
+
+impl WorkerInfo {
+    pub fn standing(&self) -> Standing {
+        if !self.up || self.is_compute_only {
+            Standing::Void
+        } else if self.draining {
+            Standing::Leaving
+        } else {
+            Standing::Lasting
+        }
+    }
+}
+
 impl Cluster {
-    /// Where these workers are.
+    /// Where those of these holders are whose copies count, which takes the `least` standing.
+    pub fn counted(
+        &self,
+        least: Standing,
+        holders: impl IntoIterator<Item = NodeId>,
+    ) -> Spread<'_> {
+        let counts = |id: &NodeId| self.workers[*id].standing() >= least.max(Standing::Leaving);
+        self.spread(holders.into_iter().filter(counts))
+    }
+
+    /// Where these workers are, whether or not a copy on them would count.
     pub fn spread(&self, workers: impl IntoIterator<Item = NodeId>) -> Spread<'_> {
         self.topology().spread(workers.into_iter().map(|id| self.workers[id].port))
     }
 
-    /// Where those of them are whose copies count.
+    /// Where the lasting copies of these holders are.
     pub fn spread_of_staying(&self, holders: &[NodeId]) -> Spread<'_> {
-        self.spread(holders.iter().copied().filter(|id| self.workers[*id].is_staying()))
+        self.counted(Standing::Lasting, holders.iter().copied())
     }
 
     /// The holders of a blob, and for a stand-in also the workers that have its file. Data sets that share a
@@ -41,7 +75,7 @@ impl Cluster {
         &self,
         adopters: impl Iterator<Item = NodeId> + Clone,
     ) -> impl Iterator<Item = NodeId> + Clone {
-        let up = adopters.filter(|id| self.workers[*id].up);
+        let up = adopters.filter(|id| self.workers[*id].standing() > Standing::Void);
         let last = up.clone().min_by_key(|id| self.workers[*id].draining);
         up.filter(move |id| !self.workers[*id].draining || Some(*id) == last)
     }
@@ -54,7 +88,7 @@ impl Cluster {
         let drains = |id: &NodeId| self.workers[*id].draining;
         let own = self.lasting(own.iter().copied());
         let own = own.filter(|id| !drains(id) || !holders.iter().any(drains));
-        self.spread(own.chain(staying)).copies() >= copies.into()
+        self.counted(Standing::Leaving, own.chain(staying)).copies() >= copies.into()
     }
 
     fn copies_of(&self, blob: BlobId) -> Copies {

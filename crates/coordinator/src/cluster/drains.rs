@@ -10,6 +10,7 @@
 //! an operator purges those.
 
 use super::Cluster;
+use super::copies::Standing;
 use sluice_catalog::{Change, Entry, SeenWorker};
 use sluice_protocol::{BlobId, Copies, DataFile, DeclaredCopies, Time, Unproved};
 use sluice_slots::NodeId;
@@ -39,7 +40,7 @@ impl Cluster {
 
     /// The workers that are to stay, and have read their own copies of a file.
     pub(super) fn sure_adopters(&self, file: &DataFile) -> impl Iterator<Item = NodeId> {
-        self.adopters(file, Cluster::is_sure_of_copy).filter(|id| !self.workers[*id].draining)
+        self.adopters(file, Cluster::is_sure_of_copy).filter(|id| self.workers[*id].is_staying())
     }
 
     /// Whether a file can do without any copy that a worker has adopted.
@@ -71,7 +72,8 @@ impl Cluster {
         let stand_in = self.meta.stand_ins.of(file).into_iter();
         let proved =
             stand_in.flat_map(|own| self.proved_holders(own.blob, self.drain_began(worker)));
-        let copies = self.spread(self.sure_adopters(file).chain(proved)).copies();
+        let copies =
+            self.counted(Standing::Lasting, self.sure_adopters(file).chain(proved)).copies();
         let needed =
             if file.declared_copies == DeclaredCopies::One { 1 } else { Copies::MIN.into() };
         machines.any(|machine| Some(machine) != own_machine) && copies >= needed

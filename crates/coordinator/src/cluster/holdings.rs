@@ -21,6 +21,8 @@ pub(super) struct Holdings {
     counts: FxHashMap<RangeId, Vec<(NodeId, usize)>>,
     ranges: FxHashMap<(NodeId, StoreId), BTreeSet<Partition>>,
     bytes: FxHashMap<NodeId, u64>,
+    /// The workers that have come back without blobs of each range, until those have enough other copies.
+    vanished: BTreeSet<(RangeId, NodeId)>,
     /// The ranges that must be looked at again.
     pub changed: BTreeSet<RangeId>,
 }
@@ -52,6 +54,23 @@ impl Holdings {
     /// The bytes of all stores on a worker.
     pub fn bytes_on(&self, worker: NodeId) -> u64 {
         self.bytes.get(&worker).copied().unwrap_or(0)
+    }
+
+    /// The workers that may have some of a range, if only on a disk that is away. One may be named twice.
+    pub fn possible_holders(&self, range: RangeId) -> impl Iterator<Item = NodeId> {
+        let vanished = self.vanished.range((range, NodeId(0))..=(range, NodeId(u32::MAX)));
+        self.holders(range).chain(vanished.map(|(_, worker)| *worker))
+    }
+
+    pub fn note_vanished(&mut self, range: RangeId, worker: NodeId) {
+        self.vanished.insert((range, worker));
+        self.changed.insert(range);
+    }
+
+    /// Forgets all vanished holders but these.
+    pub fn keep_vanished(&mut self, missed: &BTreeSet<(RangeId, NodeId)>) {
+        let replaced = self.vanished.extract_if(.., |entry| !missed.contains(entry));
+        self.changed.extend(replaced.map(|(range, _)| range));
     }
 
     pub fn add(&mut self, range: RangeId, worker: NodeId, blobs: usize, bytes: u64) {

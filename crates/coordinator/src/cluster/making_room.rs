@@ -1,4 +1,4 @@
-//! Third copies give their room up to blobs that would otherwise stay on too few machines, or in one rack.
+//! Third copies give their room up to blobs and to ranges of stores that would otherwise stay on too few machines, or in one rack.
 //!
 //! One goes to the trash only once the blob's other copies have been read, and only from a worker on which that
 //! makes enough room. It is made again when that worker has more than its reserve.
@@ -7,15 +7,17 @@
 
 use super::Cluster;
 use super::bookings::on_disk;
+use super::repair_queue::Need;
 use sluice_catalog::StandIn;
 use sluice_protocol::{BlobId, Time};
-use sluice_slots::NodeId;
+use sluice_slots::{NodeId, Spread};
+use std::cell::OnceCell;
 use std::collections::{BTreeMap, BTreeSet};
 
 #[derive(Default)]
 pub(super) struct Cramped {
-    /// The blobs that no worker could take since the last review.
-    pub blobs: BTreeSet<BlobId>,
+    /// The blobs and the ranges that no worker could take since the last review.
+    needs: BTreeSet<Need>,
     /// Since when there have been any.
     since: Option<Time>,
     /// Those whose third copies were given up.
@@ -32,8 +34,9 @@ struct Room {
 }
 
 impl Room {
-    fn take(&mut self, blob: BlobId, bytes: u64) -> bool {
-        let (bytes, to_match) = match StandIn::has_id(blob) {
+    fn take(&mut self, need: Need, bytes: u64) -> bool {
+        let is_stand_in = matches!(need, Need::Blob(blob) if StandIn::has_id(blob));
+        let (bytes, to_match) = match is_stand_in {
             true => (bytes.saturating_mul(2).saturating_add(self.to_match), 0),
             false => (bytes, self.to_match),
         };
@@ -51,39 +54,87 @@ impl Cluster {
         self.repair.cramped.given_way.contains(&blob) && self.is_confirmable(blob)
     }
 
+    /// No worker can take a copy that is needed, so the next review looks for room.
+    pub(super) fn ask_for_room(&mut self, need: Need) {
+        self.repair.cramped.needs.insert(need);
+        self.repair.review_soon(self.now);
+    }
+
+    /// The workers on which a further copy would help, the best first, if there are these and so many are `needed`.
+    pub(super) fn helpful_targets(&self, copies: &Spread, needed: u8) -> Vec<NodeId> {
+        let lacks_machines = copies.machines() < needed.into();
+        let helpful = self.workers.schedulable(self.now).filter(|(_, worker)| {
+            copies.would_gain_from(worker.port) || lacks_machines && !copies.contains(worker.port)
+        });
+        let mut targets = Vec::from_iter(helpful.map(|(id, _)| id));
+        targets.sort_by_key(|id| !copies.would_gain_from(self.workers[*id].port));
+        targets
+    }
+
+    /// Those for a need that is still unmet, which one of its holders can call.
+    fn targets_for(&self, need: Need) -> Vec<NodeId> {
+        let (holders, copies, needed) = match need {
+            Need::Blob(blob) if self.lacks_copies(blob) && !self.replicas.is_copying(blob) => {
+                let holders = self.holders_of_content(blob).into_owned();
+                let copies = self.spread_of_staying(&holders);
+                (holders, copies, self.needed_copies(blob))
+            }
+            Need::Blob(_) => return Vec::new(),
+            Need::Range(id) => {
+                let copies = self.spread_of_staying(self.homes(id.store, id.range));
+                let holders = Vec::from_iter(self.replicas.holdings.holders(id));
+                (holders, copies, self.store_copies().confirmed_at())
+            }
+        };
+        if matches!(need, Need::Range(_)) && copies.copies() >= needed.into() {
+            return Vec::new();
+        }
+        let mut targets = self.helpful_targets(&copies, needed);
+        targets.retain(|to| {
+            holders
+                .iter()
+                .any(|from| self.workers[*from].up && !self.workers.cannot_call(*from, *to))
+        });
+        targets
+    }
+
+    /// The room that a worker needs to meet it. That is the same for all that have none of it.
+    fn bytes_for(&self, need: Need, worker: NodeId, whole: &OnceCell<u64>) -> u64 {
+        match need {
+            Need::Blob(blob) => {
+                self.replicas.catalog_item(blob).map_or(0, |item| on_disk(item.bytes()))
+            }
+            Need::Range(id) if self.replicas.holdings.count(id, worker) > 0 => {
+                self.room_for_range(id, worker)
+            }
+            Need::Range(id) => *whole.get_or_init(|| self.room_for_range(id, worker)),
+        }
+    }
+
     pub(super) fn make_room(&mut self) {
         self.repair.cramped.given_way.retain(|blob| self.replicas.catalog_item(*blob).is_some());
-        let (now, blobs) = (self.now, std::mem::take(&mut self.repair.cramped.blobs));
+        let (now, needs) = (self.now, std::mem::take(&mut self.repair.cramped.needs));
         let (mut rooms, stand_ins) = (BTreeMap::<NodeId, Room>::new(), self.bytes_of_stand_ins());
-        for blob in blobs {
-            let holders = self.holders_of_content(blob);
-            let spread = self.spread_of_staying(&holders);
-            let is_stuck = !self.is_confirmable(blob) && !self.replicas.is_copying(blob);
-            let Some(item) = self.replicas.catalog_item(blob).filter(|_| is_stuck) else {
-                continue;
-            };
-            let lacks_machines = spread.machines() < self.needed_copies(blob).into();
-            let mut targets =
-                Vec::from_iter(self.workers.schedulable(now).filter(|(id, worker)| {
-                    (spread.would_gain_from(worker.port)
-                        || lacks_machines && !spread.contains(worker.port))
-                        && holders.iter().any(|from| {
-                            self.workers[*from].up && !self.workers.cannot_call(*from, *id)
-                        })
-                }));
-            targets.sort_by_key(|(_, worker)| !spread.would_gain_from(worker.port));
-            for (id, worker) in targets {
+        for need in needs {
+            let whole = OnceCell::new();
+            for id in self.targets_for(need) {
                 let room = rooms.entry(id).or_insert_with(|| {
                     let spare = self.third_copies_on(id).map(|(_, bytes)| bytes);
-                    let most = spare.fold(worker.free_bytes, u64::saturating_add);
+                    let most = spare.fold(self.workers[id].free_bytes, u64::saturating_add);
                     Room { most, wanted: 0, to_match: stand_ins[id.0 as usize] }
                 });
-                if room.take(blob, on_disk(item.bytes())) {
+                if room.take(need, self.bytes_for(need, id, &whole)) {
                     break;
                 }
             }
-            // Its next turn may come only after the next review.
-            self.repair.cramped.blobs.extend(StandIn::has_id(blob).then_some(blob));
+            // A stand-in's next turn may come only after the next review.
+            if let Need::Blob(blob) = need
+                && StandIn::has_id(blob)
+                && self.lacks_copies(blob)
+                && !self.replicas.is_copying(blob)
+            {
+                self.repair.cramped.needs.insert(need);
+            }
         }
         for (worker, room) in &rooms {
             self.repair.keep_from_third_copies(*worker, room.wanted);
@@ -99,8 +150,7 @@ impl Cluster {
                     break;
                 }
                 free += bytes;
-                let others = self.proved_holders(blob, since).filter(|holder| *holder != worker);
-                if self.spread(others).copies() < self.needed_copies(blob).into() {
+                if !self.is_proved_on(blob, since, |holder| *holder != worker) {
                     unproved.push((blob, since));
                 } else {
                     self.repair.cramped.given_way.insert(blob);

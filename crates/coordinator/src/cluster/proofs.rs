@@ -2,11 +2,13 @@
 //!
 //! A copy that has rotted or been deleted counts until something reads it. That will not do where the
 //! answer tells someone that she may give up a good one: when a worker is called drained, and when an
-//! upload is confirmed again, or to a command that has not sent all of it. A copy is *proved* for these
+//! upload is confirmed again, or to a command that has not sent all of it. Nor will it do where the leader
+//! itself gives up the last copy that a blob has to spare. A copy is *proved* for these
 //! once its worker has read all of it, after the question arose. One that fails is reported and
 //! repaired like any other. If a disk is too slow for a user to wait for, a spare copy is proved instead.
 
 use super::Cluster;
+use super::copies::Standing;
 use crate::tuning::*;
 use sluice_protocol::{BlobId, ContentHash, FromLeader, Item, Time};
 use sluice_slots::NodeId;
@@ -51,16 +53,32 @@ impl Cluster {
 
     pub fn has_proved_copies(&self, blob: BlobId, copies: u8, since: Time) -> bool {
         let proved = || self.proved_holders(blob, since);
-        let with_own = self
-            .stand_ins
-            .files_of(blob)
-            .iter()
-            .map(|file| self.spread(self.sure_adopters(file).chain(proved())).copies());
-        with_own.min().unwrap_or_else(|| self.spread(proved()).copies()) >= copies.into()
+        let with_own = self.stand_ins.files_of(blob).iter().map(|file| {
+            self.counted(Standing::Lasting, self.sure_adopters(file).chain(proved())).copies()
+        });
+        with_own.min().unwrap_or_else(|| self.counted(Standing::Lasting, proved()).copies())
+            >= copies.into()
     }
 
     pub(super) fn proved_holders(&self, blob: BlobId, since: Time) -> impl Iterator<Item = NodeId> {
         self.readers_of(blob, since).filter(|(_, has_read)| *has_read).map(|(id, _)| id)
+    }
+
+    /// Whether a blob could be confirmed by the copies that these workers have read since then. Only then may it be
+    /// brought down to those.
+    pub(super) fn is_proved_on(
+        &self,
+        blob: BlobId,
+        since: Time,
+        keeps_its_copy: impl Fn(&NodeId) -> bool,
+    ) -> bool {
+        let proved = self.proved_holders(blob, since).filter(keeps_its_copy);
+        self.counted(Standing::Lasting, proved).copies() >= self.needed_copies(blob).into()
+    }
+
+    /// Whether a worker has yet to answer an order that is no user's, and so would be given no other.
+    pub(super) fn is_proving(&self, worker: NodeId) -> bool {
+        self.proofs.unanswered.get(&worker).is_some_and(|orders| orders.contains_key(&None))
     }
 
     pub(super) fn drain_began(&self, worker: NodeId) -> Time {
@@ -82,7 +100,7 @@ impl Cluster {
     pub fn needs_spare(&self, blob: BlobId, copies: u8, since: Time) -> bool {
         let readers = self.readers_of(blob, since);
         let timely = readers.filter(|&(id, is_proved)| is_proved || !self.is_slow_to_prove(id));
-        self.spread(timely.map(|(id, _)| id)).copies() < copies.into()
+        self.counted(Standing::Lasting, timely.map(|(id, _)| id)).copies() < copies.into()
             && self.readers_of(blob, since).count() < usize::from(copies) + SPARE_COPIES
             && !self.replicas.is_copying(blob)
     }

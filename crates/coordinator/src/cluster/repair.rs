@@ -157,8 +157,7 @@ impl Cluster {
             None if urgency.can_wait() && load.is_empty() => Turn::Postponed(now + REPAIR_GRACE),
             None if !waiting.is_empty() => Turn::Postponed(now),
             None => {
-                self.repair.cramped.blobs.insert(blob);
-                self.repair.review_soon(now);
+                self.ask_for_room(Need::Blob(blob));
                 if StandIn::has_id(blob) { Turn::Postponed(now + REPAIR_GRACE) } else { Turn::Over }
             }
         }

@@ -1,23 +1,24 @@
 //! The one queue of the copies that are to be made: of blobs, of [stand-ins](super::stand_ins), and of the
 //! [ranges of cohort stores](super::homes).
 //!
-//! What has the fewest copies left goes first. Nothing here looks at jobs or clients: a copy waits only for
+//! What has the fewest copies left goes first. No copy waits for a job or a client, but only for
 //! other copies, and then has a user's share of the slots. Those that [can wait](Urgency::can_wait) take half
-//! of the slots at most, and each worker sends one and receives one at a time. Small blobs travel together.
+//! of the slots at most while there is other work, and each worker sends one and receives one at a time. Small blobs travel together.
 //!
 //! Nothing that goes wrong for one blob or one worker holds up the others. Those that cannot begin go to the
 //! back, and no worker has more than a part of the copies that are under way. See `journal/one-repair-queue.md`.
 
 use super::Cluster;
+use super::copies::Standing;
 use super::holdings::RangeId;
 use crate::tuning::{MAX_PASSED_OVER, REPAIRS_PER_SLOT, SHIPMENTS_PER_WORKER};
 use rustc_hash::{FxHashMap, FxHashSet};
 use sluice_protocol::{BlobId, End, Purpose, Time};
-use sluice_slots::NodeId;
+use sluice_slots::{Flow, NodeId};
 use std::collections::BTreeMap;
 
 /// What is to get another copy.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub(super) enum Need {
     Blob(BlobId),
     Range(RangeId),
@@ -116,6 +117,8 @@ impl RepairQueue {
 #[derive(Default)]
 pub(super) struct Load {
     slots: usize,
+    /// How many of those the copies that can wait may take.
+    unhurried_slots: usize,
     copies: usize,
     /// The pairs of workers that want a slot. One that is stuck on a bad disk has given its slot up.
     moving: FxHashSet<[NodeId; 2]>,
@@ -150,7 +153,7 @@ impl Load {
         match urgency {
             Urgency::Awaited => true,
             Urgency::LastCopy | Urgency::Short => self.copies < 8 * self.blobs_per_worker(),
-            Urgency::ThirdCopy | Urgency::Move => self.moving.len() < self.slots.div_ceil(2),
+            Urgency::ThirdCopy | Urgency::Move => self.moving.len() < self.unhurried_slots,
         }
     }
 
@@ -173,9 +176,8 @@ impl Cluster {
     /// How urgent a blob's next copy is.
     pub(super) fn urgency_of(&self, blob: BlobId) -> Urgency {
         let holders = self.holders_of_content(blob);
-        let up = holders.iter().copied().filter(|holder| self.workers[*holder].up);
         let has_drain = holders.iter().any(|holder| self.workers[*holder].draining);
-        if self.spread(up).machines() < 2 {
+        if self.counted(Standing::Leaving, holders.iter().copied()).machines() < 2 {
             Urgency::LastCopy
         } else if self.is_complete(blob) {
             Urgency::Move
@@ -220,7 +222,9 @@ impl Cluster {
             return;
         }
         let slots = self.topology().slots() as usize;
-        let mut load = Load { slots, ..Load::default() };
+        let is_idle = self.table.flows().all(|flow| matches!(flow, Flow::Repair | Flow::SpareRuns));
+        let unhurried_slots = if is_idle { slots } else { slots.div_ceil(2) };
+        let mut load = Load { slots, unhurried_slots, ..Load::default() };
         self.all_copying().for_each(|copying| load.add(self, copying));
         for urgency in Urgency::ALL {
             let mut postponed = Vec::new();

@@ -152,6 +152,7 @@ impl Cluster {
     fn worker_joined(&mut self, node: NodeId, machine: &str, inventory: &Inventory) {
         if !inventory.is_compute_only {
             self.note_arrival(node);
+            self.homes.note_upheaval(self.now);
         }
         self.expect_mounts(node);
         self.adopted.worker_joined(node);

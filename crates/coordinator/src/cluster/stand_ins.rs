@@ -1,7 +1,7 @@
 //! Which adopted files have [stand-ins](StandIn), and for how long.
 //!
-//! A file is *short* if it has fewer copies than were [declared](DataFile::wanted_copies), for whatever reason, and those could all be lost
-//! together. It then gets a stand-in. That is a blob of the catalog like any other: it is repaired, joined,
+//! A file is *short* if its copies could all be lost together, for whatever reason, and either two were [declared](DataFile::wanted_copies)
+//! or it lacks one that was listed. It then gets a stand-in. That is a blob of the catalog like any other: it is repaired, joined,
 //! drained and taken back from the trash. The file's own copies [count](super::copies) among the blob's.
 //! A file on shared storage never gets one, and keeps any that it has from before until it has been read.
 //!
@@ -15,14 +15,15 @@
 //! be made. It looks only at the files that have stand-ins, and at those whose holders may be too few.
 
 use super::Cluster;
+use super::copies::Standing;
 use super::stray_stand_ins::Verdicts;
 use crate::tuning::{LOOK_EVERY, STAND_IN_GRACE};
 use rustc_hash::{FxHashMap, FxHashSet};
 use sluice_catalog::access::{Caller, DatasetNames};
 use sluice_catalog::{Change, Entry, StandIn};
 use sluice_protocol::{
-    Action, BlobId, ContentHash, Copies, CopyToHash, DataFile, Item, PlainFile, Refusal, Resource,
-    Time,
+    Action, BlobId, ContentHash, Copies, CopyToHash, DataFile, DeclaredCopies, Item, PlainFile,
+    Refusal, Resource, Time,
 };
 use sluice_slots::{Flow, NodeId};
 use smallvec::SmallVec;
@@ -313,9 +314,18 @@ impl Cluster {
         survey
     }
 
+    /// Whether these holders of a file that wants so many copies could all be lost together, though they should not.
     fn are_too_few(&self, holders: impl Iterator<Item = NodeId> + Clone, wanted: usize) -> bool {
-        let staying = self.lasting(holders);
-        staying.clone().count() < wanted && self.spread(staying).copies() < Copies::MIN.into()
+        let copies = self.counted(Standing::Leaving, self.lasting(holders)).copies();
+        (copies as usize) < wanted.min(Copies::MIN.into())
+    }
+
+    fn is_short_with(&self, file: &DataFile, holders: &[NodeId]) -> bool {
+        let holders = holders.iter().copied();
+        // Nobody has asked that such a file be spread further than it was found, as by two workers of one machine.
+        let is_as_listed = file.declared_copies == DeclaredCopies::Listed
+            && self.lasting(holders.clone()).count() >= file.wanted_copies();
+        !is_as_listed && self.are_too_few(holders, file.wanted_copies())
     }
 
     fn survey_file<'a>(&self, file: &'a DataFile, survey: &mut Survey<'a>) {
@@ -326,7 +336,7 @@ impl Cluster {
         let passing = |test| SmallVec::<[NodeId; 4]>::from_iter(self.adopters(file, test));
         let is_short_with = |holders: &[NodeId]| match file.on_shared_storage {
             true => has_any && holders.is_empty(),
-            false => self.are_too_few(holders.iter().copied(), file.wanted_copies()),
+            false => self.is_short_with(file, holders),
         };
         let is_short_by = |test| is_short_with(&passing(test));
         let counting = passing(Cluster::counts_copy);

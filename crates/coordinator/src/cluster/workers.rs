@@ -1,6 +1,7 @@
 //! The workers: which are up, how fast they are, and how many more to expect.
 
 use super::Cluster;
+use super::copies::Standing;
 use super::health::WorkerHealth;
 use crate::tuning::*;
 use rustc_hash::FxHashMap;
@@ -117,12 +118,12 @@ impl WorkerInfo {
         (self.is_stopping || !self.up) && self.stopped_at.is_some_and(|it| now - it < RESTART_GRACE)
     }
 
-    /// Whether its copies count.
+    /// Whether its copies are lasting.
     pub fn is_staying(&self) -> bool {
-        self.up && self.stores()
+        self.standing() == Standing::Lasting
     }
 
-    /// Whether they would if it were up.
+    /// Whether they would be if it were up.
     pub fn stores(&self) -> bool {
         !self.draining && !self.is_compute_only
     }

@@ -391,6 +391,9 @@ impl Leader {
                 return self.change(request_id, self.cluster.edit_roster(edit)?);
             }
             Request::Configure(setting) => {
+                if let Setting::StoreCopies(copies) = setting {
+                    self.cluster.check_store_copies(copies)?;
+                }
                 return self.change(request_id, Change::Configure(setting));
             }
         }))
@@ -676,7 +679,7 @@ impl Leader {
         let version = version.map(|(store, version)| survey.version(&self.cluster, store, version));
         let (version, fewest_in_store) = version.unzip();
         let (own, asked) = match version {
-            Some(_) => (&[][..], self.cluster.store_copies()),
+            Some(_) => (&[][..], self.cluster.copies_of_version(entry.copies())),
             None => (&dataset.files[..], entry.copies()),
         };
         // Adopted files are counted by their holders, unless some copies do not count or may have stand-ins.
@@ -689,7 +692,10 @@ impl Leader {
             .collect::<Option<Vec<_>>>()
             .filter(|_| totals.blocks == 0 && self.cluster.meta().stand_ins.is_empty());
         let one_by_one = if by_holders.is_some() { &[] } else { own };
-        let needed = one_by_one.iter().chain(attached.flat_map(|it| &it.dataset.files));
+        let needed = one_by_one
+            .iter()
+            .chain(entry.retired_files())
+            .chain(attached.flat_map(|it| &it.dataset.files));
         let unsettled = entry.unsettled_present_files();
         let (copies, lacks_second_rack) = needed
             .filter_map(fewest)

@@ -148,9 +148,7 @@ fn third_copies_are_made_beside_a_long_job() {
     assert_eq!(world.copies_of("reads"), [3]);
 }
 
-/// This is expected to fail: see the known issues.
 #[test]
-#[should_panic = "a slot stayed idle"]
 fn third_copies_take_all_slots_of_an_idle_cluster() {
     let mut world = cluster(0);
     let files = vec![("f0".into(), 120_000_000)];

@@ -486,21 +486,32 @@ fn copies_that_cannot_cross_a_known_cut_do_not_hold_up_last_copies() {
 #[test]
 fn third_copies_give_their_room_up_to_second_ones() {
     const BLOCK_BYTES: u64 = 10_000;
-    let mut world = cluster(0);
-    let request = crate::client::put("reads", vec![("f0".into(), 200 * BLOCK_BYTES)], BLOCK_BYTES);
-    let uploader = world.add_client("ada", request);
-    assert_eq!(world.refusal(uploader), None);
-    world.wait_a_minute();
-    let fewest = |world: &World| {
-        world.checker.promised["reads"].iter().map(|blob| world.machines_with(*blob).len()).min()
-    };
-    assert_eq!(fewest(&world), Some(3));
+    for seed in 0..12 {
+        let mut world = cluster(seed);
+        let request =
+            crate::client::put("reads", vec![("f0".into(), 200 * BLOCK_BYTES)], BLOCK_BYTES);
+        let uploader = world.add_client("ada", request);
+        assert_eq!(world.refusal(uploader), None);
+        world.wait_a_minute();
+        let fewest = |world: &World| {
+            let blobs = world.checker.promised["reads"].iter();
+            blobs.map(|blob| world.machines_with(*blob).len()).min()
+        };
+        assert_eq!(fewest(&world), Some(3));
 
-    world.run_with_full_disks(BLOCK_BYTES, |world| {
-        (0..2).for_each(|node| world.destroy(node));
-        assert_eq!(fewest(world), Some(1));
-    });
-    assert_eq!(fewest(&world), Some(2));
+        // A blob has more of its file than its block, and takes as much of a disk.
+        let file = &world.quorum.meta.datasets["reads"].dataset.files[0];
+        let Location::Blocks(blocks) = &file.location else { panic!("it is an upload") };
+        let sizes = blocks.iter().map(|block| {
+            block.extents(file.bytes).iter().map(|extent| extent.end - extent.start).sum::<u64>()
+        });
+        let blob_bytes = sizes.max().unwrap();
+        world.run_with_full_disks(blob_bytes, |world| {
+            (0..2).for_each(|node| world.destroy(node));
+            assert_eq!(fewest(world), Some(1));
+        });
+        assert_eq!(fewest(&world), Some(2), "seed {seed}");
+    }
 }
 
 #[test]

@@ -9,6 +9,7 @@ mod bases;
 mod changes;
 mod clusters;
 mod copies;
+mod counted_copies;
 mod credentials;
 mod dashboard;
 mod delivery;

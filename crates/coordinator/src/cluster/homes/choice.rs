@@ -14,6 +14,7 @@
 
 use super::Move;
 use crate::cluster::Cluster;
+use crate::cluster::bookings::on_disk;
 use crate::cluster::holdings::RangeId;
 use crate::tuning::MOVE_MARGIN;
 use rand::Rng;
@@ -34,7 +35,19 @@ pub(super) struct Scales {
     /// The load of each, if all had the same.
     mean_load: f64,
     /// The racks whose share is more than one copy of each range.
-    large_domains: Vec<FailureDomain>,
+    pub large_domains: Vec<FailureDomain>,
+}
+
+impl Scales {
+    /// How many ranges each worker that can be made a home would have, if all had the same load.
+    pub fn shares(&self) -> impl Iterator<Item = (NodeId, f64)> {
+        let workers = (0..).map(NodeId).zip(&self.workers);
+        let available = workers.filter(|(_, scale)| scale.is_available);
+        available.map(|(worker, scale)| {
+            let share = self.mean_load * scale.weight * ROUNDING;
+            (worker, if scale.is_shunned { share.min(scale.held as f64) } else { share })
+        })
+    }
 }
 
 struct Scale {
@@ -217,7 +230,7 @@ impl Cluster {
         rarer.into_iter().map(|(_, other)| other).filter(is_at_rest).take(MAX_RARER_TRIED).collect()
     }
 
-    fn suits_move(
+    pub(super) fn suits_move(
         &self,
         id: RangeId,
         homes: &[NodeId],
@@ -241,7 +254,7 @@ impl Cluster {
         let others = self.replicas.holders(next.blob).iter().copied();
         let mut others = others.filter(|other| *other != worker && workers[*other].up).peekable();
         workers[worker].is_schedulable(now)
-            && workers[worker].free_bytes > next.bytes
+            && workers[worker].free_bytes > on_disk(next.bytes)
             && !self.is_only_stalled(worker)
             && (others.peek().is_none()
                 || others.any(|other| !workers.are_cut_off(now, other, worker)))

@@ -3,7 +3,7 @@
 //! A task can read a range of a store only on a worker that has all of its blobs. So each range has a
 //! few *homes*, one for each copy, and there is one rule: a range's blobs converge on its homes. It
 //! makes the further copies, repairs, drains and moves. A copy elsewhere goes to the trash only once the
-//! homes have theirs.
+//! homes have theirs, and have read them if they have none to spare.
 //!
 //! The leader works on ranges, by their [counts](super::holdings), and looks at single blobs only as far
 //! back as a worker lacks some. Each step does a bounded amount of that.
@@ -13,6 +13,7 @@
 //! | `layers` | nothing: it follows the catalog's layers |
 //! | `jobs` | which members and blob ids a job on a store gets |
 //! | `choice` | which workers are a range's homes, and when it moves |
+//! | `regrouping` | where ranges move once repairs have scattered them over many sets of homes |
 //! | `review` | what a range needs next |
 //! | `shipments` | which blobs cross the switch, and when |
 //! | `protection` | which batches are short of copies, or cannot be read |
@@ -26,6 +27,7 @@ mod jobs;
 mod layers;
 mod old_sums;
 mod protection;
+mod regrouping;
 mod review;
 mod room;
 mod search;
@@ -37,6 +39,7 @@ mod tests;
 pub(crate) use status::StoreSurvey;
 
 use super::Cluster;
+use super::bookings::on_disk;
 use super::holdings::RangeId;
 use crate::tuning::KEEP_GUEST;
 use rustc_hash::FxHashMap;
@@ -59,6 +62,9 @@ pub(super) struct Homes {
     next_round: Time,
     /// The ranges that may not be where the catalog says.
     unrecorded: BTreeSet<RangeId>,
+    /// The blobs that their homes are to read, as this step has found.
+    unproved: Vec<(BlobId, Time)>,
+    regrouping: regrouping::Regrouping,
     /// When every range is next looked at.
     next_review: Time,
     /// Whether the stores do without third copies, for lack of room.
@@ -90,6 +96,8 @@ pub(super) struct RangeState {
     moving: Option<Move>,
     /// A worker that is wanted to have all of it at once, and until when.
     guest: Option<(NodeId, Time)>,
+    /// Since when a copy elsewhere has waited for the homes to read theirs.
+    surplus_since: Option<Time>,
 }
 
 /// A worker takes a home's place as soon as it has all of the range.
@@ -255,6 +263,11 @@ impl Cluster {
         let of_stores = ranges.flat_map(|id| self.blobs_of(id)).map(|part| part.blob);
         let of_stores = of_stores.filter(move |blob| self.replicas.is_held_by(*blob, worker));
         self.replicas.plain_on(worker).map(|(blob, _)| blob).chain(of_stores)
+    }
+
+    /// The room that a worker needs for those of a range's blobs that it lacks.
+    pub(super) fn room_for_range(&self, id: RangeId, worker: NodeId) -> u64 {
+        self.lacking(id, worker).map(|part| on_disk(part.bytes)).fold(0, u64::saturating_add)
     }
 
     /// How many of a range's blobs a worker lacks.

@@ -3,6 +3,7 @@
 //! All of this is worked out from the copies of the moment, and none of it is logged. So a store never gives
 //! a batch up for being absent, and one that comes back with a late disk is simply there again.
 
+use super::HomeSet;
 use crate::cluster::Cluster;
 use crate::cluster::holdings::RangeId;
 use crate::tuning::{MAX_PATIENCE, STRANDED_HANDOVER};
@@ -19,7 +20,9 @@ impl Cluster {
         members: &Members,
     ) -> impl Iterator<Item = BasePart> {
         let needed = self.store_copies().confirmed_at().into();
-        let short = self.blobs_with_fewer(store, needed);
+        let suffice =
+            move |holders: &[NodeId]| self.count_copies(holders.iter().copied()).0 >= needed;
+        let short = self.blobs_with_too_few(store, suffice);
         short.filter(|(batch, _)| batch.members.intersects(members)).map(|(_, part)| part)
     }
 
@@ -170,7 +173,8 @@ impl Cluster {
 
     fn unreadable_where(&self, store: &Store, counts: impl Fn(BlobId) -> bool) -> Members {
         let mut members = Members::default();
-        for (batch, part) in self.blobs_with_fewer(store, 1) {
+        let is_any_up = |holders: &[NodeId]| holders.iter().any(|holder| self.workers[*holder].up);
+        for (batch, part) in self.blobs_with_too_few(store, is_any_up) {
             if !members.intersects(&batch.members) && counts(part.blob) {
                 members = members.union(&batch.members);
             }
@@ -178,23 +182,20 @@ impl Cluster {
         members
     }
 
-    /// The batches' blobs that have fewer copies than this on workers that are up. It looks at no blob of a
-    /// range that enough workers have whole.
-    fn blobs_with_fewer<'a>(
+    /// The batches' blobs whose holders do not suffice. It looks at no blob of a range that enough workers have whole.
+    fn blobs_with_too_few<'a>(
         &self,
         store: &'a Store,
-        copies: u32,
+        suffice: impl Fn(&[NodeId]) -> bool + Copy,
     ) -> impl Iterator<Item = (&'a Batch, BasePart)> {
         let ranges = (0..store.range_count()).filter(move |&range| {
             let id = RangeId { store: store.id, range };
             let holders = self.replicas.holdings.holders(id);
-            self.count_copies(holders.filter(|holder| self.lacks(id, *holder) == 0)).0 < copies
+            !suffice(&HomeSet::from_iter(holders.filter(|holder| self.lacks(id, *holder) == 0)))
         });
         let blobs = ranges.flat_map(|range| {
             store.batches().iter().map(move |batch| (&**batch, batch.blobs[range as usize]))
         });
-        blobs.filter(move |(_, part)| {
-            self.count_copies(self.replicas.holders(part.blob).iter().copied()).0 < copies
-        })
+        blobs.filter(move |(_, part)| !suffice(self.replicas.holders(part.blob)))
     }
 }

@@ -5,9 +5,11 @@
 //! needs fit the limit, and keep third copies only while those fit too.
 
 use crate::cluster::Cluster;
+use sluice_catalog::output_name;
 use sluice_protocol::units::show_bytes;
-use sluice_protocol::{Copies, Refusal, StoreRoom};
+use sluice_protocol::{CohortUse, Copies, Refusal, StoreRoom};
 use sluice_slots::NodeId;
+use std::collections::BTreeSet;
 
 /// The share of its room that each worker keeps free, if it can.
 const RESERVE_PERCENT: u64 = 100 - StoreRoom::MAX_PERCENT as u64;
@@ -41,6 +43,42 @@ impl Cluster {
     pub fn store_copies(&self) -> Copies {
         let copies = self.meta.store_copies;
         if self.homes.is_cramped { Copies::Exactly(copies.confirmed_at()) } else { copies }
+    }
+
+    /// How many a version should have whose job has `asked` for so many.
+    pub fn copies_of_version(&self, asked: Copies) -> Copies {
+        let given = self.store_copies();
+        if asked.confirmed_at() > given.confirmed_at() { asked } else { given }
+    }
+
+    /// Refuses to take a copy from an output whose job has asked for it. The stores cannot keep more of one version
+    /// than of another, since those share their batches.
+    pub fn check_store_copies(&self, copies: Copies) -> Result<(), Refusal> {
+        let (meta, fewest) = (&self.meta, copies.confirmed_at());
+        if fewest >= meta.store_copies.confirmed_at() {
+            return Ok(());
+        }
+        let kept = meta.stores.values().flat_map(|store| store.versions().keys());
+        let kept = kept.filter(|job| {
+            let output = meta.datasets.get(&output_name(**job));
+            output.is_some_and(|output| output.copies().confirmed_at() > fewest)
+        });
+        let coming = meta.jobs.iter().filter(|(_, record)| {
+            record.end.is_none()
+                && record.spec.copies.confirmed_at() > fewest
+                && matches!(record.spec.cohort, CohortUse::Fit(_))
+        });
+        let jobs = BTreeSet::from_iter(kept.chain(coming.map(|(job, _)| job)));
+        let Some(first) = jobs.first() else { return Ok(()) };
+        let others = match jobs.len() - 1 {
+            0 => String::new(),
+            count => format!(", and so do {count} later jobs"),
+        };
+        Err(Refusal::conflict(format!(
+            "{} has asked for three copies and relies on a cohort store for them{others}; first remove \
+             such outputs with `sluice data rm`, and cancel such jobs",
+            output_name(**first)
+        )))
     }
 
     pub(super) fn wanted_homes(&self) -> usize {

@@ -4,6 +4,7 @@
 //! urgent of its blobs. It also cannot wait if the range can be read nowhere.
 
 use crate::cluster::Cluster;
+use crate::cluster::bookings::on_disk;
 use crate::cluster::holdings::RangeId;
 use crate::cluster::repair_queue::{Copying, Load, Need, Size, Turn, Urgency};
 use crate::tuning::{SHIPMENT_BLOBS, SHIPMENT_BYTES};
@@ -135,12 +136,19 @@ impl Cluster {
         let from = self.choose_sender(&senders, to)?;
         let (mut blobs, mut size) = (Vec::new(), 0);
         for BasePart { blob, bytes, hash } in cargo {
-            if size < SHIPMENT_BYTES && self.replicas.is_held_by(blob, from) {
+            if size < SHIPMENT_BYTES
+                && self.replicas.is_held_by(blob, from)
+                && self.unbooked_room(to) > on_disk(bytes)
+            {
+                self.replicas.bookings.book(Flow::Repair, (blob, bytes), to);
                 self.want(Flow::Repair, purpose, from, to, Item::Blob { blob, bytes, hash });
                 self.replicas.note_copying(blob, to);
                 blobs.push(blob);
                 size += bytes;
             }
+        }
+        if blobs.is_empty() {
+            return None;
         }
         self.homes.shipments.under_way.insert(id, Shipment { ends: [from, to], blobs });
         Some([from, to])

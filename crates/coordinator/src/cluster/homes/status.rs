@@ -1,6 +1,7 @@
 //! What `sluice data ls` says of the stores and their versions.
 
 use crate::cluster::Cluster;
+use crate::cluster::copies::Standing;
 use crate::cluster::holdings::RangeId;
 use rustc_hash::{FxHashMap, FxHashSet};
 use sluice_catalog::cohort::{Layer, Store, StoreId, Version};
@@ -9,7 +10,7 @@ use sluice_slots::NodeId;
 use std::ops::Range;
 use std::sync::Arc;
 
-/// A number of copies on workers that are up, and whether they are on more machines than that.
+/// A number of copies that count, and whether they are on more machines than that.
 type Count = (u32, bool);
 
 /// The fewest copies of each batch and version, by its first blob. A store is counted when first needed.
@@ -105,7 +106,7 @@ impl StoreSurvey {
 impl Cluster {
     /// How many copies these holders make for a user.
     pub fn count_copies(&self, holders: impl Iterator<Item = NodeId>) -> Count {
-        let spread = self.spread(holders.filter(|holder| self.workers[*holder].up));
+        let spread = self.counted(Standing::Leaving, holders);
         (spread.copies(), spread.machines() > spread.copies())
     }
 

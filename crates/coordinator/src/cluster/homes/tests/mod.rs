@@ -1,6 +1,8 @@
 //! Each test judges by what is on the workers' disks.
 
+mod counting;
 mod protection;
+mod regrouping;
 mod rig;
 
 use super::review::BLOBS_PER_RANGE;

@@ -5,8 +5,8 @@ use sluice_catalog::cohort::{MemberKey, Source, Store, StoreChange, StoreId};
 use sluice_catalog::{Change, DatasetEdit, MetaState};
 use sluice_protocol::{
     BasePart, BlobId, CohortSpec, CohortUse, ContentHash, Copies, DataFile, Dataset, Edit, End,
-    FromLeader, Hello, Input, Inventory, Item, JobId, JobSpec, Location, Members, Program, Purpose,
-    Role, StoreStatus, Time, ToLeader, TransferEvent, TransferId, TransferOrder,
+    Failure, FromLeader, Hello, Input, Inventory, Item, JobId, JobSpec, Location, Members, Program,
+    Purpose, Role, StoreStatus, Time, ToLeader, TransferEvent, TransferId, TransferOrder,
 };
 use sluice_slots::Flow;
 use std::collections::{BTreeMap, BTreeSet};
@@ -23,7 +23,10 @@ pub struct Worker {
     pub disk_bytes: u64,
     pub is_up: bool,
     pub failed_disks: u32,
+    pub is_compute_only: bool,
     pub blobs: BTreeSet<BlobId>,
+    /// Those of its blobs that would fail a read. Only a proof finds that out.
+    pub rotten: BTreeSet<BlobId>,
     pub trash: BTreeSet<BlobId>,
     incoming: BTreeMap<TransferId, Vec<BlobId>>,
     /// The transfers that end at the next step.
@@ -142,6 +145,7 @@ impl Rig {
             rack: Some(worker.rack.to_string()),
             free_bytes: worker.free_bytes(),
             failed_disks: worker.failed_disks,
+            is_compute_only: worker.is_compute_only,
             labels: self.labels.clone(),
             ..Inventory::default()
         });
@@ -312,6 +316,7 @@ impl Rig {
         if self.cluster.is_settled() {
             let began = Instant::now();
             self.cluster.sweep();
+            self.cluster.review_bookings();
             self.cluster.advance_repair();
             self.spent.ticks += began.elapsed();
             self.spent.longest_tick = self.spent.longest_tick.max(began.elapsed());
@@ -360,6 +365,17 @@ impl Rig {
                     worker.blobs.remove(&blob);
                     worker.trash.remove(&blob);
                 }
+            }
+            FromLeader::ReadBlobs((number, blobs)) => {
+                let asked = blobs.into_iter().map(|(blob, _)| blob);
+                let (lost, sound): (Vec<_>, Vec<_>) =
+                    asked.partition(|blob| worker.rotten.remove(blob));
+                for blob in lost {
+                    worker.blobs.remove(&blob);
+                    let node = self.cluster.worker_named(&format!("w{}", session.0));
+                    self.cluster.note_failure(node, &Failure::LostBlob(blob));
+                }
+                self.cluster.receive(session, ToLeader::BlobsRead((number, sound)));
             }
             FromLeader::Recover(blobs) => {
                 for (blob, _) in blobs.into_iter().filter(|(blob, _)| worker.trash.remove(blob)) {
