@@ -690,12 +690,12 @@ impl MetaState {
                 changes.drain(..changes.len().min(*count as usize));
             }
             Change::Roster(change @ RosterChange::Forget(worker)) => {
-                self.change_service(worker, |meta| meta.workers.apply(change));
+                self.change_service(worker, |meta| meta.workers.apply(change, meta.rules));
                 if !self.workers.contains(worker) {
                     self.forget_worker(worker);
                 }
             }
-            Change::Roster(change) => self.workers.apply(change),
+            Change::Roster(change) => self.workers.apply(change, self.rules),
             Change::Delivering(job) => self.begin_handover(*job),
             Change::Delivered(job) => self.note_delivered(*job),
             Change::WorkersGone(workers) => {

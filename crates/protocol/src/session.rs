@@ -189,6 +189,8 @@ pub enum ToLeader {
     NoRemains(BlobId),
     /// The worker has been told to stop. The leader ends its session once no job would lose work by that.
     Stopping,
+    /// The worker has obeyed a [`FromLeader::Wipe`], and nothing of that is left on any of its disks.
+    Wiped,
 }
 
 impl ToLeader {
@@ -321,6 +323,8 @@ pub enum FromLeader {
     Waiting(String),
     /// Comes before an order that may leave a blob with one of these ids on the worker.
     Label(LabelledIds),
+    /// To a compute-only worker that is stopping: no job needs you any more, so delete all that jobs have left with you.
+    Wipe,
 }
 
 /// Whom a message concerns. Whoever has a say in some messages could test guesses at others by

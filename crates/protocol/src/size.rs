@@ -158,6 +158,7 @@ impl ToLeader {
             | ToLeader::MemosStored(_)
             | ToLeader::NoRemains(_)
             | ToLeader::Stopping
+            | ToLeader::Wiped
             | ToLeader::Syncing(_)
             | ToLeader::Kept(_)
             | ToLeader::Progress(_)
@@ -237,6 +238,7 @@ impl FromLeader {
             | FromLeader::Storage(_)
             | FromLeader::StopList(_)
             | FromLeader::StoreMemos(_)
+            | FromLeader::Wipe
             | FromLeader::Delivered(_)
             | FromLeader::AskAbout(_)
             | FromLeader::SlowCommit(_)

@@ -95,6 +95,7 @@ pub struct StoreStatus {
     /// How many blobs the workers have set aside, if it has ever erased a file. Nothing says what those hold.
     pub set_aside_blobs: u64,
     /// The workers that are down or lack a disk, if it has ever erased a file. Those copies are deleted when they return.
+    /// A compute-only worker is among them unless it has wiped its pileups on stopping.
     pub workers_to_catch_up: Vec<String>,
     /// How many batches it has.
     pub batches: u64,

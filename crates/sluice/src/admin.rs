@@ -100,7 +100,8 @@ pub enum Command {
     },
     /// Take a worker that is gone for good off the roster, so that adoptions no longer wait for it
     ///
-    /// It must be down. If it ever joins again, it is back on the roster.
+    /// It must be down. If it ever joins again, it is back on the roster. Forget a compute-only worker
+    /// that has crashed once its disk is erased, since erasures are shown as pending until then.
     #[command(after_help = "Example:\n  sluice admin forget worker-3")]
     Forget {
         /// The worker's name

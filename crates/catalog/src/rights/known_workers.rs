@@ -7,11 +7,14 @@
 //! switch. It gets no session until the log says that it is back. So a new leader has to hold slots
 //! only for the others.
 //!
-//! A *compute-only* worker is known for the sake of those slots alone. It is not on the roster, so nothing waits for its
-//! files or its memos, and it is forgotten once it is gone.
+//! A *compute-only* worker is not on the roster, so nothing waits for its files or its memos. It is known for the sake of
+//! those slots until it is gone. It is also *unwiped* from before it joins until it has deleted its pileups on stopping,
+//! or an operator forgets it. No erasure is shown as complete while such a worker is down.
 
+use crate::Rules;
 use serde::{Deserialize, Serialize};
 use sluice_protocol::Storage;
+use sluice_protocol::encoding::since;
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
@@ -23,6 +26,8 @@ pub struct KnownWorkers {
     pub(crate) stated_size: Option<StatedSize>,
     pub(crate) compute_only: BTreeSet<String>,
     pub(crate) maintenance: BTreeMap<String, Maintenance>,
+    #[serde(with = "since::Field::<9>")]
+    unwiped: BTreeSet<String>,
 }
 
 /// A time for which a worker may be down without being replaced.
@@ -68,6 +73,9 @@ pub enum RosterChange {
     ComputeOnly(String),
     /// This takes the place of any earlier time for these workers.
     Maintenance(Vec<String>, Maintenance),
+    /// A compute-only worker has stopped, and has nobody's reads left.
+    #[serde(with = "since::Variant::<9>")]
+    Wiped(String),
 }
 
 impl KnownWorkers {
@@ -75,6 +83,17 @@ impl KnownWorkers {
         self.all.insert(name.into());
         self.gone.remove(name);
         self.compute_only.remove(name);
+        self.unwiped.remove(name);
+    }
+
+    /// The compute-only workers that may have pileups on their disks.
+    pub fn unwiped(&self) -> &BTreeSet<String> {
+        &self.unwiped
+    }
+
+    /// Version 8 knew only those that had not gone yet.
+    pub(crate) fn upgrade(&mut self) {
+        self.unwiped.clone_from(&self.compute_only);
     }
 
     pub fn compute_only(&self) -> &BTreeSet<String> {
@@ -98,9 +117,10 @@ impl KnownWorkers {
     pub(crate) fn recall(&mut self, name: &str) {
         self.all.insert(name.into());
         self.compute_only.remove(name);
+        self.unwiped.remove(name);
     }
 
-    pub(crate) fn apply(&mut self, change: &RosterChange) {
+    pub(crate) fn apply(&mut self, change: &RosterChange, rules: Rules) {
         match change {
             RosterChange::Storage(name, storage) if self.all.contains(name) => {
                 self.storage.insert(name.clone(), storage.clone());
@@ -113,7 +133,14 @@ impl KnownWorkers {
             }
             RosterChange::ComputeOnly(name) if !self.all.contains(name) => {
                 self.compute_only.insert(name.clone());
+                if rules == Rules::Present {
+                    self.unwiped.insert(name.clone());
+                }
             }
+            RosterChange::Forget(name) if !self.compute_only.contains(name) => {
+                self.unwiped.remove(name);
+            }
+            RosterChange::Wiped(name) => _ = self.unwiped.remove(name),
             RosterChange::Maintenance(names, new) => {
                 let known = names.iter().filter(|name| self.all.contains(*name));
                 self.maintenance.extend(known.map(|name| (name.clone(), *new)));
@@ -159,7 +186,9 @@ mod tests {
         ["back", "lost"].iter().for_each(|name| workers.register(name));
         workers.note_gone(&["back".into(), "lost".into()]);
         workers.register("back");
-        ["back", "lost"].iter().for_each(|&name| workers.apply(&RosterChange::Forget(name.into())));
+        ["back", "lost"]
+            .iter()
+            .for_each(|&name| workers.apply(&RosterChange::Forget(name.into()), Rules::Present));
         assert!(workers.iter().eq(["back"]));
     }
 
@@ -167,7 +196,8 @@ mod tests {
     fn the_later_of_the_setting_and_a_statement_gives_the_size() {
         let mut workers = KnownWorkers::default();
         assert_eq!([0, 3].map(|setting| workers.size(setting)), [None, Some(3)]);
-        workers.apply(&RosterChange::Size(StatedSize { workers: 2, in_place_of: 3 }));
+        workers
+            .apply(&RosterChange::Size(StatedSize { workers: 2, in_place_of: 3 }), Rules::Present);
         assert_eq!([3, 4].map(|setting| workers.size(setting)), [Some(2), Some(4)]);
     }
 }

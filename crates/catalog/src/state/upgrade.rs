@@ -46,5 +46,6 @@ impl MetaState {
         self.record_set_aside_of_version_8();
         self.note_relabels_of_version_8();
         self.recover_cohort_events();
+        self.workers.upgrade();
     }
 }

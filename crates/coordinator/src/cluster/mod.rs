@@ -24,6 +24,7 @@
 //! | `stand_ins`, `stray_stand_ins` | the copies that are made of adopted files whose own have run low |
 //! | `making_room` | when third copies give their room up to second ones |
 //! | `drains` | when a draining worker may be wiped |
+//! | `wipes` | when a compute-only worker has nobody's reads left |
 //! | `proofs` | which copies of blobs have been read for a drain or a repeated upload |
 //! | `memos` | which memos the workers have been sent |
 //! | `answers` | which answers to look-ups take no slot, and which workers have been late |
@@ -78,6 +79,7 @@ mod stand_ins;
 mod stray_stand_ins;
 mod term;
 mod vouched_lists;
+mod wipes;
 pub(crate) mod workers;
 
 pub(crate) use flows::Moved;

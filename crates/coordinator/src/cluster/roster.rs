@@ -67,27 +67,37 @@ impl Cluster {
         }
     }
 
+    /// Refuses to forget a worker that is up, or that the log does not say `is_gone`.
+    fn check_gone(&self, name: &str, is_gone: bool) -> Result<(), Refusal> {
+        if self.workers.find(name).is_some_and(|id| self.workers[id].up) {
+            return Err(Refusal::conflict(format!(
+                "{name} is up; stop it first, or give --storage to forget only the roots and \
+                 the mounts that it no longer has"
+            )));
+        } else if !is_gone {
+            let why = format!("{name} has only just left, and may still be sending");
+            return Err(Refusal::unavailable(why, Duration::from_secs(1)));
+        }
+        Ok(())
+    }
+
     /// The change that an operator asks for.
     pub fn edit_roster(&self, edit: RosterEdit) -> Result<Change, Refusal> {
         let roster = &self.meta.workers;
-        let is_up = |name| self.workers.find(name).is_some_and(|id| self.workers[id].up);
         Ok(Change::Roster(match &edit {
+            RosterEdit::Forget(name) if roster.unwiped().contains(name) => {
+                self.check_gone(name, !roster.compute_only().contains(name))?;
+                RosterChange::Forget(name.clone())
+            }
             RosterEdit::Forget(name) | RosterEdit::ForgetStorage(name)
                 if !roster.contains(name) =>
             {
                 return Err(Refusal::not_found(format!("there is no worker {name} on the roster")));
             }
-            RosterEdit::Forget(name) if is_up(name) => {
-                return Err(Refusal::conflict(format!(
-                    "{name} is up; stop it first, or give --storage to forget only the roots and \
-                     the mounts that it no longer has"
-                )));
+            RosterEdit::Forget(name) => {
+                self.check_gone(name, roster.is_gone(name))?;
+                RosterChange::Forget(name.clone())
             }
-            RosterEdit::Forget(name) if !roster.is_gone(name) => {
-                let why = format!("{name} has only just left, and may still be sending");
-                return Err(Refusal::unavailable(why, Duration::from_secs(1)));
-            }
-            RosterEdit::Forget(name) => RosterChange::Forget(name.clone()),
             RosterEdit::ForgetStorage(name) => {
                 RosterChange::Storage(name.clone(), Storage::default())
             }

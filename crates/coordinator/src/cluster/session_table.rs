@@ -104,6 +104,8 @@ pub(super) struct SessionTable {
     last_client: Option<NodeId>,
     /// The workers that wait for their sessions to be ended.
     pub stopping: std::collections::BTreeSet<NodeId>,
+    /// Those of them that have been told to [wipe](super::wipes) themselves.
+    pub wiping: std::collections::BTreeSet<NodeId>,
 }
 
 impl SessionTable {
@@ -126,6 +128,7 @@ impl SessionTable {
     pub fn close(&mut self, session: SessionId, now: Time) -> Option<NodeId> {
         let node = self.nodes.remove(&session)?;
         self.stopping.remove(&node);
+        self.wiping.remove(&node);
         match self.by_node.remove(&node).map(|state| state.last_heard) {
             Some(heard) if now - heard > 2 * HEARTBEAT_INTERVAL => {
                 self.fell_silent.insert(node, heard)

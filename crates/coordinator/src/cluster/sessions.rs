@@ -94,13 +94,14 @@ impl Cluster {
         }
     }
 
-    /// Whether a later leader might take this worker to be gone. If so, this proposes to register it
+    /// Whether a later leader might take this worker to be gone, or wiped. If so, this proposes to register it
     /// again, and it must have no session until then.
     pub fn must_register_again(&mut self, name: &String, is_compute_only: bool) -> bool {
         let (registration, is_gone) = match is_compute_only {
             true => (
                 Change::Roster(RosterChange::ComputeOnly(name.clone())),
-                !self.meta.workers.compute_only().contains(name),
+                !self.meta.workers.compute_only().contains(name)
+                    || !self.meta.workers.unwiped().contains(name),
             ),
             false => (
                 Change::RegisterWorker(name.clone()),
@@ -109,6 +110,7 @@ impl Cluster {
         };
         let mut news = self.proposed().filter_map(|change| match change {
             Change::WorkersGone(names) if names.contains(name) => Some(true),
+            Change::Roster(RosterChange::Wiped(wiped)) if wiped == name => Some(true),
             _ => (*change == registration).then_some(false),
         });
         let will_be_gone = news.clone().last().unwrap_or(is_gone);

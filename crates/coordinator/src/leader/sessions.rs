@@ -43,13 +43,22 @@ impl Leader {
         }
     }
 
-    /// Ends the sessions of the workers that are stopping, once that costs no job any work.
+    /// Ends the sessions of the workers that are stopping, once that costs no job any work. One that is
+    /// compute-only is wiped first.
     pub(super) fn release_stopping_workers(&mut self) {
         for (worker, session) in Vec::from_iter(self.cluster.stopping_workers()) {
-            if !self.jobs.would_lose_work_with(&self.cluster, worker) {
-                self.close_session(session, Some("it may stop now".into()));
+            if self.jobs.would_lose_work_with(&self.cluster, worker) {
+                continue;
+            }
+            match self.cluster.workers()[worker].is_compute_only {
+                true => self.cluster.order_wipe(worker),
+                false => self.let_stop(session),
             }
         }
+    }
+
+    fn let_stop(&mut self, session: SessionId) {
+        self.close_session(session, Some("it may stop now".into()));
     }
 
     pub(super) fn close_session(&mut self, session: SessionId, reason: Option<String>) {
@@ -154,6 +163,11 @@ impl Leader {
             ToLeader::Stopping if is_worker => {
                 self.jobs.reconsider();
                 self.release_stopping_workers();
+            }
+            ToLeader::Wiped if is_worker => {
+                if cluster.note_wiped(node) {
+                    self.let_stop(session);
+                }
             }
             ToLeader::Listed(number, files) if is_worker => {
                 for operation in self.operations.values_mut() {

@@ -73,6 +73,7 @@ mod sandbox;
 mod saved_tables;
 mod shared_files;
 mod sites;
+mod spot_erasure;
 mod stand_ins;
 mod store_homes;
 mod store_layers;

@@ -5,7 +5,7 @@ use crate::sandbox::{Sandbox, VARIANTS, until};
 use crate::store_homes::{add, files_with, found, night, store, until_at_rest, write_sample};
 use sluice::local_cluster::Signal;
 
-fn adopt_shared(sandbox: &Sandbox, samples: &[&str]) {
+pub fn adopt_shared(sandbox: &Sandbox, samples: &[&str]) {
     samples.iter().for_each(|name| write_sample(sandbox, name));
     sandbox.ok(&format!("data adopt cohort --shared {}", sandbox.path("cohort").display()));
 }

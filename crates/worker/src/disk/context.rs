@@ -90,11 +90,22 @@ impl Drop for JobContext {
 /// Starts to remove what was left in the scratch folder of a disk that is not in use. The worker does not wait
 /// for that, since a job may have left any number of files.
 pub fn remove_leftovers(volume: &Volume) -> io::Result<()> {
+    let paths = own_scratch(volume)?;
+    spawn_blocking(move || paths.iter().for_each(|path| remove_scratch(path)));
+    Ok(())
+}
+
+/// Removes all that the worker has put in a disk's scratch folder, and syncs that.
+pub fn wipe_scratch(volume: &Volume) -> io::Result<()> {
+    own_scratch(volume)?.iter().try_for_each(|path| remove_tree(path))?;
+    std::fs::File::open(volume.scratch())?.sync_all()
+}
+
+fn own_scratch(volume: &Volume) -> io::Result<Vec<PathBuf>> {
     let entries = volume.scratch().read_dir()?;
     let mut paths = entries.map(|entry| Ok(entry?.path())).collect::<io::Result<Vec<_>>>()?;
     paths.retain(|path| path.file_name().and_then(|name| name.to_str()).is_some_and(is_own));
-    spawn_blocking(move || paths.iter().for_each(|path| remove_scratch(path)));
-    Ok(())
+    Ok(paths)
 }
 
 /// Whether a worker gives this name to a job's folder, a rendering or a temporary file. An earlier

@@ -101,6 +101,18 @@ impl KeptFolder {
         Ok(runs)
     }
 
+    /// Removes all runs from one disk, and syncs that.
+    pub fn wipe(root: &Path) -> io::Result<()> {
+        make_folders(root)?;
+        for entry in fs::read_dir(root.join(KEPT))? {
+            let entry = entry?;
+            if entry.file_name().to_str().is_some_and(is_own_name) {
+                remove_tree(&entry.path())?;
+            }
+        }
+        fs::File::open(root.join(KEPT))?.sync_all()
+    }
+
     /// Whether any run is on this disk.
     pub fn has_runs(root: &Path) -> bool {
         let mut entries = fs::read_dir(root.join(KEPT)).into_iter().flatten().map_while(Result::ok);

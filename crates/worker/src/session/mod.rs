@@ -4,3 +4,4 @@ mod schedulers;
 pub(crate) mod serve;
 pub(crate) mod speed;
 pub(crate) mod sync_timer;
+mod wipe;

@@ -1,6 +1,7 @@
 //! The worker's process: it starts up, then keeps a session with whichever scheduler leads, for
 //! ever.
 
+use super::wipe::wipe;
 use crate::budget::{Budget, tune_allocator};
 use crate::disk::kept::KeptFolder;
 use crate::disk::remembered::{MEMOS_FILE, Remembered, voids_runs_by_path};
@@ -109,11 +110,14 @@ pub async fn serve_until(
         never = watch_mounts(&worker) => match never {},
         () = ending => {}
     }
-    node.exchange.detach();
-    worker.close_all_jobs();
-    let began = Instant::now();
-    while !worker.pool.is_idle() && began.elapsed() < SHUTDOWN_TIMEOUT {
-        sleep(SHUTDOWN_TIMEOUT / 100).await;
+    node.end_all_work().await;
+    // No leader may have been there to order it.
+    if node.config.compute_only
+        && let Err(error) = tokio::time::timeout(STOP_TIMEOUT, wipe(&worker))
+            .await
+            .unwrap_or_else(|late| Err(late.into()))
+    {
+        tracing::error!(%error, "cannot delete all pileups; erase the worker's folder");
     }
     let hashes = worker.hashes.clone();
     _ = tokio::time::timeout(SHUTDOWN_TIMEOUT, spawn_blocking(move || hashes.hand_on())).await;
@@ -339,7 +343,10 @@ impl Node {
                     self.follow_disks();
                     return Err(io::Error::other("a disk has failed or returned"));
                 }
-                order = session.recv() => self.obey(order?, &session)?,
+                order = session.recv() => match order? {
+                    FromLeader::Wipe => return self.wipe_and_leave(session).await,
+                    order => self.obey(order, &session)?,
+                },
                 _ = measure.tick() => {
                     self.worker.scrub_watch.check()?;
                     session.set_free_bytes(kept_runs::measure_room(&self.worker, self.config.keep_limit));
@@ -352,6 +359,28 @@ impl Node {
                     self.time_syncs(&session);
                     self.worker.pool.tick();
                 }
+            }
+        }
+    }
+
+    async fn end_all_work(&mut self) {
+        self.exchange.detach();
+        self.exports.stop_all();
+        self.worker.close_all_jobs();
+        let began = Instant::now();
+        while !self.worker.pool.is_idle() && began.elapsed() < SHUTDOWN_TIMEOUT {
+            sleep(SHUTDOWN_TIMEOUT / 100).await;
+        }
+    }
+
+    /// It obeys no further order, since that might leave something new on its disks.
+    async fn wipe_and_leave(&mut self, mut session: Session) -> io::Result<Infallible> {
+        self.end_all_work().await;
+        wipe(&self.worker).await?;
+        session.uplink().send(ToLeader::Wiped);
+        loop {
+            if let FromLeader::Goodbye(why) = session.recv().await? {
+                return Err(io::Error::other(format!("the leader ended the session: {why}")));
             }
         }
     }

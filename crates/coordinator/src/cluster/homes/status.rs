@@ -52,7 +52,8 @@ impl StoreSurvey {
             let worker = cluster.workers.find(name).map(|id| &cluster.workers[id]);
             worker.is_some_and(|worker| worker.up && worker.failed_disks == 0)
         };
-        let down = cluster.meta.workers.iter().filter(|name| store.has_erased() && !is_whole(name));
+        let with_reads = cluster.meta.workers.union(cluster.meta.workers.unwiped());
+        let down = with_reads.filter(|name| store.has_erased() && !is_whole(name));
         let lost = cluster.lost_members(store).intersection(store.current()).len();
         let (files, files_to_erase) = (store.current().len(), store.unneeded().len());
         let returned = cluster.returned_members(store).len();
