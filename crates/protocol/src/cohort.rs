@@ -58,6 +58,9 @@ pub struct CohortSpec {
     pub index_floor: Option<u64>,
     /// Which other jobs' stores it can go on with.
     pub descent: Descent,
+    /// The options for which its key stands, as a listing shows them. It is empty if they are not recorded.
+    #[serde(with = "crate::encoding::since::Field::<9>")]
+    pub options: String,
 }
 
 /// How a job can take over the store of one with another key, as after its reference has gained contigs. It then

@@ -78,11 +78,14 @@ pub struct StoreStatus {
     pub id: String,
     /// The kind of the jobs that use it.
     pub kind: String,
-    /// How many of the data set's files it has.
+    /// The options of its latest job that decide what it holds. They are not known if an earlier release ran that.
+    #[serde(default)]
+    pub options: Option<String>,
+    /// How many of the data set's files it has as a job with those needs them.
     pub files: u64,
     /// How many it has yet to take in.
     pub lacking_files: u64,
-    /// How many files it keeps only for earlier versions, or for jobs that are running.
+    /// How many files it keeps only for earlier versions, for other references, or for jobs that are running.
     pub former_files: u64,
     /// How many it keeps only for versions that have expired in the last seven days.
     pub expired_files: u64,

@@ -34,7 +34,9 @@ fn describe(store: &StoreStatus) -> String {
         0 => String::new(),
         files => format!(", {files} for expired ones"),
     };
+    let options = store.options.as_deref().unwrap_or("those of its latest run");
     let lines = [
+        ("options", options.escape_debug().to_string()),
         (
             "files",
             format!(

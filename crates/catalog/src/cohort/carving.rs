@@ -41,7 +41,20 @@ impl Store {
     /// The files whose members are yet to be carved, each with the member that it had.
     pub(super) fn uncarved(&self) -> impl Iterator<Item = (MemberKey, MemberId)> {
         let originals = self.carvings.originals.values();
-        originals.filter_map(|original| Some((original.next.as_ref()?.0, original.member)))
+        let originals =
+            originals.filter_map(|original| Some((original.next.as_ref()?.0, original.member)));
+        originals.chain(self.spares_to_carve())
+    }
+
+    /// A batch has each file once, so a spare comes after its file's original.
+    fn spares_to_carve(&self) -> BTreeMap<MemberKey, MemberId> {
+        let mut spares = self.references.uncarved_spares();
+        for (key, _) in
+            self.carvings.originals.values().filter_map(|original| original.next.as_ref())
+        {
+            spares.remove(key);
+        }
+        spares
     }
 
     /// Those of them whose carve may begin.
@@ -153,10 +166,23 @@ impl Store {
         Some(Original { member, withdrawn, next })
     }
 
-    /// Notes that these members were carved for these keys.
-    pub(super) fn note_carved(&mut self, members: &Members, keys: &[MemberKey]) {
+    /// Takes in members that were carved for these keys. Returns those that are no longer current.
+    pub(super) fn take_carved(&mut self, members: &Members, keys: &[MemberKey]) -> Members {
         self.carvings.carved = self.carvings.carved.union(members);
-        let carved = FxHashMap::from_iter(keys.iter().copied().zip(members.iter()));
+        let mut carved = FxHashMap::from_iter(keys.iter().copied().zip(members.iter()));
+        let pairs =
+            self.uncarved().filter_map(|(key, original)| Some((*carved.get(&key)?, original)));
+        let pairs = Vec::from_iter(pairs);
+        self.references.inherit(&pairs);
+        let lossy = pairs.iter().filter(|(_, original)| self.forfeited().contains(*original));
+        self.references.unfit =
+            self.references.unfit.union(&lossy.map(|(copy, _)| *copy).collect());
+        for (key, spare) in self.spares_to_carve() {
+            if let Some(copy) = carved.remove(&key) {
+                self.units.inherit(copy, spare);
+                self.references.replace_spare(spare, copy, key);
+            }
+        }
         let mut originals = std::mem::take(&mut self.carvings.originals);
         for original in originals.values_mut() {
             if let Some((key, marks)) = original.next.take_if(|(key, _)| carved.contains_key(key)) {
@@ -165,6 +191,9 @@ impl Store {
             }
         }
         self.carvings.originals = originals;
+        let current = members.iter().zip(keys).filter(|(_, key)| carved.contains_key(key));
+        let (members, keys): (Vec<_>, Vec<MemberKey>) = current.unzip();
+        self.give_members(&Members::from_iter(members), &keys)
     }
 
     /// Notes that these members are copies of those, in order, and lack whatever those do.
@@ -174,6 +203,7 @@ impl Store {
             let heirs = pairs.filter(|(_, original)| set.contains(*original));
             *set = set.union(&heirs.map(|(copy, _)| copy).collect());
         };
+        self.references.inherit(&Vec::from_iter(copies.iter().zip(originals.iter())));
         inherit(&mut self.blank);
         inherit(&mut self.to_renew);
         inherit(&mut self.carvings.carved);
@@ -184,10 +214,12 @@ impl Store {
 
     pub(super) fn abandon_originals(&mut self, members: &Members) {
         self.carvings.originals.retain(|_, original| !members.contains(original.member));
+        self.references.drop_spares(members);
     }
 
     /// Lets go of the originals whose files have a member, or have left the data set and are not `awaited`.
     pub(super) fn prune_originals(&mut self, awaited: &Awaited) {
+        self.prune_spares();
         if !self.carvings.originals.is_empty() {
             let lacking = self.files.lacking_keys();
             self.carvings.originals.retain(|key, original| {

@@ -4,11 +4,11 @@
 use super::imports::as_append;
 use super::lifetime::Release;
 use super::{
-    Batch, BatchId, Index, MAX_STORES, MemberKey, Placement, Store, StoreId, Units, Version,
-    cohort_of, dataset_of,
+    Batch, BatchId, Index, MAX_STORES, MemberKey, Placement, Reference, Store, StoreId, Units,
+    Version, cohort_of, dataset_of,
 };
 use crate::Departure;
-use crate::{Change, Ending, MetaState};
+use crate::{Change, Ending, MetaState, Rules};
 use rustc_hash::FxHashSet;
 use serde::{Deserialize, Serialize};
 use sluice_protocol::encoding::since;
@@ -31,6 +31,9 @@ pub enum StoreChange {
         blobs: Vec<BasePart>,
         /// Those of the members that do not go by their headers.
         units: Vec<(MemberId, Units)>,
+        /// What they were counted with, if that is recorded.
+        #[serde(with = "since::Field::<9>")]
+        reference: Option<Reference>,
     },
     /// Replaces some batches by one, or by none if no member is left. Their other members leave the store.
     /// A batch that is replaced alone may keep some of its blobs, which then still have those members' records.
@@ -67,6 +70,12 @@ pub enum StoreChange {
     /// Records that the members for these files cannot be carved without losing others' records.
     #[serde(with = "since::Variant::<9>")]
     Indivisible(Vec<MemberKey>),
+    /// Exchanges these [spares](Store::spares) for the current members of their files.
+    #[serde(with = "since::Variant::<9>")]
+    Reinstate(Members),
+    /// Records that the store's own options cannot use these members.
+    #[serde(with = "since::Variant::<9>")]
+    Unfit(Members),
 }
 
 impl StoreChange {
@@ -194,7 +203,7 @@ impl MetaState {
             StoreChange::Open(spec) => return self.check_opening(id, spec),
             StoreChange::Import { batch, blobs } => {
                 self.check_import(batch)?;
-                return self.check_store_change(id, &as_append(batch, blobs));
+                return self.check_store_change(id, &as_append(batch, blobs, None));
             }
             StoreChange::Remove if !self.stores.contains_key(&id) => return Ok(()),
             _ => self.store(id)?,
@@ -323,7 +332,9 @@ impl MetaState {
     /// Makes a change that has passed its check.
     pub(crate) fn change_store(&mut self, id: StoreId, change: &StoreChange) {
         if let StoreChange::Import { batch, blobs } = change {
-            self.change_store(id, &as_append(batch, blobs));
+            let store = self.stores.get(&id).filter(|_| self.rules() == Rules::Present);
+            let reference = store.map(|store| Reference::of(&store.spec.program));
+            self.change_store(id, &as_append(batch, blobs, reference));
         }
         let store = self.stores.get(&id);
         let batches = store.map(|store| store.batches.clone()).unwrap_or_default();
@@ -354,8 +365,10 @@ impl MetaState {
         let last_job = self.last_job;
         let twin = if let StoreChange::Head(version) = change { version.twin } else { None };
         let twin = twin.filter(|job| !self.is_outdated(*job));
-        if let StoreChange::Head(_) | StoreChange::Remove = change {
-            self.end_fill(id);
+        match change {
+            StoreChange::Head(head) => self.follow_head(id, head),
+            StoreChange::Remove => self.end_fills(id),
+            _ => {}
         }
         let Some(store) = self.stores.get_mut(&id) else {
             if let StoreChange::Open(spec) = change {
@@ -372,17 +385,21 @@ impl MetaState {
                 let batch = store.new_batch(&members, files.clone(), blobs);
                 store.appends.extend([(*first, batch.id().0)]);
                 store.add_batch(batch);
-                match change {
-                    StoreChange::Append { blank, units, .. } => {
+                let left = match change {
+                    StoreChange::Append { blank, units, reference, .. } => {
                         store.units.note(units.iter().cloned());
-                        store.blank = store.blank.union(&blank.intersection(&members))
+                        store.blank = store.blank.union(&blank.intersection(&members));
+                        if let Some(reference) = reference {
+                            store.references.note_served(*reference, &members);
+                        }
+                        store.give_members(&members, files)
                     }
                     StoreChange::Rename { originals, .. } => {
-                        store.note_renamed(&members, originals)
+                        store.note_renamed(&members, originals);
+                        store.give_members(&members, files)
                     }
-                    _ => store.note_carved(&members, files),
-                }
-                let left = store.files.append(&members, files);
+                    _ => store.take_carved(&members, files),
+                };
                 let entry = self.datasets.get(&store.dataset).filter(|_| store.is_attached);
                 if let Some(entry) = entry.filter(|_| !left.is_empty()) {
                     store.keep_late_originals(entry);
@@ -432,6 +449,14 @@ impl MetaState {
             StoreChange::Strike(members) => store.strike(members),
             StoreChange::Abandon(members) => store.abandon_originals(members),
             StoreChange::Indivisible(keys) => store.note_indivisible(keys),
+            StoreChange::Reinstate(spares) => {
+                let left = store.reinstate(spares);
+                store.release(last_job, Release::Members(left));
+            }
+            StoreChange::Unfit(members) => {
+                let unfit = store.references.unfit.union(members);
+                store.references.unfit = unfit.intersection(&store.held);
+            }
             StoreChange::DropHead => store.set_head(last_job, None),
             StoreChange::Retire(members) => {
                 store.finds.forgotten = store.finds.forgotten.difference(members);
@@ -486,6 +511,7 @@ impl MetaState {
             finds: Default::default(),
             units: Default::default(),
             to_renew: Members::default(),
+            references: Default::default(),
         };
         self.stores.insert(id, store);
         self.survey_stores(name);
@@ -511,7 +537,7 @@ impl MetaState {
             store.remakeable.extend(has_its_files.then_some(job));
             store.spec = template(spec);
             store.set_head(self.last_job, Some(version.clone()));
-            self.end_fill(new.store);
+            self.follow_head(new.store, version);
         } else {
             store.readers.insert(job, spec.user.clone());
         }

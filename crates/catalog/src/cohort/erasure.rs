@@ -160,6 +160,7 @@ impl Store {
 
     /// Forgets members that it no longer holds. Returns whether any may have been anybody.
     fn forget_members(&mut self, members: &Members) -> bool {
+        self.references.forget(members);
         let unknown = members.iter().filter(|member| self.erasures.lanes.remove(member).is_none());
         let has_unknown = unknown.count() > 0;
         self.erasures.has_erased_anybody |= has_unknown;

@@ -2,16 +2,23 @@
 //!
 //! A job's spec is emptied when it ends. So it is kept here, for a new leader to take the fill up again.
 
-use super::{cohort_of, dataset_of, may_write};
-use crate::{MetaState, output_name};
+use super::{Reference, StoreId, Version, cohort_of, dataset_of, may_write};
+use crate::{MetaState, Rules, output_name};
 use serde::{Deserialize, Serialize};
 use sluice_protocol::{JobId, JobSpec, Reuse};
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-/// The latest such job over each data set.
+/// The latest such job for each [target](fill_target). Version 8 kept one for each data set, under that one's name.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub(crate) struct Fills(BTreeMap<String, (JobId, Arc<JobSpec>)>);
+
+/// Stands for the store that a job fills, and for the reference that this is to serve.
+pub fn fill_target(spec: &JobSpec) -> Option<String> {
+    let Reference(reference) = Reference::of(&spec.program);
+    let key = cohort_of(spec)?.key;
+    Some(format!("{} {} {key} {reference:x}", dataset_of(spec)?, spec.program.kind))
+}
 
 impl MetaState {
     /// Whether a later night is likely to gain if the store of this ordinary job is filled.
@@ -29,20 +36,41 @@ impl MetaState {
     /// An ordinary job is about to commit.
     pub(crate) fn note_fill(&mut self, job: JobId) {
         let Some(spec) = self.jobs.get(&job).map(|record| &record.spec) else { return };
-        if let Some(name) = dataset_of(spec).filter(|_| self.is_worth_filling(spec)) {
-            self.fills.0.insert(name.clone(), (job, spec.clone()));
+        let target = match self.rules() {
+            Rules::Version8 => dataset_of(spec).cloned(),
+            Rules::Present => fill_target(spec),
+        };
+        if let Some(target) = target.filter(|_| self.is_worth_filling(spec)) {
+            self.fills.0.insert(target, (job, spec.clone()));
         }
     }
 
-    /// Forgets the fill of a store that has got a head, or is about to be removed.
-    pub(super) fn end_fill(&mut self, store: super::StoreId) {
+    /// Forgets the fills of a store that is about to be removed.
+    pub(super) fn end_fills(&mut self, store: StoreId) {
         if let Some(store) = self.stores.get(&store) {
             self.fills.0.retain(|_, (_, spec)| !store.serves(spec));
         }
     }
 
-    /// Forgets that of a data set or an output that has left the catalog.
+    /// Follows a version that is to be a store's head. That shows whom its members serve, and ends the fill for it.
+    pub(super) fn follow_head(&mut self, id: StoreId, head: &Version) {
+        if self.rules() == Rules::Version8 {
+            return self.end_fills(id);
+        }
+        let Some(store) = self.stores.get_mut(&id) else { return };
+        let of_fill = self.fills.0.values().find(|(job, _)| head.twin == Some(*job));
+        let of_fill = of_fill.map(|(_, spec)| Reference::of(&spec.program));
+        let Some(reference) = of_fill.or_else(|| store.reference_of(head)) else { return };
+        store.note_head(reference, &head.members);
+        self.fills.0.retain(|_, (_, spec)| {
+            !store.serves(spec) || Reference::of(&spec.program) != reference
+        });
+    }
+
+    /// Forgets those of a data set or an output that has left the catalog.
     pub(super) fn forget_fill(&mut self, name: &str) {
-        self.fills.0.retain(|dataset, (job, _)| dataset != name && output_name(*job) != name);
+        self.fills.0.retain(|_, (job, spec)| {
+            dataset_of(spec).is_none_or(|dataset| dataset != name) && output_name(*job) != name
+        });
     }
 }

@@ -132,8 +132,7 @@ impl Store {
         self.add_batch(batch);
         let (carved, keys) =
             (carved.keys().copied().collect(), Vec::from_iter(carved.into_values()));
-        self.note_carved(&carved, &keys);
-        self.files.append(&carved, &keys);
+        self.take_carved(&carved, &keys);
         self.prune_originals(&Default::default());
     }
 }

@@ -1,7 +1,7 @@
 //! What a store tells an export, and the batches that an import brings.
 
 use super::changes::require;
-use super::{MemberKey, Store, StoreChange, StoreId, cohort_of};
+use super::{MemberKey, Reference, Store, StoreChange, StoreId, cohort_of};
 use crate::{Entry, MetaState, hash_of};
 use rustc_hash::FxHashSet;
 use sluice_protocol::{
@@ -69,13 +69,18 @@ pub fn keys_of(batch: &ImportedBatch) -> Vec<MemberKey> {
 }
 
 /// The part of an import that any new batch takes.
-pub(super) fn as_append(batch: &ImportedBatch, blobs: &[BasePart]) -> StoreChange {
+pub(super) fn as_append(
+    batch: &ImportedBatch,
+    blobs: &[BasePart],
+    reference: Option<Reference>,
+) -> StoreChange {
     StoreChange::Append {
         first: batch.first,
         files: keys_of(batch),
         blank: batch.blank.clone(),
         blobs: blobs.to_vec(),
         units: Vec::new(),
+        reference,
     }
 }
 

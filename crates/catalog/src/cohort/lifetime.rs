@@ -82,6 +82,7 @@ impl MetaState {
             let left = store.files.edit(removed, added.len(), &entry.dataset.files);
             store.release(self.last_job, Release::Members(left));
             store.keep_originals(removed, added);
+            store.references.follow_marks(removed, added);
             let back = added.iter().filter_map(|file| store.member_of(file)).collect();
             wanted = wanted.union(&store.known_lanes_of(&back));
         }

@@ -4,6 +4,7 @@
 //!
 //! - Each member is in one batch at most, and its number is never used again.
 //! - Every member of a kept or a hidden version, of the head, and of a file of the data set is in a batch.
+//! - A member gives way only to one that serves [the same references](references).
 //! - What a store lets go of stays until the jobs over its data set that were accepted before have
 //!   ended. So a job may rely on any member or summary that it has seen, without pinning it.
 //! - When a file is erased, which takes a user's wish, every blob that was ever made of it is [unlinked](crate::blobs).
@@ -20,6 +21,7 @@ mod imports;
 mod index_chores;
 mod layers;
 mod lifetime;
+mod references;
 mod remade;
 #[cfg(test)]
 mod tests;
@@ -29,9 +31,11 @@ pub use changes::{NewVersion, StoreChange};
 pub use erasure::{Erasures, Source};
 pub use files::{Coverage, MemberKey};
 pub(crate) use fills::Fills;
+pub use fills::fill_target;
 pub use imports::keys_of;
 pub use index_chores::{IndexChore, chore_among};
 pub use layers::{Index, Layer, Sums};
+pub use references::Reference;
 pub use units::{Forfeits, Summed, Units};
 
 use crate::MetaState;
@@ -159,12 +163,19 @@ pub struct Store {
     units: units::MemberUnits,
     /// The members that are [to be made again](StoreChange::Renew).
     pub to_renew: Members,
+    #[serde(with = "sluice_protocol::encoding::since::Field::<9>")]
+    references: references::References,
 }
 
 impl Store {
     /// What the next review need not do again.
     pub fn judged(&self) -> &Judged {
         &self.judged
+    }
+
+    /// The [options](CohortSpec::options) of the latest job that wrote here.
+    pub fn options(&self) -> Option<&str> {
+        Some(cohort_of(&self.spec)?.options.as_str()).filter(|options| !options.is_empty())
     }
 
     pub fn range_count(&self) -> u32 {
@@ -288,7 +299,7 @@ impl Store {
     }
 
     fn without_listed(&self, members: &Members) -> Members {
-        let left = members.difference(self.current());
+        let left = members.difference(self.current()).difference(&self.spares());
         self.versions.values().fold(left, |left, version| left.difference(&version.members))
     }
 

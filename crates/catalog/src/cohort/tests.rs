@@ -35,6 +35,7 @@ fn spec(token: u32) -> Arc<JobSpec> {
         is_worth_filling: true,
         wider_key: None,
         descent: Default::default(),
+        options: String::new(),
         index_floor: Some(3),
         remarks: Default::default(),
     };
@@ -132,8 +133,15 @@ impl World {
                 let lacking = meta.coverage(store?, job).lacking.into_iter().take(3);
                 let files = lacking.filter_map(MemberKey::of).collect();
                 let (blank, blobs) = (Members::default(), self.blobs());
-                StoreChange::Append { first: number, files, units: Vec::new(), blank, blobs }
-                    .of(store?.id)
+                StoreChange::Append {
+                    reference: None,
+                    first: number,
+                    files,
+                    units: Vec::new(),
+                    blank,
+                    blobs,
+                }
+                .of(store?.id)
             }
             22..27 => {
                 let (version, moves_head) = (version(self, Some(job?))?, self.random.random());
@@ -377,6 +385,7 @@ fn a_job_over_a_million_files_learns_which_are_new() {
         let (files, blobs) = (files.to_vec(), vec![part(first), part(first + 1)]);
         meta.apply(
             &StoreChange::Append {
+                reference: None,
                 first,
                 files,
                 units: Vec::new(),
@@ -537,7 +546,10 @@ fn an_upgrade_keeps_the_member_of_a_file_that_version_6_has_marked() {
     let files = Vec::from_iter(MemberKey::of(&meta.datasets[NAME].dataset.files[0]));
     let part = |id| BasePart { blob: BlobId(id), bytes: 1, hash: ContentHash::default() };
     let (blobs, blank) = (vec![part(1), part(2)], Default::default());
-    meta.apply(&StoreChange::Append { first: 0, files, units: Vec::new(), blank, blobs }.of(store));
+    meta.apply(
+        &StoreChange::Append { reference: None, first: 0, files, units: Vec::new(), blank, blobs }
+            .of(store),
+    );
     let entry = meta.datasets.get_mut(NAME).unwrap();
     Arc::make_mut(&mut entry.dataset).files[0].labels.withdrawn = [7].into();
     meta.survey_stores(NAME);

@@ -118,8 +118,10 @@ impl Persons {
         let lanes = || after.into_iter().flatten();
         // Reads without a group are stored with those of a sample that is called as the file is.
         let has_namesake = |rest: &Lane| {
-            let mut staying = lanes().filter(|lane| lane.is_certain() && !lane.is_withdrawn);
-            rest.is_withdrawn && staying.any(|lane| lane.declared == rest.declared)
+            let mut parted =
+                lanes().filter(|lane| lane.is_certain() && lane.is_withdrawn != rest.is_withdrawn);
+            (rest.is_withdrawn || rest.is_settled())
+                && parted.any(|lane| lane.declared == rest.declared)
         };
         for (before, after) in self.lanes_in(file).zip(lanes()) {
             if before.is_withdrawn || !after.is_certain() && !has_namesake(after) {

@@ -47,5 +47,6 @@ impl MetaState {
         self.note_relabels_of_version_8();
         self.recover_cohort_events();
         self.workers.upgrade();
+        self.note_references_of_heads();
     }
 }

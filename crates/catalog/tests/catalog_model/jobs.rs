@@ -109,6 +109,7 @@ impl Cluster {
                 is_worth_filling: false,
                 wider_key: None,
                 descent: Default::default(),
+                options: String::new(),
                 index_floor: Some(3),
                 remarks: Default::default(),
             }));
@@ -275,6 +276,7 @@ impl Cluster {
             Pileups { by_member, label: None },
         );
         let append = StoreChange::Append {
+            reference: None,
             first,
             files,
             blank: Members::default(),

@@ -406,6 +406,7 @@ fn the_layers_of_sums_and_of_the_index_count_against_their_owners_quota() {
         remarks: Default::default(),
         index_floor: None,
         descent: Default::default(),
+        options: String::new(),
     };
     let spec = JobSpec::new("", Program::new("job", ""), vec![Input::Dataset("cohort".into())]);
     apply(
@@ -413,6 +414,7 @@ fn the_layers_of_sums_and_of_the_index_count_against_their_owners_quota() {
         StoreChange::Open(JobSpec { cohort: CohortUse::Fit(cohort.into()), ..spec }.into()),
     );
     let append = StoreChange::Append {
+        reference: None,
         first: 0,
         files,
         blank: Members::default(),

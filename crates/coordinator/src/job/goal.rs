@@ -7,7 +7,7 @@
 use super::commit::VerifiedOutput;
 use super::input::MapStage;
 use sluice_catalog::cohort::{
-    BatchId, Index, Layer, MemberKey, StoreChange, StoreId, Units, Version,
+    BatchId, Index, Layer, MemberKey, Reference, StoreChange, StoreId, Units, Version,
 };
 use sluice_catalog::{MetaState, hash_of};
 use sluice_protocol::{
@@ -99,6 +99,7 @@ pub(super) struct Append {
     files: Vec<MemberKey>,
     /// Those of each file, unless they are its header's.
     units: Vec<Option<Units>>,
+    reference: Reference,
     /// What the files were to become when the input was last complete, and a hash of that.
     members: Arc<Vec<Member>>,
     digest: u64,
@@ -364,13 +365,20 @@ impl Step {
         let blobs = output.into_blobs();
         match &self.work {
             Work::MapAhead { .. } => unreachable!("it has no parts"),
-            Work::Append(Append { first, files, units, .. }) => {
+            Work::Append(Append { first, files, units, reference, .. }) => {
                 let units = (*first..).zip(units);
                 let units =
                     units.filter_map(|(member, units)| Some((member, units.clone()?))).collect();
                 let blank = (0..files.len() as u32).filter(|file| !input.has_records(*file));
                 let blank = blank.map(|file| first + file).collect();
-                StoreChange::Append { first: *first, files: files.clone(), blank, blobs, units }
+                StoreChange::Append {
+                    first: *first,
+                    files: files.clone(),
+                    blank,
+                    blobs,
+                    units,
+                    reference: Some(*reference),
+                }
             }
             Work::Carve(Copying { order, .. }) => {
                 let first = order.first;
@@ -429,8 +437,21 @@ impl Step {
 }
 
 impl Append {
-    pub fn new(first: MemberId, files: Vec<MemberKey>, units: Vec<Option<Units>>) -> Append {
-        Append { first, files, units, members: Arc::default(), digest: 0, was_mapped_ahead: false }
+    pub fn new(
+        first: MemberId,
+        files: Vec<MemberKey>,
+        units: Vec<Option<Units>>,
+        reference: Reference,
+    ) -> Append {
+        Append {
+            first,
+            files,
+            units,
+            reference,
+            members: Arc::default(),
+            digest: 0,
+            was_mapped_ahead: false,
+        }
     }
 }
 

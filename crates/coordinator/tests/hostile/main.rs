@@ -378,6 +378,7 @@ fn the_grid_of_a_cohort_store_is_bounded_and_ascends() {
                 is_worth_filling,
                 wider_key: None,
                 descent: Default::default(),
+                options: String::new(),
                 index_floor: None,
                 remarks: Default::default(),
             }

@@ -44,6 +44,7 @@ pub(crate) fn fit(ranges: u32, thresholds: u8) -> CohortUse {
             is_worth_filling: true,
             wider_key: None,
             descent: Default::default(),
+            options: String::new(),
             index_floor: Some(3),
             remarks: Default::default(),
         }

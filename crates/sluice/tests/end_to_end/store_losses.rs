@@ -832,7 +832,6 @@ fn reads_without_a_group_outlast_the_withdrawal_of_a_sample_with_which_they_were
 }
 
 #[test]
-#[should_panic(expected = "it has not asked")]
 fn a_withdrawal_asks_before_it_destroys_pooled_reads_without_a_group() {
     let sandbox = pooled_with_a_namesake();
     let said = sandbox.shell("sluice data withdraw cohort Bea 2>&1 || true");

@@ -25,6 +25,18 @@ impl Variants {
         hash(&(PILEUPS_REVISION, self.pileup_keys()[0]))
     }
 
+    /// The options for which that stands, in the user's words.
+    pub(crate) fn store_options(&self) -> String {
+        let reference = self.reference.file_name().unwrap_or_default().display();
+        let places = match self.mapped_regions() {
+            None => String::new(),
+            Some(_) if self.regions.is_empty() => " --only-sites".into(),
+            Some(regions) => format!(" --regions ({} of them)", regions.count()),
+        };
+        let skipping = if self.skip_unknown { " --skip-unknown" } else { "" };
+        format!("--reference {reference} {}{places}{skipping}", self.pileup)
+    }
+
     /// The stores of the references that this job's begins with. Keys have their contigs by number, so only the last may be new.
     pub(crate) fn descent(&self, reference: &Reference) -> Descent {
         let keys = |regions: Option<&Regions>| {

@@ -111,6 +111,7 @@ impl Summarizes for Counting {
         Ok(CohortSpec {
             descent: self.options.descent(reference),
             key: self.options.store_key(),
+            options: self.options.store_options(),
             wider_key: self.options.wider_store_key(),
             summary_key: self.options.summary_key(),
             grid: grid(reference),

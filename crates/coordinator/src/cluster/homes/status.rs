@@ -68,7 +68,10 @@ impl StoreSurvey {
         let with_forgotten = store.batches_of(&forgotten).flat_map(|batch| &batch.blobs);
         let wanted_copies = Copies::kept_on(cluster.store_copies(), machines);
         // After a restore, a batch that no file and no output needs may be gone, and nothing could repair it.
-        let idle = forgotten.union(&expired).union(&store.unneeded());
+        let idle = forgotten
+            .union(&expired)
+            .union(&store.spares().intersection(&cluster.lost_members(store)))
+            .union(&store.unneeded());
         let idle =
             store.batches_of(&idle).filter(|batch| batch.members.difference(&idle).is_empty());
         let idle = FxHashSet::from_iter(idle.map(|batch| batch.id().0));
@@ -77,6 +80,7 @@ impl StoreSurvey {
         StoreStatus {
             id: store.id.to_string(),
             kind: store.spec.program.kind.clone(),
+            options: store.options().map(String::from),
             files: (files - lost) as u64,
             lacking_files: (store.lacking_files() + lost) as u64,
             former_files: (counted.len() - files - files_to_erase) as u64,

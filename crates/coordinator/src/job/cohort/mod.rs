@@ -203,7 +203,7 @@ impl Cohorts {
             (Phase::Concluded(Conclusion::Fail(reason)), night) => {
                 tracing::warn!(reason, "a step on the cohort store has failed");
                 match night {
-                    Some(night) => night.note_failure(cluster),
+                    Some(night) => night.note_failure(cluster, reason),
                     None if let Sponsor::Export(job) = step.sponsor => {
                         self.upkeep.old_versions.note_failure(cluster, job, reason)
                     }
@@ -214,6 +214,9 @@ impl Cohorts {
                 night.note_misfits(cluster, misfits(&job.core.goal));
                 self.goes_first =
                     self.goes_first.or(job.core.goal.night().filter(|_| step.follows_own_batch()));
+            }
+            (_, None) if let Some(review) = misfits(&job.core.goal) => {
+                self.upkeep.note_misfits(cluster, step, review)
             }
             (_, None) => match job.core.goal.indivisible_files() {
                 files if files.is_empty() => self.upkeep.note_failure(cluster, step),

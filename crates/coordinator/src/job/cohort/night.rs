@@ -52,6 +52,8 @@ pub(super) struct Night {
     stale: Members,
     /// Those of them that need only other labels, and so are copied.
     renamed: Members,
+    /// Those of them that a review has found of no use.
+    unfit: Members,
     /// The [doubtful](Review::Doubtful) members whose files it has sought.
     doubted: Members,
     /// The members that its present append makes again only because they cannot be read.
@@ -73,6 +75,8 @@ pub(super) struct Night {
     missed_disks_at: Option<Time>,
     /// How many of its steps were in vain.
     setbacks: u32,
+    /// Why the last step that has failed did so.
+    failure: Option<String>,
     /// What its steps have reported, and how many files they have read.
     so_far: JobReport,
     read_files: u32,
@@ -125,6 +129,7 @@ impl Night {
             appended: Members::default(),
             stale: Members::default(),
             renamed: Members::default(),
+            unfit: Members::default(),
             doubted: Members::default(),
             remade: Members::default(),
             awaits_holders: false,
@@ -137,6 +142,7 @@ impl Night {
             stays: 0,
             missed_disks_at: None,
             setbacks: 0,
+            failure: None,
             so_far: JobReport::default(),
             read_files: 0,
             warnings: TaskWarnings::default(),
@@ -224,6 +230,12 @@ impl Night {
         }
         match self.next_step(cluster, running) {
             Ok(next) => next,
+            // Without the store it could only wait for files that are gone.
+            Err(refusal) if self.stay.is_some() && self.setbacks >= MAX_TRIES => {
+                let reason = self.failure.take().unwrap_or(refusal.reason);
+                self.fail(cluster, None, reason);
+                Next::Wait
+            }
             Err(refusal) if self.is_optional() => {
                 self.state = match self.may_gain_by_waiting(cluster) {
                     true => State::Searching(refusal.reason, FileSearch::new(cluster.now()).into()),
@@ -272,6 +284,14 @@ impl Night {
             && spec.reuse == Reuse::None
         {
             self.stale = self.stale.union(&store.held().difference(&self.appended));
+        }
+        if let Some(store) = meta.store_for(spec).filter(|_| spec.reuse != Reuse::None)
+            && let Some(change) = steps::reinstatement(cluster, store, spec, &self.unfit)
+        {
+            // The review that has called for them was not in vain.
+            self.setbacks = self.setbacks.saturating_sub(1);
+            cluster.propose(change, None);
+            return Ok(Next::Wait);
         }
         let has_lost_some = |store: &Store| {
             cluster.lost_members(store).intersects(&meta.coverage(store, Some(job)).members)
@@ -517,9 +537,10 @@ impl Night {
         Ok(cluster.proposed().any(|change| match change {
             Change::Store(id, change) => match **change {
                 StoreChange::Open(_) => store.is_none() && !self.is_optional(),
-                StoreChange::Retire(_) | StoreChange::Renew(_) | StoreChange::DropHead => {
-                    store == Some(*id)
-                }
+                StoreChange::Retire(_)
+                | StoreChange::Renew(_)
+                | StoreChange::Reinstate(_)
+                | StoreChange::DropHead => store == Some(*id),
                 _ => false,
             },
             _ => false,
@@ -567,6 +588,7 @@ impl Night {
         match review {
             Some(Review::Relabelled { unfit, renamed }) => {
                 self.stale = self.stale.union(unfit).union(renamed);
+                self.unfit = self.unfit.union(unfit);
                 self.renamed = self.renamed.union(renamed).difference(unfit);
                 self.note_setback();
             }
@@ -598,8 +620,10 @@ impl Night {
         self.setbacks += 1;
     }
 
-    /// A step of an optional night has failed. If the fault is the input's, the ordinary job will say so.
-    pub fn note_failure(&mut self, cluster: &Cluster) {
+    /// A step of an optional night has failed. The night reads its files instead if they are all there, and otherwise
+    /// fails for this reason once it has tried again.
+    pub fn note_failure(&mut self, cluster: &Cluster, reason: String) {
+        self.failure = Some(reason);
         if self.would_leave() || !self.fall_back_on_holders(cluster) {
             self.setbacks = MAX_TRIES;
         }

@@ -8,8 +8,10 @@ use crate::job::goal::{Append, Copying, Goal, NewIndex, NewSummaries, Sponsor, S
 use crate::job::policy::sites;
 use crate::tuning::MAX_ROUND_BYTES;
 use rustc_hash::FxHashMap;
+use sluice_catalog::Change;
 use sluice_catalog::cohort::{
-    Batch, BatchId, Layer, MemberKey, Source, Store, StoreId, Units, Version,
+    Batch, BatchId, Layer, MemberKey, Reference, Source, Store, StoreChange, StoreId, Units,
+    Version,
 };
 use sluice_protocol::{
     BasePart, Baseline, BatchLabel, CohortUse, CopyOrder, DataFile, JobId, JobPlan, JobSpec,
@@ -72,6 +74,20 @@ pub(super) fn proved(file: &DataFile) -> DataFile {
     DataFile { unproved: Default::default(), ..file.clone() }
 }
 
+/// What gives a job the spares that may serve it in place of its `unfit` members, if there are any.
+pub(super) fn reinstatement(
+    cluster: &Cluster,
+    store: &Store,
+    spec: &JobSpec,
+    unfit: &Members,
+) -> Option<Change> {
+    if unfit.is_empty() || !store.is_written_by(spec) {
+        return None;
+    }
+    let spares = store.spares_to_try(&spec.program, unfit, &cluster.lost_members(store));
+    (!spares.is_empty()).then(|| StoreChange::Reinstate(spares).of(store.id))
+}
+
 /// Whether these files are counted whole, and by their headers.
 pub(super) fn are_plain(files: &[&DataFile], rules: &LabelRules) -> bool {
     files.iter().all(|file| {
@@ -97,10 +113,11 @@ impl Order<'_> {
         let sheet = self.night().and_then(|night| meta.unrecorded_sheet(night));
         let units = files.iter().map(|file| Units::of_job(file, &rules, sheet)).collect();
         let store = self.store;
+        let reference = Reference::of(&self.spec.program);
         let source = Source::Files(self.night());
         move |cluster, flow| {
             let first = cluster.begin_append(flow, store, &keys, source).start;
-            Append::new(first, keys, units)
+            Append::new(first, keys, units, reference)
         }
     }
 
@@ -126,6 +143,7 @@ impl Order<'_> {
             && ours.user == theirs.user
             && ours.refuses_equal_inputs == theirs.refuses_equal_inputs
             && ours.program.revision == theirs.program.revision
+            && ours.program.on_demand == theirs.program.on_demand
             && ours.program.folders == theirs.program.folders
             && theirs.copies == cluster.store_copies()
             && rules.names == their_rules.names

@@ -31,13 +31,15 @@ use crate::tuning::{
 };
 use sluice_catalog::Change;
 use sluice_catalog::access::Caller;
-use sluice_catalog::cohort::{Batch, BatchId, Coverage, MemberKey, Store, StoreChange, StoreId};
+use sluice_catalog::cohort::{
+    Batch, BatchId, Coverage, MemberKey, Reference, Store, StoreChange, StoreId, fill_target,
+};
 use sluice_plan::merging;
 use sluice_protocol::{
     BasePart, ErasureWait, JobId, JobReport, JobSpec, LEDGER, MemberId, Members, Partition,
-    Program, Refusal, Reuse, Time,
+    Program, Refusal, Reuse, Review, Time,
 };
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 #[derive(Default)]
@@ -58,6 +60,8 @@ struct Fill {
     spec: Arc<JobSpec>,
     /// Whether the store has been told to take its spec, and so to keep the attachments.
     is_opened: bool,
+    /// The members that its reviews could not take as they are. Their files are counted again.
+    misfits: Members,
 }
 
 #[derive(Default)]
@@ -113,8 +117,8 @@ impl Upkeep {
         let spec = Arc::new(JobSpec { reuse: Reuse::All, ..spec.clone() });
         let may_fill = choice::dataset(cluster, &spec).is_ok();
         if may_fill {
-            self.fills.retain(|fill| fill.spec.inputs != spec.inputs);
-            self.fills.push(Fill { job, spec, is_opened: false });
+            self.fills.retain(|fill| fill_target(&fill.spec) != fill_target(&spec));
+            self.fills.push(Fill { job, spec, is_opened: false, misfits: Members::default() });
         }
         may_fill
     }
@@ -154,6 +158,28 @@ impl Upkeep {
         for id in steps_where(running, is_upset) {
             running.remove(&id).into_iter().for_each(|job| job.close(cluster));
         }
+    }
+
+    /// The current members of a store that are readable, and that its own job or one that is to fill it may not be able to use.
+    pub fn unserved(&self, cluster: &Cluster, store: &Store) -> Members {
+        let fills = self.fills.iter().map(|fill| &fill.spec).filter(|spec| store.is_made_by(spec));
+        let unserved = fills.chain([&store.spec]).map(|spec| store.unserved(&spec.program));
+        let unserved = unserved.fold(Members::default(), |all, some| all.union(&some));
+        unserved.difference(&cluster.lost_members(store))
+    }
+
+    /// A version has come to nothing, since some members will not do.
+    pub(super) fn note_misfits(&mut self, cluster: &mut Cluster, step: &Step, review: &Review) {
+        if let Review::Relabelled { unfit, renamed } = review {
+            let is_its =
+                |fill: &&mut Fill| matches!(step.sponsor, Sponsor::Fill(job) if job == fill.job);
+            // A head is moved by the store's sheet, which may be older than a relabel. Only a fill's verdict holds.
+            if let Some(fill) = self.fills.iter_mut().find(is_its) {
+                fill.misfits = fill.misfits.union(unfit).union(renamed);
+                cluster.propose(StoreChange::Unfit(unfit.clone()).of(step.store), None);
+            }
+        }
+        self.note_failure(cluster, step);
     }
 
     pub(super) fn note_failure(&mut self, cluster: &Cluster, step: &Step) {
@@ -271,7 +297,12 @@ impl Upkeep {
         }
         if is_idle && !cluster.is_copying_blobs() {
             let mut fills = std::mem::take(&mut self.fills);
+            let mut stores = BTreeSet::new();
             fills.retain_mut(|fill| {
+                // Two fills of one store would each undo the other's members.
+                if cluster.meta().store_for(&fill.spec).is_some_and(|store| !stores.insert(store.id)) {
+                    return true;
+                }
                 let outcome = self.fill(cluster, running, fill);
                 outcome.inspect_err(|why| tracing::info!(job = fill.job.0, %why, "its cohort store is not filled")).is_ok()
             });
@@ -450,16 +481,27 @@ impl Upkeep {
         if entry.unsettled_files().any(|file| file.awaits_hash()) {
             return Ok(());
         }
+        if let Some(change) =
+            store.and_then(|store| steps::reinstatement(cluster, store, spec, &fill.misfits))
+        {
+            cluster.propose(change, None);
+            return Ok(());
+        }
+        // A night with another reference may have run since.
+        let is_opened = fill.is_opened
+            && store.is_some_and(|store| {
+                Reference::of(&store.spec.program) == Reference::of(&spec.program)
+            });
         let coverage = store.map_or_else(
             || choice::nothing_of(entry, None),
-            |store| choice::without(cluster, store, None, &store.to_renew),
+            |store| choice::without(cluster, store, None, &store.to_renew.union(&fill.misfits)),
         );
         if !coverage.lacking.is_empty() {
             choice::check_appending(cluster, spec, store, &coverage)?;
         }
         let (store, Coverage { members, lacking, .. }) = (store.map(|store| store.id), coverage);
         let files = steps::round(cluster, &lacking);
-        let Some(store) = store.filter(|_| fill.is_opened) else {
+        let Some(store) = store.filter(|_| is_opened) else {
             let store = store.unwrap_or_else(|| StoreId(cluster.fresh_id()));
             cluster.propose(StoreChange::Open(fill.spec.clone()).of(store), None);
             cluster.begin_third_copies_of(fill.job);

@@ -12,13 +12,13 @@ use serde_json::Value;
 const REFERENCE: &str = "--reference reference.fa";
 
 /// Writes a reference whose contigs each have 10,000 times `A`.
-fn write_reference(sandbox: &Sandbox, name: &str, contigs: &[&str]) {
+pub fn write_reference(sandbox: &Sandbox, name: &str, contigs: &[&str]) {
     let contig = |name: &&str| format!(">{name}\n{}\n", "A".repeat(10_000));
     sandbox.write(name, String::from_iter(contigs.iter().map(contig)));
 }
 
 /// A file that was aligned to the contigs `c`, `virus` and `decoy`, and has five reads of a sample at each place.
-fn sam(sample: &str, places: &[(&str, u32)]) -> String {
+pub fn sam(sample: &str, places: &[(&str, u32)]) -> String {
     let contigs = ["c", "virus", "decoy"].map(|name| format!("@SQ\tSN:{name}\tLN:10000\n"));
     let group = format!("{sample}.{}", places[0].1);
     let reads = |(contig, at): &(&str, u32)| {
@@ -29,7 +29,7 @@ fn sam(sample: &str, places: &[(&str, u32)]) -> String {
 }
 
 /// Each row of a VCF with each sample that has reads for it, as in `Ann@c:100`.
-fn carriers_in(sandbox: &Sandbox, command: &str) -> String {
+pub fn carriers_in(sandbox: &Sandbox, command: &str) -> String {
     let print = r#"/^#CHROM/ { split($0, name) } !/^#/ { for (i = 10; i <= NF; i++) if ($i ~ /^0,[1-9]|:0,[1-9]/) print name[i] "@" $1 ":" $2 }"#;
     sandbox.shell(&format!("set -o pipefail; {command} | awk '{print}' | xargs")).trim().into()
 }
@@ -38,7 +38,7 @@ fn carriers_of_folder(sandbox: &Sandbox, folder: &str) -> String {
     carriers_in(sandbox, &format!("zcat {folder}/variants.vcf.gz"))
 }
 
-fn carriers_of_job(sandbox: &Sandbox, job: &Value) -> String {
+pub fn carriers_of_job(sandbox: &Sandbox, job: &Value) -> String {
     carriers_in(sandbox, &format!("sluice fetch {}", job["job"]))
 }
 

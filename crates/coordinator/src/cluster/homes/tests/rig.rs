@@ -111,6 +111,7 @@ impl Rig {
                 is_worth_filling: true,
                 wider_key: None,
                 descent: Default::default(),
+                options: String::new(),
                 index_floor: None,
                 remarks: Default::default(),
             }
@@ -249,8 +250,15 @@ impl Rig {
             self.make(flow),
         );
         self.change(
-            StoreChange::Append { first, files, units: Vec::new(), blank, blobs: blobs.clone() }
-                .of(STORE),
+            StoreChange::Append {
+                reference: None,
+                first,
+                files,
+                units: Vec::new(),
+                blank,
+                blobs: blobs.clone(),
+            }
+            .of(STORE),
         );
         self.cluster.close_flow(flow);
         blobs

@@ -1,0 +1,159 @@
+//! Once a listing shows nothing lacking, the reads are deleted, and every set of options that it has shown still works.
+
+use crate::sandbox::{Sandbox, until};
+use crate::untidy::{carriers_of_job, sam, write_reference};
+use sluice_protocol::StoreStatus;
+
+const WITHOUT: &str = "Ann@c:100 Bea@c:200";
+const WITH_VIRUS: &str = "Ann@c:100 Bea@c:200 Ann@virus:5 Bea@virus:7";
+
+fn cohort() -> Sandbox {
+    let sandbox = Sandbox::with_cluster("--threads 1 --schedulers 1");
+    write_reference(&sandbox, "reference.fa", &["c"]);
+    write_reference(&sandbox, "grown.fa", &["c", "virus"]);
+    write_reference(&sandbox, "other.fa", &["c", "bacterium"]);
+    sandbox.write("reads/ann.sam", sam("Ann", &[("c", 100), ("virus", 5)]));
+    sandbox.write("reads/bea.sam", sam("Bea", &[("c", 200), ("virus", 7)]));
+    sandbox.shell("sluice data adopt cohort $PWD/reads");
+    sandbox
+}
+
+fn job(options: &str) -> String {
+    format!("variants {options} data:cohort")
+}
+
+/// The carriers of a job that has to commit without waiting for a file.
+#[track_caller]
+fn run(sandbox: &Sandbox, options: &str) -> String {
+    let submitted = sandbox.ok(&format!("submit {}", job(options)));
+    until("it commits", || {
+        let status = sandbox.ok(&format!("status {}", submitted["job"]));
+        assert!(!status["message"].to_string().contains(".sam"), "it needs a file: {status}");
+        assert_ne!(status["state"], "failed", "{status}");
+        status["state"] == "committed"
+    });
+    carriers_of_job(sandbox, &submitted)
+}
+
+#[track_caller]
+fn night(sandbox: &Sandbox, reference: &str) -> String {
+    run(sandbox, &format!("--reference {reference} --skip-unknown --deliver changes --since none"))
+}
+
+fn stores(sandbox: &Sandbox) -> Vec<StoreStatus> {
+    serde_json::from_value(sandbox.ok("data ls cohort")["stores"].take()).unwrap()
+}
+
+/// Deletes the reads as soon as so many stores lack nothing, and returns their options.
+#[track_caller]
+fn archive(sandbox: &Sandbox, count: usize) -> Vec<String> {
+    let mut listed = Vec::new();
+    until("nothing is lacking", || {
+        listed = stores(sandbox);
+        listed.len() == count && listed.iter().all(|store| store.lacking_files == 0)
+    });
+    sandbox.shell("rm reads/*; touch reads/README");
+    listed.into_iter().filter_map(|store| store.options).collect()
+}
+
+#[test]
+fn each_reference_keeps_its_counts_whichever_was_used_last() {
+    let sandbox = cohort();
+    assert_eq!(night(&sandbox, "reference.fa"), WITHOUT);
+    assert_eq!(night(&sandbox, "grown.fa"), WITH_VIRUS);
+    assert_eq!(night(&sandbox, "other.fa"), WITHOUT);
+    archive(&sandbox, 1);
+    sandbox.shell("for job in 1 2 3; do sluice data rm job-$job; done");
+    for _ in 0..2 {
+        assert_eq!(night(&sandbox, "grown.fa"), WITH_VIRUS);
+        assert_eq!(run(&sandbox, "--reference reference.fa --skip-unknown"), WITHOUT);
+        assert_eq!(night(&sandbox, "other.fa"), WITHOUT);
+    }
+}
+
+#[test]
+fn a_trial_with_a_longer_reference_changes_nobody() {
+    let sandbox = cohort();
+    let nightly = format!(
+        "run {} -o out --overwrite",
+        job("--reference reference.fa --skip-unknown --deliver changes")
+    );
+    sandbox.ok(&nightly);
+    assert_eq!(night(&sandbox, "grown.fa"), WITH_VIRUS);
+    archive(&sandbox, 1);
+    sandbox.ok(&nightly);
+    assert_eq!(sandbox.shell("tail -n +3 out/changes.tsv"), "");
+}
+
+#[test]
+fn a_store_is_filled_for_a_reference_that_has_grown() {
+    let sandbox = cohort();
+    night(&sandbox, "reference.fa");
+    assert_eq!(run(&sandbox, "--reference grown.fa --skip-unknown"), WITH_VIRUS);
+    let listed = archive(&sandbox, 1);
+    assert_eq!(run(&sandbox, "--reference grown.fa --skip-unknown"), WITH_VIRUS);
+    assert_eq!(run(&sandbox, &listed[0]), WITH_VIRUS);
+    assert_eq!(night(&sandbox, "reference.fa"), WITHOUT);
+}
+
+#[test]
+fn runs_that_end_one_after_another_each_get_their_store() {
+    let sandbox = cohort();
+    let all = [
+        "--reference grown.fa",
+        "--reference grown.fa --pooled",
+        "--reference grown.fa --min-mapq 7",
+    ];
+    let submissions = all.map(|options| format!("sluice submit {}", job(options)));
+    sandbox
+        .shell(&format!("{}; for job in 1 2 3; do sluice wait $job; done", submissions.join("; ")));
+    let mut answers =
+        Vec::from_iter(archive(&sandbox, 3).iter().map(|options| run(&sandbox, options)));
+    answers.sort();
+    let pooled = "pooled@c:100 pooled@c:200 pooled@virus:5 pooled@virus:7";
+    assert_eq!(answers, [WITH_VIRUS, WITH_VIRUS, pooled]);
+}
+
+#[test]
+fn a_withdrawal_from_a_shared_file_leaves_the_others_counts_for_each_reference() {
+    let sandbox = cohort();
+    let hers = sam("Wilhelmina", &[("c", 300), ("virus", 9)]);
+    sandbox.write("hers", hers);
+    sandbox.write("theirs", sam("Cleo", &[("c", 400), ("virus", 11)]));
+    sandbox.shell(
+        "sed -i 's/ID:[^\t]*/ID:w/; s/RG:Z:[^\t]*/RG:Z:w/' hers
+         { grep ^@ theirs; grep ^@RG hers; grep -hv ^@ hers theirs; } > reads/pair.sam
+         sluice data add cohort --adopt $PWD/reads pair.sam",
+    );
+    night(&sandbox, "reference.fa");
+    night(&sandbox, "grown.fa");
+    archive(&sandbox, 1);
+    sandbox.ok("data withdraw cohort Wilhelmina --outputs");
+    until("she is erased", || {
+        crate::store_homes::files_with(&sandbox, "?", "Wilhelmina").is_empty()
+    });
+    assert_eq!(night(&sandbox, "reference.fa"), format!("{WITHOUT} Cleo@c:400"));
+    assert_eq!(
+        night(&sandbox, "grown.fa"),
+        format!("{WITHOUT} Cleo@c:400 Ann@virus:5 Bea@virus:7 Cleo@virus:11")
+    );
+
+    sandbox.shell("sluice data drop cohort pair.sam; sluice data rm job-3; sluice data rm job-4");
+    until("a dropped file leaves no spare", || {
+        crate::store_homes::files_with(&sandbox, "?", "Cleo").is_empty()
+    });
+}
+
+#[test]
+fn a_misspelt_sample_fails_a_job_whose_files_are_archived() {
+    let sandbox = cohort();
+    night(&sandbox, "grown.fa");
+    archive(&sandbox, 1);
+    let submitted =
+        sandbox.ok(&format!("submit {}", job("--reference grown.fa --samples Ann,Bae")));
+    until("it fails", || {
+        let status = sandbox.ok(&format!("status {}", submitted["job"]));
+        assert!(!status["message"].to_string().contains(".sam"), "it waits for a file: {status}");
+        status["state"] == "failed" && status.to_string().contains("Bae")
+    });
+}
