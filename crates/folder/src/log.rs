@@ -210,9 +210,7 @@ impl<'a> Ticket<'a> {
         let is_garbage = garbage_by(manifest);
         let mut keys = self.written.lock().expect("a push does not panic").clone();
         keys.retain(|key| is_garbage(&key[DATA.len() + 1..]));
-        if !keys.is_empty() {
-            _ = self.place.delete(&keys);
-        }
+        _ = self.place.erase(self.id, &keys);
     }
 }
 
@@ -220,7 +218,7 @@ impl Drop for Ticket<'_> {
     fn drop(&mut self) {
         if self.state == State::Open {
             // These go first, since the disk may be too full for a manifest.
-            _ = self.written.get_mut().map(|keys| self.place.delete(keys));
+            _ = self.written.get_mut().map(|keys| self.place.erase(self.id, keys));
             _ = commit(self.place, |next| Ok(next.tickets.remove(&self.id).is_some()));
         }
     }

@@ -2,10 +2,11 @@
 //!
 //! An object is written once, and is durable when its call returns. Nothing is ever renamed, locked or changed.
 
+use crate::manifest::TicketId;
 use sluice_mapreduce::{Failure, Result, disk};
 use sluice_storage::side_by_side;
 use sluice_storage::{Object, is_s3};
-use std::collections::HashMap;
+use std::collections::{HashMap, HashSet};
 use std::fs::{self, File};
 use std::io::{self, ErrorKind, Write};
 use std::ops::Range;
@@ -263,6 +264,18 @@ impl Place {
             }
         }
         Ok(())
+    }
+
+    /// Deletes some objects of one ticket, with what S3 would keep of them out of sight. A sweep may have ended before they
+    /// arrived.
+    pub fn erase(&self, ticket: TicketId, keys: &[String]) -> Result<()> {
+        if keys.is_empty() {
+            return Ok(());
+        }
+        self.delete(keys)?;
+        let Place::S3(prefix) = self else { return Ok(()) };
+        let urls = HashSet::<_>::from_iter(keys.iter().map(|key| self.show(key)));
+        prefix.join(&format!("{DATA}/{ticket}-"))?.delete_hidden(&|url| urls.contains(url))
     }
 
     /// Deletes what S3 keeps out of sight of those objects in [`DATA`] whose names pass a test: their unfinished uploads,

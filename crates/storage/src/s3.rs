@@ -509,8 +509,9 @@ impl Object {
                         }
                     }
                 }
-                match page.next.filter(|next| Some(next) != after.as_ref()) {
+                match page.next {
                     None => break,
+                    next if next == after => return Err(self.no_listing()),
                     next => after = next,
                 }
             }
@@ -751,17 +752,18 @@ impl HiddenPage {
         }
         let mut entries = Vec::new();
         let mut next = (String::new(), String::new());
-        let mut has_more = false;
+        // An error can come with status 200, and never says whether it is truncated.
+        let mut has_more = None;
         for element in quick_xml::de::from_reader::<_, Page>(xml).ok()?.elements {
             match element {
                 Element::Upload(Entry { key, version_id }) => entries.push((key, version_id)),
-                Element::IsTruncated(is_truncated) => has_more = is_truncated,
+                Element::IsTruncated(is_truncated) => has_more = Some(is_truncated),
                 Element::NextKeyMarker(key) => next.0 = key,
                 Element::NextVersionIdMarker(id) => next.1 = id,
                 Element::Other => {}
             }
         }
-        Some(HiddenPage { entries, next: has_more.then_some(next) })
+        Some(HiddenPage { entries, next: has_more?.then_some(next) })
     }
 }
 

@@ -3,6 +3,7 @@
 use super::{Server, WEED, held_at, keys, s3};
 use crate::folders::{carriers, changes, five_people};
 use crate::sandbox::{Sandbox, VARIANTS, has_tool};
+use std::collections::BTreeSet;
 use std::io::{BufRead, BufReader, Read, Write};
 use std::net::{TcpListener, TcpStream};
 use std::sync::{Arc, Mutex};
@@ -294,6 +295,59 @@ fn an_import_records_no_erasure_while_an_old_version_may_have_the_sample() {
     let versions = s3(&sandbox, "s3 '?prefix=study%2Fdata%2F&versions='");
     let objects = sandbox.ok(&format!("cohort verify {URL}"))["objects"].clone();
     assert_eq!(versions.matches("<Version>").count(), objects);
+}
+
+/// The names in `data/` of which the bucket has any version or delete marker.
+fn names_ever(sandbox: &Sandbox) -> BTreeSet<String> {
+    let listed = s3(sandbox, "s3 '?prefix=study%2Fdata%2F&versions='");
+    listed.split("<Key>").skip(1).map(|entry| entry.split('<').next().unwrap().into()).collect()
+}
+
+fn versioned_cohort(sandbox: &mut Sandbox) -> Server {
+    let server = Server::start_with(sandbox, &[]);
+    let enable = "<VersioningConfiguration><Status>Enabled</Status></VersioningConfiguration>";
+    s3(sandbox, &format!("s3 '?versioning=' -X PUT -H content-type:text/xml -d '{enable}'"));
+    five_people(sandbox, URL, "");
+    sandbox.shell(&format!("sluice cohort add {URL} ann.sam bea.sam; sluice cohort update {URL}"));
+    server
+}
+
+#[test]
+fn a_pack_that_arrives_after_an_erasure_leaves_no_old_version() {
+    if !has_tool(&format!("{WEED} version")) {
+        return;
+    }
+    let mut sandbox = Sandbox::new();
+    let server = versioned_cohort(&mut sandbox);
+    sandbox.shell("sed -i s/Cleo/Ann/g cleo.sam");
+    let add = format!("cohort add {URL} cleo.sam");
+    let (paused, resume) = held_at(&mut sandbox, &server, &add, ["PUT", ".pack"]);
+    sandbox.shell(&format!(
+        "sluice cohort withdraw {URL} Ann; sluice cohort update {URL}; sluice cohort sweep {URL}"
+    ));
+    drop(resume);
+    paused.ends_with(0);
+    assert_eq!(names_ever(&sandbox), BTreeSet::from_iter(keys(&sandbox, "study/data")));
+}
+
+#[test]
+fn a_sweep_fails_if_its_listing_of_old_versions_is_an_error_with_status_200() {
+    if !has_tool(&format!("{WEED} version")) {
+        return;
+    }
+    let mut sandbox = Sandbox::new();
+    let server = versioned_cohort(&mut sandbox);
+    sandbox.shell(&format!("sluice cohort withdraw {URL} Ann; sluice cohort update {URL}"));
+    meddling_with(
+        &mut sandbox,
+        &server,
+        "200 OK\r\nContent-Length: 41\r\n\r\n<Error><Code>InternalError</Code></Error>",
+        |head| head.contains("versions"),
+    );
+    sandbox.fails(&format!("cohort sweep {URL}"), "no listing");
+    meddling(&mut sandbox, &server, |_| false);
+    sandbox.ok(&format!("cohort sweep {URL}"));
+    assert_eq!(names_ever(&sandbox), BTreeSet::from_iter(keys(&sandbox, "study/data")));
 }
 
 #[test]
