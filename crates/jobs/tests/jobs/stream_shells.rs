@@ -325,10 +325,23 @@ n=0; eval "echo $((n += 1)) $(echo a >>g)"; cat g; echo $n"#;
     check(tested, &[IN_SH[0], IN_BASH[1]], is_same);
 }
 
-/// Only its author knows whether `a && b` is a test. Where the watch cannot even see the text, it is taken for one.
+/// This is expected to fail, and so are the next two: see the known issues.
 #[test]
-fn a_failure_before_and_in_a_script_from_standard_input_gives_what_a_plain_shell_gives() {
-    check("echo 'cat absent && echo more; echo end' | bash", &IN_BASH[..1], is_same);
+#[should_panic = "Ok(\"end\\n\")"]
+fn a_failure_before_and_is_seen_in_a_script_from_standard_input() {
+    check("echo 'cat absent && echo more; echo end' | bash", &IN_BASH[..1], has_failed);
+}
+
+#[test]
+#[should_panic = "Ok(\"\")"]
+fn a_failure_before_a_search_is_seen_in_eval() {
+    check(r#"eval "zcat absent | grep -v '^#' | cut -f1""#, &IN_BASH[..1], has_failed);
+}
+
+#[test]
+#[should_panic = "Ok(\"\")"]
+fn a_failure_is_seen_in_a_posix_bash() {
+    check("bash --posix -c 'zcat absent | cut -f1'", &IN_BASH[..1], has_failed);
 }
 
 #[test]
