@@ -71,7 +71,7 @@ pub use sluice_protocol::{
     Failure, FileKind, FileReads, Fingerprint, FirstReads, JobId, KeyRange, Lane, Legend, Names,
     OnDemand, PartitionBounds, Program, Reach, RecordBoundaries, RecordTotals, Roster, Selection,
     SelectionPlan, Selectivity, Sequence, SkewSample, Skips, Staging, StoredRecords, TaskWarnings,
-    tails,
+    tails, tsv_cell,
 };
 pub use sluice_protocol::{
     AnchorSampler, Anchors, ReadContent, ReadName, ReadPlace, ReadSample, ReadSampler, ReadSketch,

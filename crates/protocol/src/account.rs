@@ -34,8 +34,11 @@ impl crate::JobReport {
         self.differing_files = differing.into_iter().collect();
         self.unproved_copies.fill(SOME_FILE.into());
         self.unchecked_files.fill(SOME_FILE.into());
+        let told = std::collections::BTreeSet::from_iter(self.bad_files.warnings());
         if !std::mem::take(&mut self.bad_files).is_empty() {
             self.bad_files.add(SOME_FILE, "its job's user is told why");
+            self.warnings.retain(|warning| !told.contains(warning));
+            self.warnings.extend(self.bad_files.warnings());
         }
     }
 }

@@ -84,7 +84,7 @@ impl BadFiles {
 
     /// The content of [`BadFiles::FILE_NAME`].
     pub fn table(&self) -> String {
-        let cell = |text: &str| text.replace(char::is_control, "?");
+        let cell = |text: &str| crate::tsv_cell(&text.replace(char::is_control, "?")).into_owned();
         let lines =
             self.0.iter().map(|(file, reason)| format!("{}\t{}\n", cell(file), cell(reason)));
         format!("FILE\tREASON\n{}", String::from_iter(lines))

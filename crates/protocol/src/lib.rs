@@ -60,6 +60,7 @@ mod time;
 mod trace;
 mod transfer;
 mod trial;
+mod tsv;
 pub mod units;
 mod weighed;
 
@@ -111,3 +112,4 @@ pub use time::*;
 pub use trace::*;
 pub use transfer::*;
 pub use trial::*;
+pub use tsv::tsv_cell;

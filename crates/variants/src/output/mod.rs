@@ -24,7 +24,6 @@ mod select;
 mod sites;
 mod stored;
 mod table;
-mod tsv;
 mod vcf;
 
 pub use call_filter::CallFilter;
@@ -39,7 +38,7 @@ pub use parquet::{begin_file as begin_parquet, write_column};
 pub use part_writer::PartWriter;
 pub use sample_list::SampleList;
 pub use select::{Places, select_text};
+pub use sluice_mapreduce::tsv_cell;
 pub use stored::{Carrier, Columns, Scope, Sieve, View};
 pub use table::{Block, Row, RowVisitor, Table};
-pub use tsv::tsv_cell;
 pub use vcf::{Info, check_contig_names, number as append_number, preamble, share, titles};

@@ -259,3 +259,27 @@ fn a_folder_still_tells_of_them_after_a_withdrawal_but_keeps_no_name() {
     sandbox.ok("cohort add study bea.sam");
     assert_eq!(bad_files(), 0);
 }
+
+#[test]
+fn the_names_in_the_list_stay_text_and_a_reader_of_the_job_sees_none() {
+    let sandbox = Sandbox::with_cluster("--schedulers 1 --workers 2 --threads 1");
+    write_files(&sandbox);
+    sandbox.shell(
+        r#"mv ann-2.sam '"Jane.sam'; mv bea.sam '=Jane: 1.sam'; sluice data put cohort *.sam"#,
+    );
+    sandbox.ok("credentials issue cluster/credentials --user bob");
+    for (job, deliver) in [(1, "--reuse none"), (2, "--deliver changes --since none")] {
+        sandbox.ok(&format!(
+            "run variants {REFERENCE} {OPTION} {deliver} --overwrite -o out data:cohort"
+        ));
+        assert_eq!(
+            sandbox.shell("cut -f 1 out/set-aside.tsv"),
+            "FILE\n\"\"\"Jane.sam\"\n'=Jane: 1.sam\n"
+        );
+        sandbox.ok(&format!("share job-{job} bob"));
+        let seen =
+            sandbox.ok(&format!("--credential cluster/credentials/client-bob.pem status {job}"));
+        assert_warns(&seen["report"]["warnings"], "an input file is set aside");
+        assert!(!seen.to_string().contains("Jane"), "{seen}");
+    }
+}
