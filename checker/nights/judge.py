@@ -141,17 +141,10 @@ class Case:
         return any(held.files.get(file) and not hers & held.files[file].items() for file, hers in files for held in between)
 
     def may_have_had_otherwise(self, night: Night, since: int, sample: str, files: object) -> bool:
-        """Whether its user has tried to get an output after that job in which the sample had other files, or may have."""
+        """Whether its user has tried to get an output after that job in which the sample had other files."""
         tried = [one.job for one in self.own_deliveries(night) if since < one.job < night.job and night.since is None]
         had = (files_of(held.files, self.nights[job].sheet) for job in tried for held in self.possible[job])
-        is_unknown = any(self.leaves_in_doubt(job, night, sample) for job in [since, *tried] if job)
-        return is_unknown or any(then.get(sample) != files for then in had)
-
-    def leaves_in_doubt(self, job: int, night: Night, sample: str) -> bool:
-        """Whether that job's output is removed, and a sheet or the name of a file may have given it this column."""
-        stems = {file.rsplit(".", 1)[0] for held in self.possible[job] for file in held.files}
-        may_be_named = bool(self.nights[job].sheet or night.sheet) or sample in stems
-        return self.is_removed(job, night.end) and may_differ(self, night, job) and may_be_named
+        return any(then.get(sample) != files for then in had)
 
     def own_deliveries(self, night: Night) -> list[Delivery]:
         """Its user's tries to get all of an output of her own over its cohort, in the order of their jobs."""
@@ -516,22 +509,8 @@ def choices(case: Case, night: Night) -> list[Night]:
     return [one for one in alike if one.since is not None and not case.is_lost(one.job, night.start)]
 
 
-def may_differ(case: Case, night: Night, job: int) -> bool:
-    other = case.nights[job]
-    is_edited = len(case.holdings(night.cohort, other.start, night.end)) > 1
-    return is_edited or bool(other.sheet or night.sheet)
-
-
 def has_cause_to_ask(case: Case, night: Night) -> bool:
-    """No fault is a cause, except a restore that has lost a delivery. Its user's new options are one.
-
-    So is a removed output whose samples the catalog cannot name, since it was no version or had a sheet.
-    """
-
-    def is_unknown(job: int) -> bool:
-        is_named = case.nights[job].tells_changes and not case.nights[job].sheet
-        return not is_named and case.is_removed(job, night.end) and may_differ(case, night, job)
-
+    """No fault is a cause, except a restore that has lost a delivery. Its user's new options are one."""
     tried = [one for one in case.own_deliveries(night) if one.of_changes and one.start < night.end]
     last = max((one.job for one in tried if one.status == 0 and one.end < night.start), default=0)
     if any(one.job >= last and case.is_lost(one.job, night.start) for one in tried):
@@ -540,8 +519,6 @@ def has_cause_to_ask(case: Case, night: Night) -> bool:
         later = [one for one in tries_before(case, night) if one.job > start]
         has_new_options = not start and not any(one.accepted < night.start for one in choices(case, night))
         if has_new_options and any(one.of_changes and one.found for one in later):
-            return True
-        if any(is_unknown(job) for job in [start, *(one.job for one in later)] if job):
             return True
     return False
 

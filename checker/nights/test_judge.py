@@ -132,7 +132,7 @@ SEQUELS = [
     [errand("night", SECOND | SET_ASIDE, bad=BAD), errand("night", ALL_NEW), errand("strict-night", SECOND)],
     [errand("strict-night", status=1, error=SET_ASIDE["set-aside"], bad=BAD)],
     [errand("withdraw", named=["folder"]), errand("export"), errand("fetch-export", SECOND), errand("fetch-import", SECOND)],
-    unaided("3\twithdrawn\nbo\twithdrawn\ncy\tchanged\n", cy="c"),
+    unaided("bo\twithdrawn\ncy\tchanged\n", cy="c"),
     [RESTORE, delivery(6, 82, None, status=1), Recovery("a loss", 82, 90, [])],
     [Expiry(["job-3"], [], 70, 10), delivery(3, 72, None, status=1)],
     [night(8, 72), delivery(8, 74, changes("job-3", "")), RESTORE, night(None, 82, error="give --since none")],
@@ -140,7 +140,8 @@ SEQUELS = [
 FORGERIES = {
     judge.all_that_a_job_delivers_is_of_the_cohort_as_it_was_when_it_was_accepted: [
         [delivery(1, 50, SECOND)],
-        unaided("3\twithdrawn\ncy\tchanged\n", cy="c"),
+        unaided("cy\tchanged\n", cy="c"),
+        unaided("3\twithdrawn\nbo\twithdrawn\ncy\tchanged\n", cy="c"),
         unaided("al\twithdrawn\nbo\twithdrawn\ncy\tchanged\n", cy="c"),
         [delivery(3, 50, FIRST)],
         [delivery(3, 50, changes("job-1", "al\twithdrawn\nbo\tadded\n", bo="b"))],

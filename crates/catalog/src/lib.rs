@@ -125,6 +125,8 @@ pub struct MetaState {
     pub stand_in_blobs: StandInBlobs,
     fills: cohort::Fills,
     numbering: persons::Numbering,
+    #[serde(with = "encoding::since::Field::<9>")]
+    member_records: jobs::columns::MemberRecords,
 }
 
 /// What leaders have seen of a draining worker, and the catalog cannot tell.
@@ -728,6 +730,7 @@ impl MetaState {
         }
         self.settle_stores();
         self.forget_departed_labels();
+        self.forget_unneeded_members();
         if change.may_free_lanes() {
             self.settle_erasures();
         }
@@ -1052,6 +1055,9 @@ impl MetaState {
             Ending::Version(new) => {
                 let refused = |refusal: Refusal| Ending::Failed(refusal.reason);
                 let ending = self.add_version(job, new).map_or_else(refused, Ending::Committed);
+                if let Ending::Committed(_) = ending {
+                    self.record_columns(job, new);
+                }
                 return self.end(job, &ending, report, committed_unix_ms, &None);
             }
             Ending::Committed(_) => (JobState::Committed, None),
@@ -1140,6 +1146,7 @@ impl MetaState {
         self.access.forget(&Resource::Dataset(name.into()));
         self.receipts.note_removed(&entry);
         self.receipts.retire_token(&entry);
+        self.pass_provenance_on(&entry);
         (!self.take_out_of_stores(&entry, why)).then_some(entry)
     }
 

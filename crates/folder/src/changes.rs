@@ -123,7 +123,14 @@ fn remembered(
     let labels = Vec::from_iter(corrected(register, &version.members, version.as_of));
     former.push(FormerMember { labels, ..FormerMember::default() });
     let members = version.members.intersection(&manifest.current);
-    Some(Baseline::Remembered { job: JobId(id), members, former, remarks: None, is_vague: false })
+    Some(Baseline::Remembered {
+        job: JobId(id),
+        members,
+        recorded: BTreeMap::new(),
+        former,
+        remarks: None,
+        is_vague: false,
+    })
 }
 
 /// The present labels of some members whose remarks have changed after a revision.

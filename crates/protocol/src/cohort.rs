@@ -186,7 +186,9 @@ pub enum Baseline {
         job: JobId,
         /// Those of its members that the store can still read.
         members: Members,
-        /// What is known of each of the others.
+        /// What the others add to the digest of each label, if they are recorded.
+        recorded: BTreeMap<String, u64>,
+        /// Otherwise, what is known of each.
         former: Vec<FormerMember>,
         /// Its remarks, if they were others.
         remarks: Option<Arc<Remarks>>,
@@ -310,6 +312,8 @@ pub struct ReviewOrder {
     pub set_aside: Vec<String>,
     /// The members that are not to be called [doubtful](Review::Doubtful), since their files have been sought.
     pub excused: Members,
+    /// The members that the catalog has no record of.
+    pub to_describe: Members,
     /// The [`Findings::judged`] of any earlier version of the store.
     pub judged: Judged,
 }
@@ -450,4 +454,6 @@ pub struct Findings {
     pub warnings: Vec<String>,
     /// What the next review need not do again.
     pub judged: Judged,
+    /// As many of [`ReviewOrder::to_describe`] as one message takes. The next review is asked for the rest.
+    pub described: Vec<Member>,
 }

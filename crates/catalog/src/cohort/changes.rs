@@ -113,6 +113,9 @@ pub struct NewVersion {
     pub version: Arc<Version>,
     /// Whether the job is the owner's or an operator's.
     pub moves_head: bool,
+    /// Its [`Findings::described`](sluice_protocol::Findings::described).
+    #[serde(with = "sluice_protocol::encoding::since::Field::<9>")]
+    pub described: Vec<sluice_protocol::Member>,
 }
 
 impl Version {
@@ -523,7 +526,7 @@ impl MetaState {
         job: JobId,
         new: &NewVersion,
     ) -> Result<Vec<DataFile>, Refusal> {
-        let NewVersion { store, version, moves_head } = new;
+        let NewVersion { store, version, moves_head, .. } = new;
         self.check_version(self.store(*store)?, version)?;
         let spec = &self.jobs[&job].spec;
         let has_its_files =

@@ -147,7 +147,10 @@ impl World {
                 let (version, moves_head) = (version(self, Some(job?))?, self.random.random());
                 end(
                     job?,
-                    Ending::Version(NewVersion { store: store?.id, version, moves_head }.into()),
+                    Ending::Version(
+                        NewVersion { described: Vec::new(), store: store?.id, version, moves_head }
+                            .into(),
+                    ),
                 )
             }
             27..33 => {
@@ -301,7 +304,12 @@ fn only_a_reader_herself_builds_on_her_version() {
     for (job, user) in [(JobId(1), "ada"), (JobId(2), "bob")] {
         world.meta.apply(&Change::Submit { spec: of(user, false).into(), unix_ms: 0 });
         let version = empty_version(job, world.blobs());
-        let new = NewVersion { store, version: version.into(), moves_head: user == "ada" };
+        let new = NewVersion {
+            described: Vec::new(),
+            store,
+            version: version.into(),
+            moves_head: user == "ada",
+        };
         world.meta.apply(&end(job, Ending::Version(new.into())));
     }
     let trusted = |spec: JobSpec| {
@@ -566,7 +574,7 @@ fn a_rolled_back_night_that_was_never_delivered_outlasts_its_cancellation() {
     let mut lost = meta.clone();
     let part = |id| BasePart { blob: BlobId(id), bytes: 1, hash: ContentHash::default() };
     let version = empty_version(JobId(2), vec![part(10), part(11)]).into();
-    let new = NewVersion { store: StoreId(1), version, moves_head: true };
+    let new = NewVersion { described: Vec::new(), store: StoreId(1), version, moves_head: true };
     lost.apply(&end(JobId(2), Ending::Version(new.into())));
     assert!(lost.datasets.contains_key(&output_name(JobId(2))));
     meta.apply(&COLD_START);

@@ -64,6 +64,9 @@ impl MetaState {
             .map(|version| Known::Version(version))
             .or_else(wider)
             .or_else(|| Some(Known::Provenance(self.base(earlier)?.1)))
+            .or_else(|| {
+                self.jobs.get(&earlier)?.handover.provenance.as_deref().map(Known::Provenance)
+            })
     }
 
     /// Refuses a job that names an earlier one with which it cannot be compared, or that must name one.

@@ -15,7 +15,7 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 
 /// Beyond this much, those of a user's outputs lose their provenance that no later job [needs](MetaState::needed_bases).
-const MAX_PROVENANCE_BYTES: u64 = 8 << 20;
+pub(super) const MAX_PROVENANCE_BYTES: u64 = 8 << 20;
 /// What a provenance takes for each file, roughly.
 const FILE_BYTES: u64 = 65;
 /// A job's files are compared with those of so many outputs at most, the newest first.

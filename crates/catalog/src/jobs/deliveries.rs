@@ -11,11 +11,13 @@
 
 use super::remembered::DeliveredVersion;
 use crate::cohort::{MemberKey, Store, cohort_of};
-use crate::{JobRecord, MetaState, Rules, hash_of};
+use crate::{JobRecord, MetaState, Provenance, Rules, hash_of};
 use rustc_hash::FxHashSet;
 use serde::{Deserialize, Serialize};
+use sluice_protocol::encoding::since;
 use sluice_protocol::{
-    ContentHash, Fact, FormerMember, Input, JobId, JobSpec, Members, NamedBy, Refusal, Since,
+    ContentHash, Fact, FormerMember, Input, JobId, JobSpec, Members, NamedBy, Refusal, Remarks,
+    Since,
 };
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -33,6 +35,12 @@ pub struct Handover {
     pub(super) version: Option<Arc<DeliveredVersion>>,
     /// The labels of its files that have left the data set while it awaits its first delivery.
     pub(super) departed: BTreeMap<MemberKey, FormerMember>,
+    /// Its remarks, until then.
+    #[serde(with = "since::Field::<9>")]
+    pub(super) awaited_remarks: Option<Arc<Remarks>>,
+    /// In place of a version, the provenance of an ordinary output that has been removed.
+    #[serde(with = "since::Field::<9>")]
+    pub(super) provenance: Option<Arc<Provenance>>,
 }
 
 impl JobRecord {
@@ -128,7 +136,7 @@ impl MetaState {
     }
 
     /// A user's last changes of some lineage before this job, or else her last whole output.
-    fn last_delivered(
+    pub(super) fn last_delivered(
         &self,
         user: &str,
         lineage: Option<ContentHash>,
@@ -482,8 +490,12 @@ impl MetaState {
                 && record.lineage == lineage
                 && record.spec.user == spec.user
                 && (replaces_changes || !record.tells_changes());
-            let kept = &mut record.handover.version;
-            kept.take_if(|kept| is_replaced || !self.stores.contains_key(&kept.store));
+            let is_known = |kept: &DeliveredVersion| {
+                self.stores.contains_key(&kept.store)
+                    || !kept.members.is_empty() && kept.is_recorded(&self.member_records)
+            };
+            record.handover.version.take_if(|kept| is_replaced || !is_known(kept));
+            record.handover.provenance.take_if(|_| is_replaced);
         }
     }
 }

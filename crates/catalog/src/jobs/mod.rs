@@ -3,6 +3,7 @@
 pub mod baseline;
 pub mod bases;
 pub mod checkpoint;
+pub(crate) mod columns;
 pub(crate) mod deliveries;
 pub(crate) mod profiles;
 mod remembered;

@@ -1,10 +1,13 @@
 //! What the catalog remembers of a delivered version, so that a night can tell who has changed since even when the
 //! version's output is removed or its ledger is lost.
 //!
-//! The ledger has each member's labels. For a member that is erased or lost, the table of persons has them while its
-//! file is in the data set, and they are noted here when it leaves. They go when the next changes are delivered.
-//! A job that awaits its first delivery has no such version yet, so its record holds those labels until then.
+//! It keeps the version's members, whose [records](super::columns) give its columns exactly.
+//!
+//! Version 8 has recorded no members. For one of those that is erased or lost, the table of persons has the labels while
+//! its file is in the data set, and they are noted here when it leaves. A job that awaits its first delivery holds such
+//! labels in its own record. They go when the next changes are delivered.
 
+use super::columns::MemberRecords;
 use super::deliveries::START_AGAIN;
 use crate::cohort::{MemberKey, Store, StoreId, cohort_of};
 use crate::persons::{Columns, Persons};
@@ -32,6 +35,10 @@ pub(super) struct DeliveredVersion {
 }
 
 impl DeliveredVersion {
+    pub(super) fn is_recorded(&self, records: &MemberRecords) -> bool {
+        records.has_all(self.store, &self.members)
+    }
+
     /// The files of as many of these members as are known.
     fn keys(&self, store: Option<&Store>, members: &Members) -> BTreeMap<MemberId, MemberKey> {
         let withdrawn = self.former.iter().map(|(member, (key, _))| (member, key));
@@ -95,6 +102,27 @@ impl MetaState {
         let (then, night) = (self.jobs.get(&earlier)?, self.jobs.get(&job)?);
         let version = then.handover.version.clone().or_else(|| self.version_to_remember(earlier));
         let store = self.store_for(&night.spec);
+        let members = match version.as_ref().zip(store) {
+            // A night that was accepted before a withdrawal still has the member.
+            Some((had, store)) if had.store == store.id => {
+                had.members.intersection(store.held()).difference(lost)
+            }
+            _ => Members::default(),
+        };
+        let baseline = |version: &DeliveredVersion, recorded, former| {
+            let has_other_remarks = then.handover.remarks != night.handover.remarks;
+            let remarks = version.remarks.clone().filter(|_| has_other_remarks);
+            let is_vague = has_other_remarks && remarks.is_none();
+            let members = members.clone();
+            Baseline::Remembered { job: earlier, members, recorded, former, remarks, is_vague }
+        };
+        if let Some(had) = &version
+            && let Some(recorded) =
+                self.member_records.digests(had.store, &had.members.difference(&members))
+        {
+            return Some(baseline(had, recorded, Vec::new()));
+        }
+
         // The table of persons tells nothing of a pool's column.
         let shares_store = version.as_ref().zip(store).is_some_and(|(had, is)| had.store == is.id);
         if !then.surely_pools_like(night) && !shares_store {
@@ -107,25 +135,12 @@ impl MetaState {
             return Some(Baseline::Version(earlier, now.difference(&mended.collect()), None));
         }
         let (version, store) = (version?, store?);
-        // A night that was accepted before a withdrawal still has the member.
-        let members = match store.id == version.store {
-            true => version.members.intersection(store.held()).difference(lost),
-            false => Members::default(),
-        };
+        // Another sheet may give the same names to other read groups.
+        let present = store.keys(now).into_iter().filter(|_| then.names_like(night));
+        let present = present.map(|(member, key)| (key, member)).collect();
         let unreadable = version.members.difference(&members);
-        let former = match unreadable.is_empty() {
-            true => Vec::new(),
-            false => {
-                // Another sheet may give the same names to other read groups.
-                let present = store.keys(now).into_iter().filter(|_| then.names_like(night));
-                let present = present.map(|(member, key)| (key, member)).collect();
-                self.former_members(then, &version, &unreadable, &present)?
-            }
-        };
-        let has_other_remarks = then.handover.remarks != night.handover.remarks;
-        let remarks = version.remarks.clone().filter(|_| has_other_remarks);
-        let is_vague = has_other_remarks && remarks.is_none();
-        Some(Baseline::Remembered { job: earlier, members, former, remarks, is_vague })
+        let former = self.former_members(then, &version, &unreadable, &present)?;
+        Some(baseline(&version, BTreeMap::new(), former))
     }
 
     /// These members of a job's version, if the labels of all are known. `present` has each file's member now.
@@ -160,16 +175,24 @@ impl MetaState {
         self.jobs.get(&job).is_some_and(|record| record.handover.version.is_some())
     }
 
+    /// Whether that needs the labels of each member that leaves, since they are not recorded.
+    pub(crate) fn remembers_unrecorded_version(&self, job: JobId) -> bool {
+        let version = self.jobs.get(&job).and_then(|record| record.handover.version.as_ref());
+        version.is_some_and(|version| !version.is_recorded(&self.member_records))
+    }
+
     fn version_to_remember(&self, job: JobId) -> Option<Arc<DeliveredVersion>> {
         let (store, version) = self.version_of(job)?;
-        let remarks = cohort_of(&store.spec).map(|cohort| cohort.remarks.clone());
+        let handover = &self.jobs.get(&job)?.handover;
+        let of_store = || cohort_of(&store.spec).map(|cohort| cohort.remarks.clone());
+        let remarks = handover.awaited_remarks.clone().or_else(of_store);
         Some(Arc::new(DeliveredVersion {
             store: store.id,
             members: version.members.clone(),
             remarks: remarks.filter(|remarks| hash_of(remarks) == version.remarks),
             former: BTreeMap::new(),
             retired: BTreeMap::new(),
-            dropped: self.jobs.get(&job)?.handover.departed.clone(),
+            dropped: handover.departed.clone(),
         }))
     }
 
@@ -213,6 +236,9 @@ impl MetaState {
             }
             let Some(columns) = record.columns() else { continue };
             let keys = match self.version_of(job) {
+                Some((store, own)) if self.member_records.has_all(store.id, &own.members) => {
+                    continue;
+                }
                 Some((store, version)) => in_stores
                     .iter()
                     .filter(|(own, member, _)| {
@@ -247,10 +273,15 @@ impl MetaState {
 
     /// Leaves no name in the record of a job whose delivery has begun, or never will.
     pub(crate) fn forget_departed_labels(&mut self) {
-        let noted = self.jobs.iter().filter(|(_, record)| !record.handover.departed.is_empty());
+        let noted = self.jobs.iter().filter(|(_, JobRecord { handover, .. })| {
+            !handover.departed.is_empty() || handover.awaited_remarks.is_some()
+        });
         let over = noted.filter(|(job, record)| !self.awaits_delivery(**job, record));
         for job in Vec::from_iter(over.map(|(job, _)| *job)) {
-            self.jobs.entry(job).and_modify(|record| record.handover.departed.clear());
+            self.jobs.entry(job).and_modify(|record| {
+                record.handover.departed.clear();
+                record.handover.awaited_remarks = None;
+            });
         }
     }
 
@@ -258,7 +289,8 @@ impl MetaState {
     pub(crate) fn remember_retired_members(&mut self, store: StoreId) {
         let Some(store) = self.stores.get(&store) else { return };
         let versions = self.jobs.values_mut().filter_map(|record| record.handover.version.as_mut());
-        for version in versions.filter(|version| version.store == store.id) {
+        let unrecorded = versions.filter(|version| !version.is_recorded(&self.member_records));
+        for version in unrecorded.filter(|version| version.store == store.id) {
             let noted = Members::from_iter(version.retired.keys().copied());
             let retired = version.members.difference(store.current()).difference(&noted);
             let keys = store.keys(&retired);
@@ -280,7 +312,10 @@ impl MetaState {
         let departures = self.departures(name, &files);
         for record in self.jobs.values_mut() {
             let Some(columns) = record.columns() else { continue };
-            let Some(version) = &mut record.handover.version else { continue };
+            let version = record.handover.version.as_mut();
+            let Some(version) = version.filter(|had| !had.is_recorded(&self.member_records)) else {
+                continue;
+            };
             let store = self.stores.get(&version.store);
             let Some(store) = store.filter(|store| store.is_attached() && store.dataset == name)
             else {
@@ -318,7 +353,10 @@ impl MetaState {
         }
         for record in self.jobs.values_mut() {
             let columns = record.columns();
-            let Some(version) = &mut record.handover.version else { continue };
+            let version = record.handover.version.as_mut();
+            let Some(version) = version.filter(|had| !had.is_recorded(&self.member_records)) else {
+                continue;
+            };
             let store = self.stores.get(&version.store);
             let store = store.filter(|store| store.is_attached() && store.dataset == name);
             let batches = store.into_iter().flat_map(|store| store.batches());

@@ -328,6 +328,7 @@ impl Cluster {
         );
         let under = if only.is_none() { self.sums_to_keep(store, &chosen) } else { Vec::new() };
         let new = NewVersion {
+            described: Vec::new(),
             store,
             version: version(Some(id), chosen, &parts, under),
             moves_head: only.is_none(),

@@ -168,6 +168,7 @@ impl LocalStore {
         };
         let were = earlier.map(|earlier| earlier.members.clone()).unwrap_or_default();
         let order = ReviewOrder {
+            to_describe: Default::default(),
             set_aside: Vec::new(),
             members: members.clone(),
             earlier: were,

@@ -14,7 +14,7 @@ use super::{Changes, Members, Subset, Summarizes, Update, Version, malformed, su
 use crate::tasks::catching_panics;
 use crate::{Job, PartBytes, PartitionContext, Result};
 use rustc_hash::{FxBuildHasher, FxHashMap, FxHashSet};
-use sluice_protocol::{Baseline, Findings, FormerMember, Review, ReviewOrder};
+use sluice_protocol::{Baseline, Findings, FormerMember, Member, Review, ReviewOrder};
 use std::collections::BTreeSet;
 use std::io::Write;
 use std::ops::ControlFlow;
@@ -65,6 +65,7 @@ pub fn review(
             counters: index.counters(&order.members)?.0,
             warnings: judge_cautions(job, &cautions, &index, order, &listed)?,
             judged,
+            described: describe(&batches, &order.to_describe)?,
         };
         findings
             .warnings
@@ -79,6 +80,22 @@ pub fn review(
         write_summary(job, partition, &update, &except, changes, out)?;
         Ok(Review::Sound(Box::new(findings)))
     })
+}
+
+fn describe(batches: &Batches<'_>, members: &Members) -> Result<Vec<Member>> {
+    const MAX_BYTES: usize = 16 << 20;
+    let mut bytes = 0;
+    let has_room = |member: &StoredMember<'_>| {
+        let had_room = bytes < MAX_BYTES;
+        bytes += 16 + member.labels.iter().map(|label| 2 + label.len()).sum::<usize>();
+        had_room
+    };
+    let owned = |StoredMember { id, identity, labels }: StoredMember<'_>| Member {
+        id,
+        identity,
+        labels: labels.into_iter().map(String::from).collect(),
+    };
+    Ok(batches.members(members)?.into_iter().take_while(has_room).map(owned).collect())
 }
 
 /// Writes the summary that a [`review`] of these members would, if it had no baselines and the job chose no labels.
@@ -176,7 +193,8 @@ fn labels_in_question(
     let mut steady = order.members.intersection(&order.earlier);
     for OpenBaseline { baseline, is_vague, .. } in baselines {
         steady = steady.intersection(baseline.members().filter(|_| !is_vague)?);
-        if let Baseline::Remembered { former, .. } = baseline {
+        if let Baseline::Remembered { recorded, former, .. } = baseline {
+            labels.extend(recorded.keys().map(|name| quick_hash(name)));
             let names = former.iter().flat_map(|gone| gone.labels.iter().chain(&gone.presumed));
             labels.extend(names.map(|name| quick_hash(name)));
             steady = steady.difference(&former.iter().filter_map(|gone| gone.again).collect());
@@ -295,8 +313,9 @@ impl<'a> Census<'a> {
             Baseline::Remembered { former, .. } if is_pool && !former.is_empty() => {
                 digests_of(self.present())
             }
-            Baseline::Remembered { members: had, former, .. } => {
+            Baseline::Remembered { members: had, recorded, former, .. } => {
                 let mut digests = of_members(had);
+                recorded.iter().for_each(|(name, sum)| add_file(&mut digests, &[name], *sum));
                 let present = FxHashMap::from_iter(self.present().map(|one| (one.id, one)));
                 for former in former {
                     let again = former.again.and_then(|id| present.get(&id));

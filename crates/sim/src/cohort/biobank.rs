@@ -370,7 +370,9 @@ impl World {
             fresh: Default::default(),
         }
         .into();
-        let ending = Ending::Version(NewVersion { store: STORE, version, moves_head: true }.into());
+        let ending = Ending::Version(
+            NewVersion { described: Vec::new(), store: STORE, version, moves_head: true }.into(),
+        );
         let end = Change::End {
             job,
             ending,

@@ -136,11 +136,15 @@ fn review(records: &Records, order: &ReviewOrder, options: &str) -> Review {
     let before = Vec::from_iter(order.baselines.iter().map(|baseline| match baseline {
         Baseline::Empty => BTreeMap::new(),
         Baseline::Version(_, members, _) => digests(members),
-        Baseline::Remembered { members, former, .. } => {
+        Baseline::Remembered { members, recorded, former, .. } => {
             let again = BTreeSet::from_iter(former.iter().filter_map(|former| former.again));
             let mut had = digests(&members.union(&again.into_iter().collect()));
             let gone = former.iter().filter(|former| former.again.is_none());
             had.extend(gone.flat_map(|former| &former.labels).map(|label| (label.clone(), 1)));
+            for (label, sum) in recorded {
+                let digest = had.entry(label.clone()).or_default();
+                *digest = digest.wrapping_add(*sum);
+            }
             had
         }
         Baseline::Output(_, digests, _) => BTreeMap::clone(digests),
@@ -151,9 +155,9 @@ fn review(records: &Records, order: &ReviewOrder, options: &str) -> Review {
         now.retain(|label, digest| before.iter().any(|had| had.get(label) != Some(digest)));
         subset(records, &order.members, &now)
     });
-    Review::Sound(
-        Findings { touched: subset(records, &both, &touched), fresh, ..Findings::default() }.into(),
-    )
+    let touched = subset(records, &both, &touched);
+    let described = of(records, &order.to_describe).map(|record| record.0.clone()).collect();
+    Review::Sound(Findings { touched, fresh, described, ..Findings::default() }.into())
 }
 
 fn summarize(records: &Records, earlier: &Summary, order: &SummaryOrder) -> Summary {

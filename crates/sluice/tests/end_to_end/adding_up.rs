@@ -59,8 +59,7 @@ fn a_night_tells_who_was_dropped_though_the_last_output_is_gone() {
     sandbox.ok("data drop cohort one.sam");
     sandbox.ok("data rm job-1");
     until_erased(&sandbox);
-    // Only its reads could show that the file gave no column under its own name.
-    assert_eq!(changes(&sandbox, &format!("run {night}")), "job-1 S1 withdrawn one withdrawn");
+    assert_eq!(changes(&sandbox, &format!("run {night}")), "job-1 S1 withdrawn");
     assert_eq!(changes(&sandbox, &format!("run {night}")), "job-2");
 }
 
@@ -88,16 +87,15 @@ fn a_night_tells_who_left_before_the_delivery_of_an_output_that_is_gone() {
 }
 
 #[test]
-fn a_night_that_cannot_tell_who_has_left_starts_from_nothing_only_if_asked() {
+fn a_night_tells_who_has_left_since_an_ordinary_output_that_is_gone() {
     let sandbox = three_files();
     sandbox.ok("data put cohort cohort/*.sam");
     sandbox.ok(&format!("run {VARIANTS} --reuse none -o whole data:cohort"));
     sandbox.ok("data drop cohort one.sam");
     sandbox.ok("data rm job-1");
     let run = format!("run {VARIANTS} --deliver changes data:cohort");
-    sandbox.fails(&run, "no longer known");
-    assert_eq!(changes(&sandbox, &format!("{run} --since none")), "none S2 added S3 added");
-    assert_eq!(changes(&sandbox, &run), "job-3");
+    assert_eq!(changes(&sandbox, &run), "job-1 S1 withdrawn");
+    assert_eq!(changes(&sandbox, &run), "job-2");
 }
 
 #[test]
@@ -113,8 +111,11 @@ fn a_pool_has_changed_if_a_file_was_dropped_and_the_last_output_is_gone() {
 }
 
 #[test]
-fn changes_do_not_cross_a_switch_of_pooling_once_the_last_output_is_gone() {
-    for (before, after, is_dropped) in [("", "--pooled", true), ("--pooled", "", false)] {
+fn changes_cross_a_switch_of_pooling_though_the_last_output_is_gone() {
+    for (before, after, is_dropped, told) in [
+        ("", "--pooled", true, "job-1 S1 withdrawn S2 withdrawn S3 withdrawn pooled added"),
+        ("--pooled", "", false, "job-1 S1 added S2 added S3 added pooled withdrawn"),
+    ] {
         let sandbox = three_files();
         sandbox.ok("data put cohort cohort/*.sam");
         let run = |option| format!("run {VARIANTS} {option} --deliver changes data:cohort");
@@ -123,8 +124,7 @@ fn changes_do_not_cross_a_switch_of_pooling_once_the_last_output_is_gone() {
             sandbox.ok("data drop cohort one.sam");
         }
         sandbox.ok("data rm job-1");
-        sandbox.fails(&format!("{} --since 1", run(after)), "no longer known");
-        assert!(changes(&sandbox, &format!("{} --since none", run(after))).ends_with("added"));
+        assert_eq!(changes(&sandbox, &format!("{} --since 1", run(after))), told);
     }
 }
 
@@ -590,12 +590,11 @@ fn a_sheet_that_follows_a_lost_relabel_does_not_give_its_names_to_an_earlier_nig
         "sluice data drop cohort ann.sam; sed -i /Third/d sheet; sluice data rm job-{whole}"
     ));
     until_erased(&sandbox);
-    sandbox.fails(&night, "--since none");
+    let told = "job-1 First withdrawn Fourth added Second withdrawn";
+    assert_eq!(changes(&sandbox, &format!("{run} --deliver changes")), told);
 }
 
-/// This is expected to fail: see the known issues.
 #[test]
-#[should_panic = "--since"]
 fn a_file_that_is_dropped_while_its_first_sheet_is_counted_is_told_as_withdrawn() {
     let sandbox = Sandbox::with_cluster("--threads 1 --schedulers 1");
     crate::folders::five_people(&sandbox, "unused", "");
@@ -611,4 +610,46 @@ fn a_file_that_is_dropped_while_its_first_sheet_is_counted_is_told_as_withdrawn(
     until_erased(&sandbox);
     sandbox.ok(&format!("run {night} -o second"));
     assert_eq!(sandbox.shell("tail -n +3 second/changes.tsv"), "Pseudonym\twithdrawn\n");
+}
+
+#[test]
+fn the_changes_are_the_same_whether_or_not_the_earlier_outputs_are_kept() {
+    for is_removed in [false, true] {
+        let sandbox = three_files();
+        sandbox.ok("data put cohort cohort/*.sam");
+        let night = |options: &str| {
+            let run = format!("run {VARIANTS} --genotypes --sexes sexes {options}");
+            sandbox.ok(&format!("{run} --deliver changes data:cohort"))["job"].take()
+        };
+        let deliver = |job: serde_json::Value| {
+            let told = changes(&sandbox, &format!("wait {job}"));
+            if is_removed {
+                sandbox.ok(&format!("data rm job-{job}"));
+            }
+            told
+        };
+        sandbox.write("sexes", "S1\tF\nS2\tF\nS3\tM\n");
+        let first = night("");
+        // The store has other sexes by the time of the delivery.
+        sandbox.write("sexes", "S1\tF\nS2\tF\nS3\tF\n");
+        let trial = sandbox.ok(&format!("run {VARIANTS} --genotypes --sexes sexes data:cohort"));
+        sandbox.ok(&format!("data rm job-{}", trial["job"]));
+        deliver(first);
+        assert_eq!(deliver(night("")), "job-1 S3 changed");
+        sandbox.ok("data drop cohort one.sam");
+        sandbox.write("sexes", "S2\tF\nS3\tF\n");
+        if is_removed {
+            until_erased(&sandbox);
+        }
+        assert_eq!(deliver(night("")), "job-3 S1 withdrawn");
+    }
+}
+
+#[test]
+fn no_night_asks_a_user_who_has_pooled_changes_too_and_removes_every_output() {
+    let (sandbox, night) = after_a_night();
+    changes(&sandbox, &format!("run {night} --pooled --since 1"));
+    sandbox.shell("sluice data rm job-1; sluice data rm job-2; sluice data drop cohort one.sam");
+    let told = changes(&sandbox, &format!("run {night}"));
+    assert_eq!(told, "job-1 S1 withdrawn S2 added S3 added pooled withdrawn");
 }

@@ -52,9 +52,8 @@ fn changes_never_omit_a_sample_whose_reads_a_relabel_has_given_to_a_withdrawn_on
     sandbox.ok(&format!("data rm job-{first}"));
     until_erased(&sandbox);
 
-    let told =
-        sandbox.shell(&format!("sluice {night} -o second 2>&1 && cat second/changes.tsv; true"));
-    assert!(told.contains("give --since none"), "{told}");
+    sandbox.ok(&format!("{night} -o second"));
+    assert_eq!(sandbox.shell("tail -n +3 second/changes.tsv"), "S2\twithdrawn\n");
 }
 
 #[test]

@@ -202,8 +202,7 @@ fn a_backup_finds_its_versions_after_a_merge_and_its_store_heals_after_an_erasur
 
 #[test]
 fn a_night_that_finds_every_copy_gone_takes_its_files_in_again() {
-    // Under another sheet, nothing shows that Bea is unchanged.
-    let renamed = "Ada\twithdrawn\nAnn\tadded\nBea\tchanged\n";
+    let renamed = "Ada\twithdrawn\nAnn\tadded\n";
     for (sheet, told) in [("", ""), ("--sample-sheet sheet", renamed)] {
         let sandbox = Sandbox::with_cluster("--threads 1 --schedulers 1");
         found(&sandbox, &["Ada", "Bea"]);

@@ -96,6 +96,7 @@ fn bytes_read_by_a_review(old_files: usize) -> usize {
     let second = store.version(job, members.clone(), Some(&first), None).unwrap().unwrap();
 
     let order = ReviewOrder {
+        to_describe: Default::default(),
         members,
         earlier: old.clone(),
         baselines: vec![Baseline::Version(JobId(1), old, None)],

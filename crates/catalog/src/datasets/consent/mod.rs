@@ -374,7 +374,7 @@ impl MetaState {
     ) -> BTreeMap<JobId, BTreeSet<MemberId>> {
         let keys = BTreeSet::from_iter(files.iter().filter_map(|file| MemberKey::of(file)));
         let mut all = BTreeMap::new();
-        for &job in self.jobs.keys().filter(|job| self.remembers_version(**job)) {
+        for &job in self.jobs.keys().filter(|job| self.remembers_unrecorded_version(**job)) {
             let version = self.version_of(job).filter(|(store, _)| store.dataset == name);
             let Some((store, version)) = version else { continue };
             let members = store.batches().iter().flat_map(|batch| batch.files());

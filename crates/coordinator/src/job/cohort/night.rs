@@ -642,11 +642,10 @@ impl Night {
                 .stores
                 .get(&store)
                 .is_some_and(|store| store.is_written_by(&self.spec));
-        self.end(
-            cluster,
-            Some(step),
-            Ending::Version(NewVersion { store, version, moves_head }.into()),
-        );
+        let findings = step.core.goal.version().and_then(|version| version.findings());
+        let described = findings.iter().flat_map(|found| &found.described).cloned().collect();
+        let new = NewVersion { store, version, moves_head, described };
+        self.end(cluster, Some(step), Ending::Version(new.into()));
     }
 
     pub fn fail(&mut self, cluster: &mut Cluster, step: Option<&RunningJob>, reason: String) {

@@ -216,7 +216,14 @@ impl Order<'_> {
             .cloned();
         let dropped =
             meta.datasets.get(&store.dataset).into_iter().flat_map(|entry| entry.dropped());
+        let to_describe = match self.sponsor {
+            Sponsor::Night { .. } if !spec.program.labels.is_subset => {
+                meta.unrecorded_members(store.id, &members)
+            }
+            _ => Members::default(),
+        };
         let order = ReviewOrder {
+            to_describe,
             earlier: earlier.as_ref().map(|version| version.members.clone()).unwrap_or_default(),
             dropped: dropped.collect(),
             members,

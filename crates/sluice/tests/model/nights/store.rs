@@ -140,16 +140,6 @@ impl Night {
         Kept { job: self.job, vcf: &self.vcf, is_version: self.is_version }
     }
 
-    /// Whether its output is removed, and the catalog cannot show that it had this sample as a later `night` has it. A sheet
-    /// may give any read group another name, and a file that has left may have had a column under its own name.
-    /// The catalog does not know a pool's column at all.
-    fn leaves_in_doubt(&self, sample: &str, night: &Night) -> bool {
-        let mut gone = self.sources.difference(&night.sources);
-        let is_its_name = |file: &Source| file.name.rsplit_once('.').unwrap().0 == sample;
-        let has_other_names = self.has_sheet || night.has_sheet || sample == "pooled";
-        !self.is_kept && (has_other_names || gone.any(is_its_name))
-    }
-
     /// The later changes with its options. They take its place, unless they were told to count from an older job.
     fn successors<'n>(&self, nights: &'n [Night]) -> impl Iterator<Item = &'n Night> {
         let later = nights.iter().filter(|other| other.job > self.job && other.changes.is_some());
@@ -399,7 +389,7 @@ impl Study<'_> {
     }
 
     /// The job since which a night that names none tells its changes, and the later ones that its user may have. It may
-    /// ask only if its options are new to that user, or if an output that the user may have is removed.
+    /// ask only if its options are new to that user.
     fn default_start<'n>(
         &self,
         night: &Night,
@@ -410,11 +400,8 @@ impl Study<'_> {
         let (mut starts, story) = (starts(night, earlier).into_iter(), &self.story);
         let has_had_changes = earlier.iter().any(|other| other.changes.is_some());
         if let Some(question) = question {
-            let has_cause = |since: Option<&Night>| {
-                since.map_or(has_had_changes, |since| !since.is_kept)
-                    || passed_over(since, night, earlier).iter().any(|other| !other.is_kept)
-            };
-            assert!(starts.any(has_cause), "{story}: {question}");
+            let are_options_new = has_had_changes && starts.any(|since| since.is_none());
+            assert!(are_options_new, "{story}: {question}");
             return Default::default();
         }
         let list = &night.changes.as_ref().unwrap()[0];
@@ -454,16 +441,6 @@ impl Study<'_> {
                 {
                     changes.insert(sample, change);
                 }
-            }
-        }
-        let nobody = BTreeSet::new();
-        let present = BTreeMap::from_iter(self::changes([&nobody, &night.sources]));
-        for (sample, change) in list.lines().skip(2).filter_map(|line| line.split_once('\t')) {
-            if since.iter().chain(others).any(|other| other.leaves_in_doubt(sample, night)) {
-                let is_present = present.contains_key(sample);
-                let words: &[_] = if is_present { &["added", "changed"] } else { &["withdrawn"] };
-                let word = words.iter().find(|word| **word == change);
-                changes.insert(sample, word.unwrap_or_else(|| panic!("{story}: {list}")));
             }
         }
         let lines = changes.iter().map(|(sample, change)| format!("{sample}\t{change}\n"));
