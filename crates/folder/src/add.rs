@@ -7,10 +7,10 @@ use crate::register::{Entry, Register, Scope, lines_for};
 use crate::round::{Culprits, Fate, Round};
 use serde::Serialize;
 use sluice_catalog::persons::Names;
-use sluice_mapreduce::{BadFiles, Failure, Result, Sheet, disk};
+use sluice_mapreduce::{BadFiles, Failure, Result, Sheet, disk, tails};
 use sluice_plan::merging::MAX_BATCH_MEMBERS;
 use sluice_protocol::{Header, check_one_file_each, name_hash};
-use std::collections::{BTreeMap, HashSet};
+use std::collections::{BTreeMap, HashMap, HashSet};
 use std::path::PathBuf;
 
 /// A round ends with the file that takes it past this size. That bounds its temporary files, and what a kill costs.
@@ -23,7 +23,7 @@ pub struct Addition {
     pub sources: Vec<Source>,
     /// Whether one may take the place of other content under its name.
     pub replaces: bool,
-    /// Its lines for other files than these are passed over.
+    /// Its lines for other files than these are not recorded, and must not contradict what is.
     pub sheet: Option<Sheet>,
     /// A table of remarks, such as sexes. It may name samples that come later.
     pub remarks: Option<PathBuf>,
@@ -109,6 +109,47 @@ impl Added {
 }
 
 impl Cohort {
+    /// Refuses a sheet that corrects a file which the cohort has, and which is not given. Applying the rest could be half of a swap.
+    fn check_other_lines(&self, sheet: &Sheet, sources: &[Source]) -> Result<()> {
+        let used = sources.iter().filter_map(|source| sheet.lines_for(&source.path).path);
+        let used = HashSet::<_>::from_iter(used);
+        let others = sheet.0.keys().filter(|path| !used.contains(path.as_str()));
+        let others = Vec::from_iter(others);
+        if others.is_empty() {
+            return Ok(());
+        }
+        // The folders above a file's name are not kept, so any longer path may be its own.
+        let mut longer = HashMap::<_, Vec<&str>>::new();
+        for path in others {
+            tails(path).skip(1).for_each(|tail| longer.entry(tail).or_default().push(path));
+        }
+        let given = HashSet::<_>::from_iter(sources.iter().map(|source| &source.name));
+        let register = self.retrying(|snapshot| snapshot.register(&Scope::whole()).map(Some))?;
+        for (name, entry) in register.files.iter().filter(|(name, _)| !given.contains(name)) {
+            let own = sheet.lines_for(name).path;
+            let mut paths =
+                Vec::from_iter(longer.get(name.as_str()).into_iter().flatten().copied());
+            // A round finds out whether a given file's line may be this one's too.
+            if own.is_some_and(|own| used.contains(own)) {
+                continue;
+            } else if own.is_some() || paths.is_empty() {
+                paths.push(name);
+            }
+            let is_contradicted = |path: &&str| {
+                let said = lines_for(sheet, path, &entry.labels.header);
+                register.persons.is_contradicted(&entry.as_file(name), &said)
+            };
+            if paths.iter().all(is_contradicted) {
+                return Err(Failure::Input(format!(
+                    "the sample sheet gives reads of {name} to another sample than {url} has recorded; if \
+                     it is right, first run `sluice cohort relabel {url} --sample-sheet FILE` with it",
+                    url = self.url
+                )));
+            }
+        }
+        Ok(())
+    }
+
     /// Records which of these files are set aside, so that each update names them.
     fn record_set_aside(&self, sources: &[Source], bad: &BadFiles) -> Result<()> {
         let recorded = self.edit(&Scope::default(), |register, _| {
@@ -124,7 +165,10 @@ impl Cohort {
     /// many are to be. If it fails, the rounds that it has committed stay.
     pub fn add(&self, addition: &Addition, progress: &(dyn Fn(u64, u64) + Sync)) -> Result<Added> {
         check_names_differ(&addition.sources)?;
-        addition.sheet.iter().try_for_each(|sheet| check_lines_differ(sheet, &addition.sources))?;
+        if let Some(sheet) = &addition.sheet {
+            check_lines_differ(sheet, &addition.sources)?;
+            self.check_other_lines(sheet, &addition.sources)?;
+        }
         let settings = self.retrying(|snapshot| snapshot.settings().map(Some))?;
         let remarks = addition.remarks.as_ref();
         let remarks = remarks.map(|path| self.registry.read_remarks(&settings.program(), path));

@@ -7,8 +7,11 @@ use crate::Cohort;
 use crate::changes::untold_labels;
 use crate::register::{Member, Register, Scope, lines_for};
 use sluice_catalog::Rules;
+use sluice_catalog::persons::Held;
 use sluice_mapreduce::{Failure, Result, Sheet};
-use sluice_protocol::{DataFile, FilePart, Header, Members, Preview, Refusal, Withdraw, name_hash};
+use sluice_protocol::{
+    DataFile, FilePart, Header, Lanes, Members, Preview, Refusal, Withdraw, name_hash,
+};
 use std::collections::BTreeSet;
 
 /// Stands in a header where that had a withdrawn name on another person's reads.
@@ -47,6 +50,22 @@ impl Register {
         self.erase_withdrawn_remarks();
         self.follow_persons(&files);
         Ok(preview)
+    }
+
+    /// The name of some reads that have left, are not erased, and may be those of one of these samples.
+    fn doubtful_former_name(&self, labels: &BTreeSet<String>) -> Option<&str> {
+        let new = labels.iter().filter(|label| !self.is_withdrawn(label));
+        let names = BTreeSet::from_iter(new.map(|label| name_hash(label)));
+        let held = self.persons.lanes_of(&names);
+        let all = |lanes: fn(&Held) -> &Lanes| {
+            held.values().fold(Lanes::default(), |all, held| all.union(lanes(held)))
+        };
+        let doubtful = all(|held| &held.doubtful).difference(&all(|held| &held.own));
+        let kept = self.former.iter().filter(|(id, _)| !self.erased.contains(**id));
+        let mut columns =
+            kept.flat_map(|(_, member)| member.labels.iter().zip(&member.lanes_of_labels));
+        let (name, _) = columns.find(|(_, lanes)| lanes.intersects(&doubtful))?;
+        Some(self.former_names.get(name).map_or("another name", String::as_str))
     }
 
     /// Whether a member has counted reads under this name, of which the table does not know whose they are.
@@ -165,6 +184,8 @@ impl Cohort {
             let (noted, meant) =
                 labels.iter().cloned().partition(|label| earlier.contains(&name_hash(label)));
             let request = Withdraw { labels: meant, is_confirmed, ..Withdraw::default() };
+            let doubtful = register.doubtful_former_name(labels).filter(|_| !is_confirmed);
+            let doubtful = doubtful.map(String::from);
             // What is said of a name that nobody has any more can only be erased in this way.
             let remarked = labels.iter().filter(|label| register.remark_on(label).is_some());
             let remarked = BTreeSet::from_iter(remarked.filter(|_| is_confirmed));
@@ -178,6 +199,13 @@ impl Cohort {
             }
             if !is_confirmed {
                 self.check_can_divide(register, &preview.kept_files)?;
+            }
+            if let Some(name) = doubtful {
+                return Err(Failure::Input(format!(
+                    "nobody was withdrawn, since earlier versions have a file as {name} that has left, and that may be the \
+                     same sample's from before a relabel or a new header; if it is, withdraw that name too, and \
+                     otherwise give --confirm"
+                )));
             }
             // A sweep may have forgotten the names before any changes have told of them.
             let named = labels.iter().map(|label| (name_hash(label), label.clone()));

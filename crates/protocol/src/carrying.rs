@@ -136,6 +136,9 @@ pub struct AttributedLane {
     /// The names that it has had before a relabel, or in a job.
     #[serde(with = "crate::encoding::since::Field::<9>")]
     pub other_names: Vec<u64>,
+    /// The name under which its sample has gone on, if that is not its holder's.
+    #[serde(with = "crate::encoding::since::Field::<9>")]
+    pub later_name: Option<u64>,
 }
 
 /// Why a lane is taken for its holder's.

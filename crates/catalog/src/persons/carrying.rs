@@ -29,6 +29,7 @@ impl FileRecord {
             },
             has_reads: (lane.reads != Presence::Presumed).then(|| lane.is_certain()),
             other_names: lane.other_names.clone(),
+            later_name: lane.later_name,
         };
         Some(Attribution {
             name: self.name,
@@ -58,6 +59,7 @@ impl FileRecord {
             },
             is_withdrawn: told.grounds == Grounds::Withdrawn,
             other_names: told.other_names.clone(),
+            later_name: told.later_name,
             ..Lane::new(number(), told.part)
         };
         FileRecord {
@@ -185,6 +187,7 @@ impl Persons {
                         lane.basis = told.basis;
                     }
                     told.other_names.iter().for_each(|name| lane.note_name(*name));
+                    lane.later_name = told.later_name.or(lane.later_name.filter(|_| !overrules));
                     if lane.reads == Presence::Presumed {
                         lane.reads = told.reads;
                     }

@@ -132,6 +132,17 @@ impl Persons {
         if counted.all(is_as_said) { Agreement::Whole } else { Agreement::ButForUngrouped }
     }
 
+    /// Whether some lines give counted reads of a file to another than their person.
+    pub fn is_contradicted(&self, file: &DataFile, said: &Names) -> bool {
+        let Some(place) = self.place_of(file) else { return false };
+        let record = self.record(place);
+        let lines = Lines::of_names(said);
+        self.counted_lanes(record).filter(|lane| lane.is_certain()).any(|lane| {
+            let given = self.line_for(record, lane, &lines).map(name_hash);
+            given.zip(lane.holder).is_some_and(|(given, holder)| given != holder)
+        })
+    }
+
     /// Records the names under which a cohort of format 8 has counted some files, where its table had others.
     pub fn adopt_names(&mut self, counted_as: &[(DataFile, Names)], numbering: &mut Numbering) {
         let mut editor = Editor::new(self, numbering);

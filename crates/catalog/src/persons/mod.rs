@@ -13,6 +13,7 @@ mod editor;
 mod excerpts;
 mod filling;
 mod finished_names;
+mod former_files;
 mod listing;
 mod losses;
 mod matching;

@@ -67,7 +67,10 @@ pub(super) struct Lane {
     /// The names that it has had before a relabel, or in a job, as far as they are recorded.
     #[serde(with = "since::Field::<9>")]
     pub other_names: Vec<NameHash>,
-    /// The name in its header, if that was [reserved](super::reserved) when it came and no relabel has named it since.
+    /// The name under which its sample has gone on, in a job or after a relabel that could not name its file.
+    #[serde(with = "since::Field::<9>")]
+    pub later_name: Option<NameHash>,
+    /// The [reserved](super::reserved) name with which it came, or its later name if that was withdrawn, until a relabel.
     #[serde(with = "since::Field::<9>")]
     pub came_reserved: Option<NameHash>,
 }
@@ -115,6 +118,7 @@ impl Lane {
             within: Vec::new(),
             came_withheld: None,
             other_names: Vec::new(),
+            later_name: None,
             came_reserved: None,
         }
     }

@@ -106,6 +106,7 @@ impl Persons {
         self.has_sheet = sheet.is_some() && !only_mends;
         self.revision += 1;
         let mut moved = Vec::new();
+        let mut moves = BTreeSet::new();
         let mut editor = Editor::new(self, numbering);
         for Named { file, place, lines } in &named {
             let record = editor.table.record(*place);
@@ -126,8 +127,10 @@ impl Persons {
                     let former = lane.holder.filter(|former| *former != to);
                     if let Some(former) = former.filter(|_| rules == Rules::Present) {
                         lane.note_name(former);
+                        moves.extend(lane.is_certain().then_some((former, to)));
                     }
                     lane.came_reserved = None;
+                    lane.later_name = None;
                     lane.give_to(to);
                     // A later sheet may still overrule a header.
                     if sheet.is_none() && !is_withdrawn {
@@ -140,6 +143,9 @@ impl Persons {
         }
         if is_first {
             editor.rename_former_files();
+        }
+        if !moves.is_empty() {
+            editor.tie_former_files(&moves);
         }
         (moved.into_iter().collect(), editor.finish())
     }

@@ -8,11 +8,12 @@
 //! |---|---|
 //! | came with a reserved name in its header | once a line says whose it is |
 //! | has a line with a reserved name | if somebody else's reads have that name too |
+//! | comes back, and its sample has gone on under a name that is withdrawn | once a line gives it another than its old name |
 //!
 //! A relabel settles any lane, and so lets in an innocent sample that needs the name.
 
 use super::editor::{Editor, Numbering};
-use super::record::{FileRecord, Lane, NameHash};
+use super::record::{Basis, FileRecord, Lane, NameHash};
 use super::sheets::Lines;
 use super::{Persons, Place};
 use sluice_protocol::{DataFile, FilePart, FileRule, Lanes, Refusal, Sheet, Whose, name_hash};
@@ -45,25 +46,31 @@ impl Persons {
         names.copied().filter(|name| !self.is_withdrawn(*name)).collect()
     }
 
-    /// Notes which of the lanes that have just come have a reserved name in their headers.
+    /// Notes which of the lanes that have just come may be a withdrawn person's.
     pub fn screen(&mut self, come: &Lanes, numbering: &mut Numbering) {
-        let reserved = if come.is_empty() { BTreeSet::new() } else { self.reserved_names() };
-        if reserved.is_empty() {
+        if come.is_empty() || self.withdrawn.is_empty() {
             return;
         }
-        let is_due = |lane: &Lane| {
-            lane.is_certain()
-                && !lane.is_settled()
-                && lane.declared.is_some_and(|name| reserved.contains(&name))
-                && come.contains(lane.id)
+        let reserved = self.reserved_names();
+        let withdrawn = self.withdrawn.clone();
+        let name_of = |lane: &Lane| {
+            let is_counted = lane.holder.is_some_and(|holder| !withdrawn.contains(&holder));
+            let later = lane.later_name.filter(|name| is_counted && withdrawn.contains(name));
+            let declared =
+                lane.declared.filter(|name| !lane.is_settled() && reserved.contains(name));
+            later.or(declared).filter(|_| lane.is_certain() && come.contains(lane.id))
         };
+        let is_due = |lane: &Lane| name_of(lane).is_some();
         let due = self.places().filter(|(_, record)| record.lanes.iter().any(is_due));
         let due = Vec::from_iter(due.map(|(place, _)| place));
         let mut editor = Editor::new(self, numbering);
         for place in due {
             editor.change(place, |record, _| {
                 for lane in record.lanes.iter_mut().filter(|lane| is_due(lane)) {
-                    lane.came_reserved = lane.declared;
+                    lane.came_reserved = name_of(lane);
+                    if lane.is_settled() {
+                        lane.basis = Basis::Disputed(None);
+                    }
                 }
             });
         }
@@ -84,7 +91,7 @@ impl Persons {
             let record = table.record(named.place);
             let new_name = |lane: &Lane| {
                 let given = name_hash(table.line_for(record, lane, &named.lines)?);
-                let is_new = lane.holder != Some(given) && !lane.other_names.contains(&given);
+                let is_new = lane.holder != Some(given) && lane.later_name != Some(given);
                 (is_new && lane.is_certain() && !table.is_withheld(lane)).then_some(given)
             };
             let new_names = Vec::from_iter(record.lanes.iter().map(new_name));
@@ -93,7 +100,9 @@ impl Persons {
             }
             editor.change(named.place, |record, _| {
                 for (lane, name) in record.lanes.iter_mut().zip(new_names) {
-                    name.into_iter().for_each(|name| lane.note_name(name));
+                    let Some(name) = name else { continue };
+                    lane.note_name(name);
+                    lane.later_name = Some(name);
                 }
             });
         }
@@ -108,14 +117,17 @@ impl Persons {
         sheet: Option<&Sheet>,
         otherwise: &str,
     ) -> Result<(), Refusal> {
-        let reserved = self.reserved_names();
-        if reserved.is_empty() {
+        if self.withdrawn.is_empty() {
             return Ok(());
         }
+        let reserved = self.reserved_names();
+        let is_back = |lane: &Lane| lane.came_reserved.is_some_and(|name| self.is_withdrawn(name));
         let came_reserved = |lane: &Lane| {
-            !lane.is_settled() && lane.came_reserved.is_some_and(|name| reserved.contains(&name))
+            let is_reserved = lane.came_reserved.is_some_and(|name| reserved.contains(&name));
+            !lane.is_settled() && !self.is_withheld(lane) && (is_reserved || is_back(lane))
         };
-        let is_open = |lane: &Lane| came_reserved(lane) || sheet.is_some() && !lane.is_settled();
+        let has_lines = sheet.is_some() && !reserved.is_empty();
+        let is_open = |lane: &Lane| came_reserved(lane) || has_lines && !lane.is_settled();
         let present = self.records.iter().filter(|record| record.is_present);
         let open = present.filter(|record| record.certain().any(is_open));
         let open = HashMap::<_, _>::from_iter(open.map(|record| (record.name, record)));
@@ -137,12 +149,14 @@ impl Persons {
                     Some(given) if reserved.contains(&given) && !shared_names.contains(&given) => {
                         return Err(reserved_name(&file.name, line, otherwise));
                     }
+                    given if is_back(lane) && given == lane.holder => false,
                     Some(_) => !is_shared || lines.groups.contains_key(&lane.part),
                     None => false,
                 };
                 if !is_named && came_reserved(lane) {
                     let name = lane.declared.and_then(|name| self.spelling(name, file));
-                    return Err(reserved_name(&file.name, name.as_deref(), otherwise));
+                    let name = line.filter(|_| is_back(lane)).or(name.as_deref());
+                    return Err(reserved_name(&file.name, name, otherwise));
                 }
             }
         }

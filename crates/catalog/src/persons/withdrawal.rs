@@ -235,6 +235,7 @@ impl Persons {
                 }
             }
         }
+        let tied = self.tied_lanes(names);
         let held = |name: NameHash, mut lanes: Vec<(&FileRecord, &Lane)>| {
             // Who is withdrawn does not get a lane by a header alone, before a withdrawal has seen it.
             lanes.retain(|(_, lane)| {
@@ -243,7 +244,12 @@ impl Persons {
             let certain = || lanes.iter().map(|(_, lane)| lane).filter(|lane| lane.is_certain());
             let alike = lanes.iter().filter_map(|(_, lane)| by_header.get(&lane.declared?));
             Held {
-                doubtful: alike.chain(by_trial.get(&name)).flatten().copied().collect(),
+                doubtful: alike
+                    .chain(by_trial.get(&name))
+                    .chain(tied.get(&name))
+                    .flatten()
+                    .copied()
+                    .collect(),
                 own: certain().map(|lane| lane.id).collect(),
                 undivided: certain().flat_map(|lane| lane.within.iter().copied()).collect(),
                 presumed: lanes
@@ -320,7 +326,7 @@ pub struct Held {
     /// The lanes that are theirs if they have any reads.
     pub presumed: Lanes,
     /// The lanes of files that have left before a sheet settled them, and that may be theirs: a trial said so, or their
-    /// own reads have the same name in a header. That is enough to report an output, and never to take a file.
+    /// own reads have the same name in a header. So are those that are [tied](super::former_files) to them. That is enough to report an output, and never to take a file.
     pub doubtful: Lanes,
     /// The contents of their files.
     pub contents: BTreeSet<sluice_protocol::ContentHash>,

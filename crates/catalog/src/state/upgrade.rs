@@ -48,5 +48,6 @@ impl MetaState {
         self.recover_cohort_events();
         self.workers.upgrade();
         self.note_references_of_heads();
+        self.screen_lanes_of_version_8();
     }
 }

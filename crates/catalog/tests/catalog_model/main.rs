@@ -7,6 +7,7 @@ mod cluster;
 mod disks;
 mod files;
 mod jobs;
+mod large_withdrawal;
 mod scenes;
 mod upkeep;
 

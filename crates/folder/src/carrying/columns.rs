@@ -164,6 +164,7 @@ fn a_file_of_unknown_samples_does_not_bring_a_sheets_name_for_a_recorded_person(
             grounds: Grounds::Settled,
             has_reads: Some(true),
             other_names: Vec::new(),
+            later_name: None,
         };
         let attribution = sluice_protocol::Attribution {
             name: name_hash(name),

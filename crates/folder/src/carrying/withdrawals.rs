@@ -121,6 +121,7 @@ impl Errand<'_> {
             if follows {
                 self.check_names_may_follow(transcript, register)?;
                 register.follow_names_of(data_set);
+                register.persons.follow_former(&data_set.others, &mut register.numbering);
                 register.persons.learn_former(&data_set.others, &mut register.numbering);
             }
             let roll = register.roll();

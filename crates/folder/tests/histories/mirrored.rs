@@ -199,7 +199,6 @@ fn an_export_of_an_import_equals_its_cohort_wherever_a_person_withdraws() {
 }
 
 #[test]
-#[should_panic(expected = "the dropped file stays out")]
 fn a_dropped_file_follows_a_first_sheet_though_its_old_name_is_withdrawn_beside_an_export() {
     use sluice_model::{Content, Dataset::Cohort, Kind, Step::*};
     let history = [

@@ -5,6 +5,8 @@ mod raw_sheets;
 use crate::folders::carriers;
 use crate::sandbox::{Sandbox, until};
 use serde_json::json;
+use sluice_mapreduce::{Failure, ReadAt, Registry};
+use sluice_protocol::Sought;
 
 const CLUSTER: &str = "--threads 1 --schedulers 1";
 const NIGHT: &str = "run variants --reference reference.fa --deliver changes --since none";
@@ -262,4 +264,84 @@ fn mending_one_swap_leaves_the_other_files_to_their_headers() {
         let withdrawn = sandbox.ok(&format!("{kind} withdraw {name} Cat LAB7"));
         assert_eq!(withdrawn["dropped_files"], json!(["b.sam", "c.sam"]));
     }
+}
+
+#[test]
+fn a_folder_refuses_a_sheet_that_also_corrects_a_file_which_it_is_not_given() {
+    let sandbox = two_files(Sandbox::new());
+    sandbox.ok("cohort add study run1");
+    for path in ["a.sam", "run1/a.sam"] {
+        refused_add(
+            &sandbox,
+            "run2",
+            &format!("LAB8,{path}, LAB7,b.sam,"),
+            "reads of a.sam to another",
+        );
+    }
+    write_sheet(&sandbox, "LAB8,a.sam, LAB7,b.sam,");
+    sandbox.ok("cohort relabel study --sample-sheet sheet");
+    assert_eq!(added(&sandbox, "run2", "LAB8,run1/a.sam, LAB7,b.sam,"), "LAB8@100 LAB7@200");
+}
+
+/// The jobs that a withdrawal from `cohort` names.
+fn listed_outputs(sandbox: &Sandbox, sample: &str) -> Vec<u64> {
+    let withdrawn = sandbox.ok(&format!("data withdraw cohort {sample}"));
+    let outputs = withdrawn["outputs"].as_array().unwrap().iter();
+    outputs.map(|output| output["job"].as_u64().unwrap()).collect()
+}
+
+#[test]
+fn a_withdrawal_under_a_new_name_tells_of_the_file_that_left_under_the_old_one() {
+    for is_relabelled in [true, false] {
+        let sandbox = two_files(Sandbox::with_cluster(CLUSTER));
+        write_lanes(&sandbox, "again.sam", &[("2", "LAB9", 300)]);
+        sandbox.ok("data put cohort run1/a.sam run2/b.sam");
+        night(&sandbox, "Ann,a.sam, Bob,b.sam,");
+        night(
+            &sandbox,
+            if is_relabelled { "Ann,a.sam, Bob,b.sam," } else { "P1,a.sam, Bob,b.sam," },
+        );
+        sandbox.ok("data add cohort again.sam --remove a.sam");
+        if is_relabelled {
+            night(&sandbox, "Ann,again.sam, Bob,b.sam,");
+            write_sheet(&sandbox, "P1,again.sam, Bob,b.sam,");
+            sandbox.ok("data relabel cohort --sample-sheet sheet");
+        } else {
+            night(&sandbox, "P1,again.sam, Bob,b.sam,");
+        }
+        assert_eq!(listed_outputs(&sandbox, "P1"), [1, 2, 3]);
+        sandbox.ok("data add cohort run1/a.sam");
+        sandbox.fails(&format!("{NIGHT} data:cohort"), "a.sam has reads called");
+        refused_night(&sandbox, "Ann,a.sam, Bob,b.sam,", "a.sam has reads called Ann");
+        sandbox.ok("data relabel cohort --sample-sheet sheet");
+        assert_eq!(night(&sandbox, "Ann,a.sam, Bob,b.sam,"), "Ann@100 Bob@200");
+    }
+}
+
+#[test]
+fn a_withdrawal_tells_of_her_reads_from_before_their_header_was_corrected() {
+    let sandbox = two_files(Sandbox::with_cluster(CLUSTER));
+    sandbox.ok("data put cohort run1/a.sam run2/b.sam");
+    sandbox.ok(&format!("{NIGHT} data:cohort"));
+    sandbox.shell("sluice cohort add study run1 run2; sluice cohort update study");
+    write_lanes(&sandbox, "run1/a.sam", &[("1", "Ann", 100)]);
+    sandbox.ok("data add cohort run1/a.sam --replace");
+    sandbox.ok("cohort add study run1 --replace");
+    assert_eq!(listed_outputs(&sandbox, "Ann"), [1]);
+    sandbox.fails("cohort withdraw study Ann", "earlier versions have a file as LAB7");
+    sandbox.ok("cohort withdraw study Ann LAB7");
+    assert_eq!(sandbox.ok("cohort ls study")["versions"], json!([]));
+}
+
+#[test]
+fn a_header_that_cannot_be_read_is_an_error() {
+    struct Unreadable;
+    impl ReadAt for Unreadable {
+        fn read_at(&self, _: u64, _: &mut [u8]) -> sluice_mapreduce::Result<usize> {
+            Err(Failure::Input("the disk has failed".into()))
+        }
+    }
+    let registry = Registry::default().with::<sluice_variants::Variants>();
+    let failure = registry.search("a.sam", &Unreadable, 100, Sought::Header).unwrap_err();
+    assert!(failure.to_string().contains("the disk has failed"), "{failure}");
 }

@@ -214,6 +214,18 @@ impl MetaState {
         self.remember_consents(name, &news);
     }
 
+    /// Version 8 did not note which lanes came after a withdrawal, so any that is not settled may have.
+    pub(crate) fn screen_lanes_of_version_8(&mut self) {
+        let concerned =
+            self.datasets.iter().filter(|(_, entry)| !entry.persons.reserved_names().is_empty());
+        for name in Vec::from_iter(concerned.map(|(name, _)| name.clone())) {
+            self.change_persons(&name, |persons, _, numbering| {
+                persons.screen(&persons.present_lanes().clone(), numbering);
+                BTreeSet::new()
+            });
+        }
+    }
+
     /// Follows any change to a data set's files but an edit. The jobs that read it meanwhile read the new files too.
     pub fn record_files(&mut self, name: &str) {
         let Some(before) = self.datasets.get(name).map(|entry| entry.persons.recorded_files())
