@@ -115,13 +115,15 @@ impl World {
     }
 
     /// Whether a cluster at rest may have this stand-in: for a drained worker's copy, for a declared copy that
-    /// never was, or of a forgotten file.
+    /// never was in another failure domain, or of a forgotten file.
     pub fn may_stand_in(&self, blob: BlobId) -> bool {
         let mut copies = self.files_of_stand_in(blob).flat_map(DataFile::adopted_copies).peekable();
         match copies.peek() {
             Some(_) => {
                 let lacks_one = |file: &DataFile| {
-                    file.declared_copies == DeclaredCopies::Two && file.adopted_copies().count() < 2
+                    let holders = file.adopted_copies().map(|(worker, _)| worker);
+                    file.declared_copies == DeclaredCopies::Two
+                        && self.can_be_lost_together(holders)
                 };
                 copies.any(|(worker, _)| self.quorum.meta.draining.contains(worker))
                     || self.files_of_stand_in(blob).any(lacks_one)

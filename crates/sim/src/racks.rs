@@ -66,6 +66,14 @@ impl World {
         workers.filter(|node| !self.quorum.meta.draining.contains(&node.name))
     }
 
+    /// Whether these workers are all on one machine, or in one of several racks.
+    pub fn can_be_lost_together<'n>(&self, workers: impl Iterator<Item = &'n String>) -> bool {
+        let nodes = workers.filter_map(|name| self.nodes.iter().find(|node| node.name == *name));
+        let machines = BTreeSet::from_iter(nodes.map(|node| node.machine.as_str()));
+        machines.len() < 2
+            || self.share_one_rack(machines, |node| node.worker.as_ref()?.rack.as_ref())
+    }
+
     /// Whether these machines are all in one of several racks, given each worker's.
     fn share_one_rack<'w>(
         &'w self,
