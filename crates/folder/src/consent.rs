@@ -15,7 +15,7 @@ use sluice_protocol::{
 use std::collections::BTreeSet;
 
 /// Stands in a header where that had a withdrawn name on another person's reads.
-const FORMER_NAME: &str = "(withdrawn)";
+pub(crate) const FORMER_NAME: &str = "(withdrawn)";
 
 /// What a withdrawal has done.
 #[derive(Debug)]

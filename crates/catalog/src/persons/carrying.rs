@@ -158,6 +158,18 @@ impl Persons {
         editor.finish();
     }
 
+    /// Keeps only the hashes of those of these names that are not known to have a column.
+    pub fn forget_spellings(&mut self, names: &[NameHash]) {
+        for name in names {
+            if let Some(person) =
+                self.persons.get_mut(name).filter(|person| person.certain_lanes == 0)
+            {
+                person.name = None;
+                self.revision += 1;
+            }
+        }
+    }
+
     /// Gives the reads of some files to the persons that another table has for them. What is settled here in a present
     /// file stays, unless the other `overrules` it. Names are kept only for present files, so this is repeated once
     /// they have been added.

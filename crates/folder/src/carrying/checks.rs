@@ -1,26 +1,19 @@
 //! Every reason for which an export or an import is refused. Nothing here writes, and all of it runs before the two
 //! sides are joined. Some checks are repeated later, in case either side has changed meanwhile.
 
-use super::events::Side;
+use super::events::{Kind, Side, readmitted_in};
 use super::pairs::Overlap;
 use super::proof::{Objection, Reason, Verdicts};
-use super::rolls::{self, Contents, counterparts, is_withheld};
+use super::rolls::{self, Contents, counted, counterparts};
 use super::{Errand, Standing, columns};
 use crate::Snapshot;
 use crate::register::Register;
 use crate::settings::Settings;
 use sluice_mapreduce::{Failure, Program, Result, Sheet};
 use sluice_protocol::{
-    AttributedLane, CarriedFile, Roll, StoreOutline, Transcript, WhichStore, name_hash,
+    CarriedFile, Roll, StoreOutline, StoredFile, Transcript, WhichStore, name_hash,
 };
 use std::collections::{BTreeMap, HashSet};
-
-fn counted<'a>(
-    lanes: &'a [AttributedLane],
-    roll: &'a Roll,
-) -> impl Iterator<Item = &'a AttributedLane> {
-    lanes.iter().filter(|lane| lane.has_reads == Some(true) && !is_withheld(lane, &roll.withdrawn))
-}
 
 /// The persons of those of a roll's files that the other side has never known, each with one of those files.
 fn newcomers<'a>(roll: &'a Roll, other: &Contents<'_>) -> BTreeMap<u64, &'a CarriedFile> {
@@ -44,9 +37,9 @@ impl Errand<'_> {
         if self.is_export {
             self.check_is_no_other_study(transcript, register, &roll)?;
         }
-        let cohort = Side { roll: &roll, events: &register.events };
+        let cohort = register.side(&roll);
         let for_data_set = Verdicts::on(Side::of(transcript), cohort).all();
-        for_data_set.map_err(|objection| self.refusal_for(&objection, false))?;
+        for_data_set.map_err(|objection| self.refusal_for(&objection))?;
         if self.is_export {
             self.check_export(transcript, snapshot, register, &settings)?;
             register.follow_names_of(&transcript.roll);
@@ -54,12 +47,12 @@ impl Errand<'_> {
         } else {
             self.check_import(transcript, register, &roll, &settings)?;
         }
-        let cohort = Side { roll: &roll, events: &register.events };
+        let cohort = register.side(&roll);
         let for_cohort = Verdicts::on(cohort, Side::of(transcript)).all();
-        for_cohort.map_err(|objection| self.refusal_for(&objection, true))?;
+        for_cohort.map_err(|objection| self.refusal_for(&objection))?;
         if self.standing == Standing::Strangers {
-            self.check_no_header_is_withdrawn(&transcript.roll, &roll, false)?;
-            self.check_no_header_is_withdrawn(&roll, &transcript.roll, true)?;
+            self.check_no_header_is_withdrawn(Side::of(transcript), cohort)?;
+            self.check_no_header_is_withdrawn(cohort, Side::of(transcript))?;
         }
         self.check_no_namesakes_meet(&transcript.roll, &roll)
     }
@@ -100,7 +93,33 @@ impl Errand<'_> {
             )));
         }
         self.check_file_names(transcript, register)?;
+        self.check_readmitted_are_counted(transcript, register)?;
         self.check_names_may_follow(transcript, register)
+    }
+
+    /// A cohort makes no version while a shared file lacks the reads of somebody who is readmitted.
+    fn check_readmitted_are_counted(
+        &self,
+        transcript: &Transcript,
+        register: &Register,
+    ) -> Result<()> {
+        let readmitted = readmitted_in(&register.events);
+        let is_awaited = |(file, stored): &(&CarriedFile, &StoredFile)| {
+            let mut holders =
+                counted(&file.attribution.lanes, &transcript.roll).filter_map(|lane| lane.holder);
+            stored.member.is_none()
+                && register.files.get(&file.name).is_some_and(|own| own.is_wanted)
+                && holders.any(|holder| readmitted.contains(&holder))
+        };
+        let Some((file, _)) = transcript.roll.files.iter().zip(&transcript.stored).find(is_awaited)
+        else {
+            return Ok(());
+        };
+        Err(Failure::Input(format!(
+            "{} has a readmitted sample, and data:{} has not counted it again; run a night, and export again",
+            file.name,
+            self.data_set.name()
+        )))
     }
 
     /// Refuses a data set that cannot be exported anywhere. Returns its store, and the program that a cohort makes of that.
@@ -176,8 +195,7 @@ impl Errand<'_> {
         register: &Register,
     ) -> Result<()> {
         let roll = register.roll();
-        let precedence =
-            Side { roll: &roll, events: &register.events }.precedence_over(Side::of(transcript));
+        let precedence = register.side(&roll).precedence_over(Side::of(transcript));
         let theirs = rolls::by_name(&transcript.roll);
         let would_be_undone = |file: &&CarriedFile| {
             let own = &file.attribution;
@@ -249,31 +267,30 @@ impl Errand<'_> {
     }
 
     /// A withdrawn name is erased from every header, and so are the versions that have it.
-    fn check_no_header_is_withdrawn(
-        &self,
-        receiver: &Roll,
-        sender: &Roll,
-        is_cohort: bool,
-    ) -> Result<()> {
-        let names = &sender.withdrawn - &receiver.withdrawn;
-        let known = Contents::of(sender);
+    fn check_no_header_is_withdrawn(&self, receiver: Side<'_>, sender: Side<'_>) -> Result<()> {
+        let Side { kind, roll: receiver, .. } = receiver;
+        let names = &sender.roll.withdrawn - &receiver.withdrawn;
+        let known = Contents::of(sender.roll);
         let has_name = |file: &&CarriedFile| {
             let mut declared =
                 counted(&file.attribution.lanes, receiver).filter_map(|lane| lane.declared);
             declared.any(|name| names.contains(&name)) && known.like(&file.attribution).is_none()
         };
         let Some(file) = receiver.files.iter().find(has_name) else { return Ok(()) };
-        let objection =
-            Objection { reason: Reason::Namesake, sample: None, file: Some(file.name.clone()) };
-        Err(self.refusal_for(&objection, is_cohort))
+        let objection = Objection {
+            receiver: kind,
+            reason: Reason::Namesake,
+            sample: None,
+            file: Some(file.name.clone()),
+        };
+        Err(self.refusal_for(&objection))
     }
 
-    /// The receiver of the withdrawal is the cohort, or else the data set.
-    pub(super) fn refusal_for(&self, objection: &Objection, is_for_cohort: bool) -> Failure {
+    pub(super) fn refusal_for(&self, objection: &Objection) -> Failure {
         let (url, name) = (self.cohort.url.as_str(), self.data_set.name());
         let shown = format!("data:{name}");
         let mut sides = [(shown.as_str(), "data", name), (url, "cohort", url)];
-        if is_for_cohort {
+        if objection.receiver == Kind::Cohort {
             sides.reverse();
         }
         let [(receiver, own_command, own), (sender, other_command, other)] = sides;
@@ -288,6 +305,10 @@ impl Errand<'_> {
                 "{shown} and {url} give reads of {file} to different samples, so a withdrawal from {sender} could \
                  take the wrong ones; relabel the side that is wrong, or if those reads are withdrawn, run \
                  `sluice {own_command} withdraw {own}` for their sample"
+            ),
+            Reason::InDoubt => format!(
+                "it is not known whose reads {file} has, so a withdrawal from {sender} could take the wrong ones; \
+                 settle that with a sheet or with `sluice data relabel {name}`, or run `sluice {own_command} withdraw {own}`"
             ),
             Reason::Namesake => format!(
                 "{receiver} has {sample} in {file}, and {sender} has withdrawn other reads under that name; check the \

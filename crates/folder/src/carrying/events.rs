@@ -5,6 +5,10 @@ use sluice_protocol::{AttributedLane, CohortEvent, Grounds, Preview, Roll, Trans
 use std::collections::BTreeSet;
 
 impl Register {
+    pub(super) fn side<'a>(&'a self, roll: &'a Roll) -> Side<'a> {
+        Side { kind: Kind::Cohort, roll, events: &self.events }
+    }
+
     pub(crate) fn note_readmission(&mut self, names: &BTreeSet<u64>) {
         let id = rand::random();
         self.events.extend(names.iter().map(|&name| CohortEvent::Readmission { name, id }));
@@ -27,9 +31,24 @@ impl Register {
     }
 }
 
-/// A data set or a cohort.
+/// The names that some events readmit.
+pub fn readmitted_in<'a>(events: impl IntoIterator<Item = &'a CohortEvent>) -> BTreeSet<u64> {
+    let name = |event: &CohortEvent| match event {
+        CohortEvent::Readmission { name, .. } => Some(*name),
+        _ => None,
+    };
+    events.into_iter().filter_map(name).collect()
+}
+
+#[derive(Clone, Copy, PartialEq)]
+pub enum Kind {
+    DataSet,
+    Cohort,
+}
+
 #[derive(Clone, Copy)]
 pub struct Side<'a> {
+    pub kind: Kind,
     pub roll: &'a Roll,
     pub events: &'a BTreeSet<CohortEvent>,
 }
@@ -53,16 +72,12 @@ impl Precedence {
 
 impl<'a> Side<'a> {
     pub fn of(data_set: &'a Transcript) -> Side<'a> {
-        Side { roll: &data_set.roll, events: &data_set.events }
+        Side { kind: Kind::DataSet, roll: &data_set.roll, events: &data_set.events }
     }
 
     /// The names that it has readmitted without the other's knowledge.
     pub fn readmitted_since(self, other: Side<'_>) -> BTreeSet<u64> {
-        let name = |event: &CohortEvent| match event {
-            CohortEvent::Readmission { name, .. } => Some(*name),
-            _ => None,
-        };
-        self.events.difference(other.events).filter_map(name).collect()
+        readmitted_in(self.events.difference(other.events))
     }
 
     pub fn precedence_over(self, other: Side<'_>) -> Precedence {

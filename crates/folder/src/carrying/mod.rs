@@ -20,6 +20,7 @@
 //! | `withdrawals` | how they pass |
 //! | `events` | which side has the later word |
 //! | `scrub` | the search for damage that ends an export |
+//! | `version_7` | the names in the headers that it has listed |
 //! | `columns` | how a night's sheet and remarks bear on the recorded persons |
 //! | `rolls` | how the two sides' files and persons compare |
 
@@ -32,6 +33,7 @@ mod pairs;
 mod proof;
 mod rolls;
 mod scrub;
+mod version_7;
 mod withdrawals;
 
 pub use import::Night;
@@ -134,10 +136,12 @@ fn store_like(data_set: &dyn DataSet, settings: &Settings) -> Result<WhichStore>
 
 impl Errand<'_> {
     fn transcript(&self) -> Result<Transcript> {
-        self.data_set.transcript(&self.store)?.ok_or_else(|| {
+        let mut transcript = self.data_set.transcript(&self.store)?.ok_or_else(|| {
             let name = self.data_set.name();
             Failure::Input(format!("there is no data set {name}; `sluice data ls` lists them"))
-        })
+        })?;
+        version_7::withhold_doubtful_persons(&mut transcript.roll);
+        Ok(transcript)
     }
 
     /// Runs `attempt` until it returns something. A failure stands only if neither side has changed meanwhile, since a

@@ -2,15 +2,18 @@
 //!
 //! A withdrawal takes the reads that it lists, by their contents and read groups. If the receiver counts some of those
 //! under the withdrawn name, it has the same person, and the rest of that person's column goes too. Whoever only has the
-//! name loses nothing, and nor does anybody whom the receiver has readmitted since.
+//! name loses nothing, and nor does anybody whom the receiver has readmitted since, or whose reads are in doubt.
 
-use super::events::Side;
-use super::rolls::{self, Contents, counterparts, is_withheld};
-use sluice_protocol::{AttributedLane, CarriedFile, FilePart, Grounds, Roll, Withdraw, name_hash};
+use super::events::{Kind, Precedence, Side};
+use super::rolls::{self, Contents, counted, counterparts, is_withheld};
+use sluice_protocol::{
+    AttributedLane, Attribution, CarriedFile, FilePart, Grounds, Roll, Withdraw, name_hash,
+};
 use std::collections::{BTreeMap, BTreeSet};
 
 /// Why a withdrawal may not pass.
 pub struct Objection {
+    pub receiver: Kind,
     pub reason: Reason,
     /// The receiver's name for the person, if it has one.
     pub sample: Option<String>,
@@ -24,6 +27,8 @@ pub enum Reason {
     Readmitted,
     /// The two give some reads to different persons.
     Disputed,
+    /// One of the two does not know whose some reads are.
+    InDoubt,
     /// Only the name ties some reads to the withdrawn person.
     Namesake,
 }
@@ -43,72 +48,122 @@ fn spelling(file: &CarriedFile, name: u64) -> Option<String> {
     file.persons.iter().find(|person| name_hash(person) == name).cloned()
 }
 
+fn is_in_doubt(lane: &AttributedLane) -> bool {
+    matches!(lane.grounds, Grounds::Disputed(_) | Grounds::Suspect(_))
+}
+
+/// What the receiver's lanes have shown so far.
+struct Hearing<'a> {
+    receiver: Side<'a>,
+    precedence: Precedence,
+    readmitted: BTreeSet<u64>,
+    /// The withdrawn names that the receiver lacks altogether.
+    new_names: BTreeSet<u64>,
+    found: BTreeSet<u64>,
+    objections: BTreeMap<u64, Objection>,
+    /// The names whose present columns have listed reads.
+    identified: BTreeSet<u64>,
+    /// What stands against each name unless it is among those.
+    unlisted: BTreeMap<u64, Objection>,
+}
+
+impl Hearing<'_> {
+    /// Weighs one counted lane of the receiver's. Its `file` may have left, and the sender may have been `told` of that.
+    fn weigh(
+        &mut self,
+        file: Option<&CarriedFile>,
+        own: &Attribution,
+        lane: &AttributedLane,
+        told: Option<&Attribution>,
+    ) {
+        let objection = |reason| Objection {
+            receiver: self.receiver.kind,
+            reason,
+            sample: file.zip(lane.holder).and_then(|(file, name)| spelling(file, name)),
+            file: file.map(|file| file.name.clone()),
+        };
+        let mut object =
+            |name, reason| _ = self.objections.entry(name).or_insert_with(|| objection(reason));
+        let theirs =
+            Vec::from_iter(told.into_iter().flat_map(|told| counterparts(own, lane, told)));
+        let taken = theirs.iter().filter(|other| other.grounds == Grounds::Withdrawn);
+        let mut takers = BTreeSet::from_iter(taken.filter_map(|other| other.holder));
+        takers.extend(
+            lane.holder.filter(|name| told.is_some_and(|told| told.unplaced.contains(name))),
+        );
+        // A cohort has its doubts from the data set, whose withdrawal has settled them.
+        let has_own_doubt =
+            self.receiver.kind == Kind::DataSet && file.is_some() && is_in_doubt(lane);
+        for &name in &takers {
+            self.found.insert(name);
+            if lane.holder.is_some_and(|holder| self.readmitted.contains(&holder)) {
+                object(name, Reason::Readmitted);
+            } else if has_own_doubt && lane.grounds != Grounds::Disputed(Some(name)) {
+                object(name, Reason::InDoubt);
+            } else if lane.holder == Some(name) {
+                self.identified.extend(file.map(|_| name));
+            } else if !self.precedence.gives_up(lane) {
+                object(name, Reason::Disputed);
+            }
+        }
+        if let Grounds::Disputed(Some(name)) = lane.grounds
+            && has_own_doubt
+            && self.new_names.contains(&name)
+            && !takers.contains(&name)
+        {
+            object(name, Reason::InDoubt);
+        }
+        let is_unlisted = |name: &u64| self.new_names.contains(name) && !takers.contains(name);
+        let Some(name) = lane.holder.filter(is_unlisted) else { return };
+        let awaits_sheet = self.receiver.roll.has_sheet && lane.grounds == Grounds::Header;
+        if self.readmitted.contains(&name) {
+            object(name, Reason::Readmitted);
+        } else if theirs.iter().filter_map(|other| other.holder).any(|holder| holder != name) {
+            object(name, Reason::Disputed);
+        } else if theirs.iter().any(|other| is_in_doubt(other))
+            || file.is_some() && (awaits_sheet || is_in_doubt(lane))
+        {
+            object(name, Reason::InDoubt);
+        } else {
+            self.unlisted.entry(name).or_insert_with(|| objection(Reason::Namesake));
+        }
+    }
+}
+
 impl Verdicts {
     pub fn on(receiver: Side<'_>, sender: Side<'_>) -> Verdicts {
         let news = rolls::withdrawals_for(receiver.roll, sender.roll);
-        let mut found = BTreeSet::new();
-        let mut objections = BTreeMap::new();
         if news.withdrawn.is_empty() {
-            return Verdicts { news, found, objections };
+            return Verdicts { news, found: BTreeSet::new(), objections: BTreeMap::new() };
         }
-        let new_names = &news.withdrawn - &receiver.roll.withdrawn;
-        let readmitted = receiver.readmitted_since(sender);
-        let precedence = receiver.precedence_over(sender);
+        let mut hearing = Hearing {
+            receiver,
+            precedence: receiver.precedence_over(sender),
+            readmitted: receiver.readmitted_since(sender),
+            new_names: &news.withdrawn - &receiver.roll.withdrawn,
+            found: BTreeSet::new(),
+            objections: BTreeMap::new(),
+            identified: BTreeSet::new(),
+            unlisted: BTreeMap::new(),
+        };
         let known = Contents::of(sender.roll);
-        // The names whose present columns have listed reads, and the first reads of each name that are not listed.
-        let mut identified = BTreeSet::new();
-        let mut unlisted = BTreeMap::new();
         let present = receiver.roll.files.iter().map(|file| (Some(file), &file.attribution));
         for (file, own) in present.chain(receiver.roll.others.iter().map(|own| (None, own))) {
             let told = known.like(own);
-            let is_counted = |lane: &&AttributedLane| {
-                lane.has_reads == Some(true) && !is_withheld(lane, &receiver.roll.withdrawn)
-            };
-            for lane in own.lanes.iter().filter(is_counted) {
-                let objection = |reason| Objection {
-                    reason,
-                    sample: file.zip(lane.holder).and_then(|(file, name)| spelling(file, name)),
-                    file: file.map(|file| file.name.clone()),
-                };
-                let theirs = told.into_iter().flat_map(|told| counterparts(own, lane, told));
-                let taken = theirs.clone().filter(|other| other.grounds == Grounds::Withdrawn);
-                let mut takers = BTreeSet::from_iter(taken.filter_map(|other| other.holder));
-                takers.extend(
-                    lane.holder
-                        .filter(|name| told.is_some_and(|told| told.unplaced.contains(name))),
-                );
-                for &name in &takers {
-                    found.insert(name);
-                    if lane.holder.is_some_and(|holder| readmitted.contains(&holder)) {
-                        objections.entry(name).or_insert_with(|| objection(Reason::Readmitted));
-                    } else if lane.holder == Some(name) {
-                        identified.extend(file.map(|_| name));
-                    } else if !precedence.gives_up(lane) {
-                        objections.entry(name).or_insert_with(|| objection(Reason::Disputed));
-                    }
-                }
-                let Some(name) = lane.holder.filter(|name| new_names.contains(name)) else {
-                    continue;
-                };
-                let mut holders = theirs.filter_map(|other| other.holder);
-                if readmitted.contains(&name) {
-                    objections.entry(name).or_insert_with(|| objection(Reason::Readmitted));
-                } else if takers.contains(&name) {
-                    continue;
-                } else if holders.any(|holder| holder != name) {
-                    objections.entry(name).or_insert_with(|| objection(Reason::Disputed));
-                } else {
-                    unlisted.entry(name).or_insert_with(|| objection(Reason::Namesake));
-                }
-            }
+            counted(&own.lanes, receiver.roll)
+                .for_each(|lane| hearing.weigh(file, own, lane, told));
         }
+        let Hearing { readmitted, new_names, found, mut objections, identified, unlisted, .. } =
+            hearing;
         for (name, objection) in unlisted.into_iter().filter(|(name, _)| !identified.contains(name))
         {
             objections.entry(name).or_insert(objection);
         }
         for &name in new_names.intersection(&readmitted) {
+            let reason = Reason::Readmitted;
             objections.entry(name).or_insert(Objection {
-                reason: Reason::Readmitted,
+                receiver: receiver.kind,
+                reason,
                 sample: None,
                 file: None,
             });

@@ -45,6 +45,14 @@ pub fn is_withheld(lane: &AttributedLane, withdrawn: &BTreeSet<u64>) -> bool {
     lane.holder.is_some_and(|holder| withdrawn.contains(&holder))
 }
 
+/// The lanes that are known to have reads, and are not withheld.
+pub fn counted<'a>(
+    lanes: &'a [AttributedLane],
+    roll: &'a Roll,
+) -> impl Iterator<Item = &'a AttributedLane> {
+    lanes.iter().filter(|lane| lane.has_reads == Some(true) && !is_withheld(lane, &roll.withdrawn))
+}
+
 /// A roll's files and former files, by their contents.
 pub struct Contents<'a>(HashMap<ContentHash, Vec<&'a Attribution>>);
 

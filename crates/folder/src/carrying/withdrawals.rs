@@ -16,6 +16,7 @@ use std::collections::BTreeSet;
 impl Register {
     /// Gives those of its files that a data set has too to the persons that are recorded there.
     pub(super) fn follow_names_of(&mut self, data_set: &Roll) {
+        self.persons.follow_former(&data_set.others, &mut self.numbering);
         let is_common = |file: &&CarriedFile| {
             self.files.get(&file.name).is_some_and(|own| own.hash == file.attribution.content)
         };
@@ -82,8 +83,8 @@ impl Errand<'_> {
             let register =
                 errand.cohort.retrying(|snapshot| snapshot.register(&Scope::whole()).map(Some))?;
             let roll = register.roll();
-            let cohort = Side { roll: &roll, events: &register.events };
-            let cleared = errand.clear(Verdicts::on(Side::of(transcript), cohort), false)?;
+            let cohort = register.side(&roll);
+            let cleared = errand.clear(Verdicts::on(Side::of(transcript), cohort))?;
             let news = cleared.roll();
             // An empty data set can be edited only by giving it files, so these come with those.
             if news.withdrawn.is_empty() || sent.contains(news) || transcript.roll.files.is_empty()
@@ -104,12 +105,12 @@ impl Errand<'_> {
         })
     }
 
-    fn clear(&self, verdicts: Verdicts, is_for_cohort: bool) -> Result<Cleared> {
+    fn clear(&self, verdicts: Verdicts) -> Result<Cleared> {
         assert!(self.standing != Standing::Strangers, "no withdrawal passes between strangers");
         if self.standing == Standing::Pair {
             return Ok(verdicts.proven());
         }
-        verdicts.all().map_err(|objection| self.refusal_for(&objection, is_for_cohort))
+        verdicts.all().map_err(|objection| self.refusal_for(&objection))
     }
 
     fn update_cohort(&mut self, transcript: &Transcript) -> Result<()> {
@@ -121,20 +122,24 @@ impl Errand<'_> {
             if follows {
                 self.check_names_may_follow(transcript, register)?;
                 register.follow_names_of(data_set);
-                register.persons.follow_former(&data_set.others, &mut register.numbering);
                 register.persons.learn_former(&data_set.others, &mut register.numbering);
             }
             let roll = register.roll();
-            let cohort = Side { roll: &roll, events: &register.events };
-            let cleared = self.clear(Verdicts::on(cohort, Side::of(transcript)), true)?;
+            let cohort = register.side(&roll);
+            let cleared = self.clear(Verdicts::on(cohort, Side::of(transcript)))?;
             register.take_withdrawals(&cleared)?;
+            let has_masked = match cleared.roll().withdrawn.is_empty() {
+                true => register.mask_doubtful_headers(&roll),
+                false => register.mask_doubtful_headers(&register.roll()),
+            };
             if follows {
                 dropped = register.files_dropped_by(data_set);
                 register.take_out(&dropped);
                 let is_shared = |event: &&CohortEvent| !matches!(event, CohortEvent::Joining(_));
                 register.events.extend(transcript.events.iter().filter(is_shared));
             }
-            Ok(((register.persons.revision(), register.events.len()) != before).then_some(dropped))
+            let after = (register.persons.revision(), register.events.len());
+            Ok((has_masked || after != before).then_some(dropped))
         })?;
         self.carried.dropped_files.extend(dropped.into_iter().flatten());
         Ok(())

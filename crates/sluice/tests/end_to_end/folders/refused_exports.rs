@@ -201,7 +201,7 @@ fn a_repeated_export_fails_for_a_pack_that_has_rotted_or_is_gone() {
     std::fs::write(&batch, bytes).unwrap();
     sandbox.fails("data export cohort study", "export to a new folder");
     std::fs::remove_file(&batch).unwrap();
-    sandbox.fails("data export cohort study", "missing");
+    sandbox.fails("data export cohort study", "export to a new folder");
 }
 
 #[test]
@@ -218,4 +218,34 @@ fn an_export_that_is_interrupted_while_it_waits_for_the_cluster_does_not_panic()
         assert!(!said.contains("panicked"), "{said}");
     }
     sandbox.signal("worker", Signal::CONT);
+}
+
+#[test]
+fn a_withdrawal_by_the_headers_does_not_reach_a_data_set_that_doubts_them() {
+    let sandbox = exported();
+    sandbox.write("swap.csv", "sample,file\nBea,ann.sam\nAnn,bea.sam\nCleo,cleo.sam\n");
+    sandbox.ok(
+        "run variants --reference reference.fa --sample-sheet swap.csv --samples Ann data:cohort",
+    );
+    sandbox.ok("cohort withdraw study Ann");
+    for command in ["export", "import"] {
+        sandbox.fails(&format!("data {command} cohort study"), "it is not known whose reads");
+    }
+    assert_eq!(sandbox.ok("data ls cohort")["files"].as_array().unwrap().len(), 3);
+}
+
+#[test]
+fn an_export_after_a_readmission_asks_for_the_night_that_counts_her_again() {
+    let sandbox = exported();
+    write_sam(&sandbox, "pool.sam", &[("Wilhelmina", 600), ("Fay", 700)]);
+    let night = format!("sluice {NIGHT} data:cohort");
+    sandbox.shell(&format!(
+        "sluice data add cohort pool.sam; {night}; sluice data export cohort study
+         sluice data withdraw cohort Wilhelmina --outputs; {night}; sluice data export cohort study"
+    ));
+    until_at_rest(&sandbox, 3);
+    sandbox.shell("sluice data readmit cohort Wilhelmina; sluice cohort readmit study Wilhelmina");
+    sandbox.fails("data export cohort study", "run a night, and export again");
+    sandbox.shell(&format!("{night}; sluice data export cohort study"));
+    assert_eq!(carriers(&sandbox, "study"), "Ann@100 Bea@200 Cleo@300 Wilhelmina@600 Fay@700");
 }

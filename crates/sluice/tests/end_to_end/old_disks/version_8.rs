@@ -156,3 +156,22 @@ fn a_damaged_reference_is_named_and_stored_again() {
     sandbox
         .shell("sluice cohort add old/damaged old/later/*.bam; sluice cohort update old/damaged");
 }
+
+#[test]
+fn withdrawals_pass_both_ways_to_an_export_that_has_moved_and_cannot_take_more_files() {
+    let Some(old) = Old::of_version(8) else { return };
+    let sandbox = &old.sandbox;
+    sandbox.restart();
+    sandbox.shell(
+        "mv old/exported moved; sluice cohort add moved old/later/ida.sam --sexes <(echo Ida F)
+         sed s/Ida/Joy/ old/later/ida.sam >ida.sam; sluice data add family ida.sam
+         sluice cohort withdraw moved Gus --confirm; sluice data withdraw family Hal --confirm",
+    );
+    sandbox.fails("data export family moved", "has another file called ida.sam");
+    assert_eq!(carriers(sandbox, "moved"), "Bea@200 Cleo@300 Ida@900");
+    let files = sandbox.ok("data ls family")["files"].to_string();
+    assert_eq!(
+        ["cleo.sam", "one.sam", "pair.sam"].map(|name| files.contains(name)),
+        [true, false, true]
+    );
+}

@@ -122,13 +122,14 @@ fn an_upload_of_version_7_is_dropped_though_a_sheet_has_named_only_its_read_grou
     until("no worker has her file", || workers_files_with(&sandbox, "Ursula").is_empty());
 }
 
-/// This is expected to fail: see the known issues.
 #[test]
-#[should_panic = "the header's name stays"]
 fn an_export_lacks_the_name_that_a_header_of_version_7_has_for_withdrawn_reads() {
     let sandbox = upgraded();
     nights_without_her_lines(&sandbox);
     sandbox.ok("data export sexed study");
     assert_eq!(files_with(&sandbox, "Xanthippe"), [""; 0]);
     assert!(files_with(&sandbox, "Yolanda").is_empty(), "the header's name stays");
+    assert_eq!(sandbox.ok("data export sexed study")["has_erased"], false);
+    sandbox.ok("data import again study");
+    assert_eq!([carriers(&sandbox, "study"), carriers(&sandbox, "data:again")], ["Bea@200"; 2]);
 }
