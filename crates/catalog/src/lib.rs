@@ -812,7 +812,10 @@ impl MetaState {
     /// content, because that job's output would be a wrong answer.
     pub fn repeated_job(&self, spec: &JobSpec) -> Result<Option<JobId>, Refusal> {
         let repeats = |earlier: &JobRecord| {
-            self.fingerprint(spec).repeats(&earlier.fingerprint) && runs_as(spec, &earlier.spec)
+            let is_as_strict = spec.sets_aside_bad_files == earlier.spec.sets_aside_bad_files;
+            self.fingerprint(spec).repeats(&earlier.fingerprint)
+                && runs_as(spec, &earlier.spec)
+                && (is_as_strict || self.rules == Rules::Version8)
         };
         match self.job_of(spec) {
             None if let Some(job) = self.receipts.job_with_token(&spec.user, &spec.token) => {

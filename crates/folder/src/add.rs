@@ -6,11 +6,11 @@ use crate::place::LOG;
 use crate::register::{Entry, Register, Scope, lines_for};
 use crate::round::{Culprits, Fate, Round};
 use serde::Serialize;
-use sluice_catalog::persons::Names;
+use sluice_catalog::persons::{NameHash, Names};
 use sluice_mapreduce::{BadFiles, Failure, Result, Sheet, disk, tails};
 use sluice_plan::merging::MAX_BATCH_MEMBERS;
 use sluice_protocol::{Header, check_one_file_each, name_hash};
-use std::collections::{BTreeMap, HashMap, HashSet};
+use std::collections::{BTreeMap, BTreeSet, HashMap, HashSet};
 use std::path::PathBuf;
 
 /// A round ends with the file that takes it past this size. That bounds its temporary files, and what a kill costs.
@@ -64,6 +64,15 @@ impl Addition {
     pub(crate) fn lines_for(&self, source: &Source, header: &Header) -> Option<Names> {
         let lines = lines_for(self.sheet.as_ref()?, &source.path, header);
         (!lines.is_empty()).then_some(lines)
+    }
+
+    /// The names that its sheet or the header give a file's reads, if any do.
+    fn samples_of(&self, source: &Source, header: &Header) -> Option<BTreeSet<NameHash>> {
+        let given = self.lines_for(source, header);
+        let given = given.iter().flat_map(|lines| lines.values()).map(String::as_str);
+        let declared = header.parts(&source.name).into_iter().filter_map(|part| part.sample);
+        let samples = BTreeSet::from_iter(given.chain(declared).map(name_hash));
+        (!samples.is_empty()).then_some(samples)
     }
 }
 
@@ -151,12 +160,21 @@ impl Cohort {
     }
 
     /// Records which of these files are set aside, so that each update names them.
-    fn record_set_aside(&self, sources: &[Source], bad: &BadFiles) -> Result<()> {
+    fn record_set_aside(
+        &self,
+        sources: &[Source],
+        bad: &BadFiles,
+        samples: &BTreeMap<NameHash, BTreeSet<NameHash>>,
+    ) -> Result<()> {
         let recorded = self.edit(&Scope::default(), |register, _| {
             let before = register.set_aside.clone();
+            let samples_before = register.samples_set_aside.clone();
             sources.iter().for_each(|source| register.forget_set_aside(&source.name));
             register.set_aside.absorb(bad);
-            Ok((register.set_aside != before).then_some(()))
+            register.samples_set_aside.extend(samples.clone());
+            let is_same =
+                register.set_aside == before && register.samples_set_aside == samples_before;
+            Ok((!is_same).then_some(()))
         });
         recorded.map(drop)
     }
@@ -178,6 +196,7 @@ impl Cohort {
         let mut total_bytes = None;
         let mut has_committed = false;
         let mut bad = Culprits::default();
+        let mut bad_samples = BTreeMap::new();
         let mut had_bad_files = false;
         while !left.is_empty() && !bad.files.are_too_many() {
             let folder =
@@ -208,6 +227,8 @@ impl Cohort {
                 let incoming = Incoming::new(sources, folder.path())?;
                 // An object whose name the cohort knows may well have the content that it knows.
                 let are_new = sources.iter().all(|source| !entries.contains_key(&source.name));
+                let counted = sources.iter().filter(|source| entries.contains_key(&source.name));
+                bad.counted.extend(counted.map(|source| source.name.clone()));
                 let early = incoming.download(|arriving| {
                     let foreseen = round_of(are_new.then(|| self.foresee(&incoming))?.ok()?);
                     // Whatever fails here is tried again, and reported then.
@@ -220,6 +241,10 @@ impl Cohort {
                 for (Arrival { source, file, .. }, fate) in round.arrivals.iter().zip(fates) {
                     added.note(source, fate);
                     added.read_bytes += source.bytes;
+                    if bad.files.has(&source.name) {
+                        let samples = addition.samples_of(source, &file.labels.header);
+                        bad_samples.extend(samples.map(|names| (name_hash(&source.name), names)));
+                    }
                     if fate == Fate::New
                         && has_sheet
                         && addition.lines_for(source, &file.labels.header).is_none()
@@ -236,7 +261,7 @@ impl Cohort {
             return Err(Failure::Input(refusal));
         }
         if had_bad_files || !bad.files.is_empty() {
-            self.record_set_aside(&addition.sources, &bad.files)?;
+            self.record_set_aside(&addition.sources, &bad.files, &bad_samples)?;
         }
         added.bad_files = bad.files;
         if !has_committed {

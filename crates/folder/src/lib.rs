@@ -41,6 +41,7 @@ mod questions;
 mod reader;
 mod register;
 mod round;
+mod set_aside;
 mod settings;
 mod stored_files;
 mod sweep;

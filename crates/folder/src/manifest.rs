@@ -50,6 +50,9 @@ pub struct Manifest {
     pub erased: Members,
     /// Counts the changes to whose reads may be counted. Work that was planned before one is begun again.
     pub consents: u64,
+    /// Grows with every change to whose the reads are, or to what is said of a sample.
+    #[serde(default)]
+    pub naming: u64,
     /// Whether a withdrawal has left something for the next update to take out.
     pub is_erasing: bool,
     pub batches: Vec<Batch>,
@@ -78,6 +81,12 @@ pub struct Version {
     pub samples: u64,
     /// The revision of the register that it was made from.
     pub as_of: u64,
+    /// The [`Manifest::naming`] at that time.
+    #[serde(default)]
+    pub naming: u64,
+    /// The hashes of the names of the bad files that it lacks. Format 8 has not recorded them.
+    #[serde(default)]
+    pub set_aside: Option<BTreeSet<u64>>,
     pub unix_s: u64,
     /// See [`sluice_protocol::CohortSpec::summary_key`].
     pub summary_key: u64,
@@ -281,6 +290,8 @@ fn a_year_of_versions_makes_a_small_manifest_that_reads_back() {
             members,
             samples: 0,
             as_of: 0,
+            naming: 0,
+            set_aside: None,
             unix_s: 0,
             summary_key: 0,
             sums,

@@ -26,8 +26,10 @@ const MAX_REMADE_AT_ONCE: usize = 8;
 pub struct Answered {
     /// That version.
     pub version: VersionId,
-    /// Whether the cohort has other files by now.
+    /// Whether the cohort has other files, persons or remarks by now.
     pub is_outdated: bool,
+    /// The bad files that the version lacks.
+    pub set_aside: sluice_protocol::BadFiles,
     /// Its parts lie in the scratch folder.
     pub answer: Answer,
     /// What the user should know.
@@ -324,10 +326,12 @@ impl Cohort {
             {
                 return Ok(None);
             }
-            let is_outdated = version.members != snapshot.manifest.current;
+            let is_outdated = version.members != snapshot.manifest.current
+                || version.naming != snapshot.manifest.naming;
             Ok(Some(Answered {
                 version: id,
                 is_outdated,
+                set_aside: snapshot.set_aside_by(version)?,
                 answer,
                 warnings: asked.warnings.into_inner(),
             }))

@@ -37,20 +37,18 @@ pub enum Fate {
 #[derive(Default)]
 pub struct Culprits {
     pub files: BadFiles,
-    /// One of them that the cohort has counted, and was to count again.
-    counted: Option<String>,
+    /// Those of the files that it has read so far whose names the cohort has counted.
+    pub counted: std::collections::BTreeSet<String>,
 }
 
 impl Culprits {
     /// Why the `add` fails, once it has looked at all of its files.
     pub fn refusal(&self, addition: &Addition) -> Option<String> {
         let files = &self.files;
-        match &self.counted {
+        match files.0.keys().find(|file| self.counted.contains(*file)) {
             _ if files.is_empty() => None,
             _ if !addition.sets_aside_bad_files || files.are_too_many() => Some(files.refusal()),
-            counted => {
-                counted.as_ref().map(|file| files.refusal_since(&BadFiles::is_not_new(file)))
-            }
+            counted => counted.map(|file| files.refusal_since(&BadFiles::is_not_new(file))),
         }
     }
 }
@@ -357,11 +355,6 @@ impl Round<'_> {
         progress: &(dyn Fn(u64) + Sync),
     ) -> Result<Option<Vec<Fate>>> {
         let mut register = snapshot.register_to_edit(&self.scope())?;
-        let is_known = |Arrival { file, .. }: &&Arrival<'_>| {
-            register.files.get(&file.name).is_some_and(|entry| Some(entry.hash) == file.hash)
-        };
-        let known =
-            Vec::from_iter(self.arrivals.iter().filter(is_known).map(|known| &known.file.name));
         let (fates, new, order) = self.plan(&mut register)?;
         let job = &*self.open_job(snapshot, settings, &order)?;
         let key = |new: &&Arrival<'_>| {
@@ -377,8 +370,6 @@ impl Round<'_> {
         new.iter().try_for_each(|new| new.source.check_unchanged())?;
         let mapped = mapped?;
         bad.files.absorb(&mapped.bad_files);
-        bad.counted =
-            bad.counted.take().or(known.into_iter().find(|name| bad.files.has(name)).cloned());
         if bad.refusal(self.addition).is_some() {
             return Ok(Some(vec![Fate::LeftOut; self.arrivals.len()]));
         }

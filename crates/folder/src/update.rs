@@ -78,6 +78,7 @@ struct Night<'a> {
     snapshot: &'a Snapshot<'a>,
     settings: Settings,
     register: Register,
+    set_aside: sluice_protocol::BadFiles,
     job: Box<dyn Job>,
     afresh: bool,
 }
@@ -133,7 +134,8 @@ impl<'a> Night<'a> {
         }
         let job =
             cohort.open_job(snapshot, &settings, register.rules(), register.description()?)?;
-        Ok(Night { cohort, snapshot, settings, register, job, afresh })
+        let set_aside = snapshot.set_aside(&register)?;
+        Ok(Night { cohort, snapshot, settings, register, set_aside, job, afresh })
     }
 
     /// Returns nothing until it has made the version.
@@ -157,6 +159,7 @@ impl<'a> Night<'a> {
         {
             return Ok(Some(self.outcome(id, head.clone(), Findings::default())));
         }
+        self.cohort.check_nobody_loses(self.snapshot, &self.set_aside, since)?;
         // Taking most samples out costs more than summing the others.
         let distance = |head: &Version| {
             head.members.difference(&manifest.current).len()
@@ -186,9 +189,9 @@ impl<'a> Night<'a> {
         warnings.extend(wanted.map(|(name, _)| name).next().map(|name| {
             format!("{name} has been relabelled, or has a readmitted sample or reads on a new contig, so its stored counts may not be all; add it again")
         }));
-        warnings.extend(self.register.set_aside.warnings());
+        warnings.extend(self.set_aside.warnings());
         Updated {
-            bad_files: self.register.set_aside.clone(),
+            bad_files: self.set_aside.clone(),
             version: id,
             is_new: false,
             samples: record.samples,
@@ -298,10 +301,14 @@ impl<'a> Night<'a> {
         };
         let own =
             Sums { members: manifest.current.clone(), layers: self.write(&ticket, sum_range)? };
+        let set_aside = self.register.hashes_of_set_aside();
+        let set_aside = set_aside.filter(|(_, name)| self.set_aside.has(name));
         let record = Version {
             members: manifest.current.clone(),
             samples: findings.labels,
             as_of: self.register.revision,
+            naming: manifest.naming,
+            set_aside: Some(set_aside.map(|(hash, _)| hash).collect()),
             unix_s: unix_s(),
             summary_key,
             sums: [&[own], kept].concat(),

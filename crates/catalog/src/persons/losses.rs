@@ -12,11 +12,19 @@ pub struct Losses {
     /// The names of the samples that lack a lane, and those of the files that had it.
     samples: BTreeSet<NameHash>,
     files: BTreeSet<NameHash>,
+    /// Whether one of those files has no successor of its name.
+    lacks_a_successor: bool,
     /// Whether the job has a sheet, so that the names in the headers mean nothing.
     has_sheet: bool,
 }
 
 impl Losses {
+    /// Whether a new file of this name may be meant to make up for one. Its samples may be unknown.
+    pub fn concern(&self, file: NameHash, samples: Option<&BTreeSet<NameHash>>) -> bool {
+        self.files.contains(&file)
+            || samples.map_or(self.lacks_a_successor, |own| !own.is_disjoint(&self.samples))
+    }
+
     fn names_of(&self, lane: &Lane) -> impl Iterator<Item = NameHash> + use<> {
         lane.holder.into_iter().chain(lane.declared.filter(|_| !self.has_sheet))
     }
@@ -52,6 +60,8 @@ impl Persons {
                 losses.files.insert(record.name);
             }
         }
+        let names = BTreeSet::from_iter(files.iter().map(|file| name_hash(&file.name)));
+        losses.lacks_a_successor = !losses.files.is_subset(&names);
         losses
     }
 
@@ -66,11 +76,10 @@ impl Persons {
         let given = parts.iter().filter_map(|part| {
             part.id.and_then(|id| lines?.of_group(id)).or_else(|| lines?.of_rest())
         });
-        let may_be_anybodys = record.detail == Detail::Nothing;
+        let samples = BTreeSet::from_iter(recorded.chain(given.map(name_hash)));
+        let is_known = record.detail != Detail::Nothing || !samples.is_empty();
         record.lanes_ever().intersects(&losses.counted)
-            || losses.files.contains(&name_hash(&file.name))
-            || may_be_anybodys && !losses.files.is_empty()
-            || recorded.chain(given.map(name_hash)).any(|name| losses.samples.contains(&name))
+            || losses.concern(name_hash(&file.name), is_known.then_some(&samples))
     }
 
     /// The lanes of a file, also by the numbers that they had before they were split.

@@ -57,6 +57,12 @@ pub struct Register {
     /// The hashes of the tails of the names of the files that have left, so that no other file takes over their lines.
     #[serde(with = "since::Field::<9>")]
     pub dropped: BTreeSet<u64>,
+    /// The samples of the files that are set aside, by the hashes of their names, if their headers could be read.
+    #[serde(with = "since::Field::<9>")]
+    pub samples_set_aside: BTreeMap<NameHash, BTreeSet<NameHash>>,
+    /// How often a remark has been given or corrected.
+    #[serde(with = "since::Field::<9>")]
+    remarks_given: u64,
     /// What is said of single labels. It has only their hashes, since no withdrawal could tell whose every name is.
     #[serde(skip)]
     pub remarks: BTreeMap<NameHash, Remark>,
@@ -193,6 +199,7 @@ impl Register {
         for (label, remark) in self.news_among(remarks) {
             let remark = Remark { text: remark.clone(), revision: self.revision };
             self.remarks.insert(name_hash(label), remark);
+            self.remarks_given += 1;
         }
     }
 
@@ -260,6 +267,7 @@ struct Edited {
     current: Members,
     erased: Members,
     consents: u64,
+    naming: u64,
     closes_tickets: bool,
     begins_erasure: bool,
 }
@@ -293,6 +301,7 @@ impl Cohort {
                 current: register.current(),
                 erased: register.erased.clone(),
                 consents: register.consents,
+                naming: register.persons.revision() + register.remarks_given,
                 closes_tickets: register.closes_tickets,
                 begins_erasure: register.begins_erasure,
             }))
@@ -320,6 +329,7 @@ impl Cohort {
             next.current = edited.current.clone();
             next.erased = edited.erased.clone();
             next.consents = edited.consents;
+            next.naming = edited.naming;
             next.is_erasing |= edited.begins_erasure;
             Ok(change(next))
         })

@@ -134,10 +134,11 @@ pub async fn fetch(
     let answered = session
         .call(move |cohort| Ok(cohort.fetch(version, look_up.as_deref(), is_printed)?))
         .await?;
-    let Answered { version: asked, is_outdated, answer, warnings } = answered;
+    let Answered { version: asked, is_outdated, set_aside, answer, mut warnings } = answered;
+    warnings.extend(set_aside.warnings());
     if is_outdated && version.is_none() {
         say(format_args!(
-            "warning: {} has other files than its last version; `sluice cohort update` makes a new one",
+            "warning: {} has changed since its last version; `sluice cohort update` makes a new one",
             session.url
         ));
     }
@@ -154,7 +155,7 @@ pub async fn fetch(
         };
         return session.call(print).await;
     };
-    publish(&destination, staging, vec![answer], BadFiles::default()).await?;
+    publish(&destination, staging, vec![answer], set_aside).await?;
     let folder = destination.path().to_string_lossy();
     let text = format!("output is in {folder}, from version {asked} of {}", session.url);
     Ok(Outcome::new(json!({ "version": asked, "folder": folder }), text))

@@ -207,13 +207,14 @@ fn a_cohort_in_a_folder_names_them_until_they_are_mended() {
     assert_eq!(names(&sandbox.ok(update)["bad_files"]), "ann-2.sam bea.sam cut.sam");
     assert_eq!(carriers(), SOUND);
 
-    // A bad replacement leaves the old file in its place.
+    // A bad replacement fails, and leaves the old file in its place.
     sandbox.write("bea.sam", long_sam("Bea", 200));
     sandbox.write("dora.sam", damaged(&long_sam("Dora", 450)));
-    sandbox.ok(&format!("cohort add study --replace {OPTION} bea.sam dora.sam"));
+    sandbox.fails(&format!("cohort add study --replace {OPTION} dora.sam"), "has been counted");
+    sandbox.ok(&format!("cohort add study --replace {OPTION} bea.sam"));
     sandbox.ok("cohort drop study cut.sam");
     sandbox.ok(update);
-    assert_eq!(listed(&sandbox, "night"), "FILE ann-2.sam dora.sam");
+    assert_eq!(listed(&sandbox, "night"), "FILE ann-2.sam");
     assert_eq!(carriers(), "Ann@c:100 Bea@c:200 Dora@c:400");
 }
 

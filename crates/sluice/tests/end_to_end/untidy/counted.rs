@@ -158,3 +158,77 @@ fn a_question_warns_that_the_persons_have_changed_since_its_output() {
     assert_eq!(changes(&sandbox, "--sample-sheet sheet"), "Ann changed Bea changed");
     assert!(!warns());
 }
+
+#[test]
+fn a_token_does_not_stand_for_both_a_lenient_job_and_a_strict_one() {
+    let sandbox = with_a_damaged_file();
+    sandbox.ok(&run("--token monday"));
+    let strict = format!("run variants {REFERENCE} --token monday data:cohort");
+    sandbox.fails(&strict, "use a new token");
+}
+
+/// Ann and Bea are delivered, and Xena's file is set aside.
+fn folder_with_a_bad_file() -> Sandbox {
+    let sandbox = Sandbox::new();
+    write_reference(&sandbox, "reference.fa", &["c"]);
+    write_sound(&sandbox, "ann", "Ann", 100);
+    write_sound(&sandbox, "bea", "Bea", 200);
+    write_bad(&sandbox, "xena", "Xena", 300);
+    sandbox.ok(&format!("cohort init study {REFERENCE} --genotypes"));
+    sandbox.ok("cohort add study reads --set-aside-bad-files");
+    sandbox.ok("cohort update study -o monday");
+    sandbox
+}
+
+#[test]
+fn a_folder_makes_no_version_in_which_a_bad_files_sample_has_lost_another() {
+    let sandbox = folder_with_a_bad_file();
+    sandbox.ok("cohort drop study ann.sam");
+    sandbox.ok("cohort update study -o tuesday");
+    write_bad(&sandbox, "bea-redone", "Bea", 250);
+    sandbox.ok("cohort add study reads/bea-redone.sam --set-aside-bad-files");
+    sandbox.ok("cohort drop study bea.sam");
+    sandbox.fails("cohort update study -o wednesday", "bea-redone.sam is set aside");
+    write_sound(&sandbox, "bea-redone", "Bea", 250);
+    sandbox.ok("cohort add study reads/bea-redone.sam");
+    sandbox.ok("cohort update study -o wednesday");
+    assert_eq!(sandbox.shell("tail -n +3 wednesday/changes.tsv"), "Bea\tchanged\n");
+}
+
+#[test]
+fn a_folder_never_lists_a_counted_file_as_set_aside() {
+    let sandbox = folder_with_a_bad_file();
+    sandbox.write("reads/bea.sam", sam("Bea", &[("c", 200)]).trim_end());
+    sandbox.fails("cohort add study reads --set-aside-bad-files", "has been counted before");
+    let bad_files = sandbox.ok("cohort update study")["bad_files"].take();
+    assert_eq!(Vec::from_iter(bad_files.as_object().unwrap().keys()), ["xena.sam"]);
+}
+
+#[test]
+fn every_answer_of_a_folder_names_the_files_that_its_version_lacks() {
+    let sandbox = folder_with_a_bad_file();
+    let said = |words: &str| sandbox.shell(&format!("sluice fetch study {words} 2>&1 >/dev/null"));
+    assert!(said("--carriers").contains("xena.sam is set aside"));
+    said("-o whole");
+    assert_eq!(sandbox.shell("cut -f 1 whole/set-aside.tsv"), "FILE\nxena.sam\n");
+    restore(&sandbox);
+    sandbox.shell("sluice cohort add study reads && sluice cohort update study");
+    assert!(!said("--carriers").contains("warning"));
+    assert!(said("--version 1").contains("is set aside"));
+}
+
+#[test]
+fn a_folder_warns_of_a_correction_that_no_version_has_yet() {
+    let sandbox = folder_with_a_bad_file();
+    let warns = || sandbox.shell("sluice fetch study 2>&1").contains("has changed since its last");
+    sandbox.write("sheet", "file,sample\nann.sam,Bea\nbea.sam,Ann\n");
+    sandbox.write("sexes", "Ann F\n");
+    for edit in
+        ["relabel study --sample-sheet sheet", "add study --sexes sexes", "withdraw study Bea"]
+    {
+        sandbox.ok(&format!("cohort {edit}"));
+        assert!(edit.starts_with("withdraw") || warns(), "{edit}");
+        sandbox.shell("sluice cohort update study && sluice cohort sweep study");
+        assert!(!warns(), "{edit}");
+    }
+}
