@@ -35,9 +35,9 @@ impl Register {
         let files = self.all_files();
         let (mut ruling, mut preview) = self.persons.plan_withdrawal(&files, &request)?;
         if !preview.unread.is_empty() {
-            let answers =
-                preview.unread.iter().map(|name| (name.clone(), self.has_ungrouped(name)));
-            request.ungrouped = answers.collect();
+            for name in &preview.unread {
+                request.ungrouped.entry(name.clone()).or_insert_with(|| self.has_ungrouped(name));
+            }
             (ruling, preview) = self.persons.plan_withdrawal(&files, &request)?;
         }
         assert!(preview.unread.is_empty(), "each file's member has told what it has");
@@ -140,13 +140,31 @@ impl Register {
     /// Repeats the withdrawals of those who have reads in these files, which have just come or have been relabelled.
     /// So a withdrawal takes what comes later in the same way as what was there.
     pub(crate) fn uphold_withdrawals(&mut self, files: &[DataFile], sheet: &Sheet) {
+        let request = self.repeated_withdrawal(files, sheet);
+        self.repeat_withdrawal(files, request);
+    }
+
+    /// The request by which it does that.
+    pub(crate) fn repeated_withdrawal(&self, files: &[DataFile], sheet: &Sheet) -> Withdraw {
         let declared = files.iter().flat_map(|file| file.labels.header.parts(&file.name));
         let declared = declared.filter(|part| !part.is_presumed).filter_map(|part| part.sample);
         let given = sheet.0.values().flat_map(|lines| lines.values()).map(String::as_str);
         let labels = declared.chain(given).filter(|name| self.is_withdrawn(name));
         let labels = BTreeSet::from_iter(labels.map(String::from));
-        if !labels.is_empty() {
-            let request = Withdraw { labels, is_confirmed: true, ..Withdraw::default() };
+        Withdraw { labels, is_confirmed: true, ..Withdraw::default() }
+    }
+
+    /// The files whose fate by that request turns on whether they have reads without a group.
+    pub(crate) fn unread_by(&self, request: &Withdraw) -> Vec<String> {
+        if request.labels.is_empty() {
+            return Vec::new();
+        }
+        let plan = self.persons.plan_withdrawal(&self.all_files(), request);
+        plan.expect("only a new withdrawal can be refused").1.unread
+    }
+
+    pub(crate) fn repeat_withdrawal(&mut self, files: &[DataFile], request: Withdraw) {
+        if !request.labels.is_empty() {
             self.withdraw(request).expect("only a new withdrawal can be refused");
         } else if self.persons.has_withdrawn_reads() {
             self.follow_persons(files);

@@ -184,6 +184,19 @@ impl Cohort {
         }))
     }
 
+    /// Reads a file through for reads without a group.
+    pub(crate) fn has_ungrouped(
+        &self,
+        Arrival { source, local, .. }: &Arrival<'_>,
+    ) -> Result<bool> {
+        let opened = File::open(local).map_err(|error| source.unreadable(error))?;
+        let shown =
+            self.registry.search(&source.name, &Opened(&opened), source.bytes, Sought::Ungrouped);
+        source.check_unchanged()?;
+        // Its map then names the fault, and may set it aside.
+        Ok(!matches!(shown, Ok(Shown::Ungrouped(false))))
+    }
+
     /// What the objects that are on their way will most likely be. Their hashes are made up, as those of contents that
     /// nobody has seen, so these must never be recorded.
     pub(crate) fn foresee<'a>(&self, incoming: &Incoming<'a>) -> Result<Vec<Arrival<'a>>> {

@@ -118,7 +118,17 @@ impl Round<'_> {
                 register.retire_member(&file.name);
             }
         }
-        register.uphold_withdrawals(&files, &sheet);
+        let mut request = register.repeated_withdrawal(&files, &sheet);
+        // A file that has not been counted has no columns that could tell.
+        let unread = BTreeSet::from_iter(register.unread_by(&request));
+        for arrival in self.arrivals.iter().filter(|arrival| unread.contains(&arrival.file.name)) {
+            if register.files[&arrival.file.name].member.is_none() {
+                request
+                    .ungrouped
+                    .insert(arrival.file.name.clone(), self.cohort.has_ungrouped(arrival)?);
+            }
+        }
+        register.repeat_withdrawal(&files, request);
         register.record_remarks(self.remarks);
         let fate = |Arrival { source, file, .. }: &Arrival<'_>| {
             let entry =

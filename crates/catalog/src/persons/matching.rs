@@ -9,6 +9,9 @@ use sluice_protocol::{
 };
 use std::collections::{BTreeMap, HashSet};
 
+/// Stands for the ID of a group that no line names. No header can have it, since tabs divide its fields.
+const UNKNOWN_ID: &[u8] = b"\t";
+
 /// A file, and as much of its path as is known.
 pub type Located<'a> = (&'a DataFile, &'a str);
 
@@ -31,10 +34,15 @@ impl Persons {
         let Header::Groups(groups) = &file.labels.header else { return Ok(()) };
         let mut ids = Vec::from_iter(groups.iter().map(|group| &group.id[..]));
         // A folder takes the withdrawn groups out of its headers, and a sheet may keep their lines.
-        let mut unlisted = HashSet::<_>::from_iter(self.lanes_in(file).map(|lane| lane.part));
+        let parts = self.lanes_in(file).map(|lane| lane.part);
+        let mut unlisted =
+            HashSet::<_>::from_iter(parts.filter(|part| matches!(part, FilePart::Group(_))));
         ids.iter().for_each(|id| _ = unlisted.remove(&FilePart::group(id)));
-        let named = sheet.lines_for(path).groups().map(|(id, _)| id);
-        ids.extend(named.filter(|id| unlisted.contains(&FilePart::group(id))));
+        if !unlisted.is_empty() {
+            let named = sheet.lines_for(path).groups().map(|(id, _)| id).chain(sheet.groups_of(""));
+            ids.extend(named.filter(|id| unlisted.remove(&FilePart::group(id))));
+            ids.extend(unlisted.iter().map(|_| UNKNOWN_ID));
+        }
         sheet
             .check_groups(path, &ids)
             .map_err(|(problem, advice)| Refusal::invalid(format!("{path}: {problem}; {advice}")))

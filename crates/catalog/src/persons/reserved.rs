@@ -6,7 +6,7 @@
 //!
 //! | a lane that is not settled | is counted |
 //! |---|---|
-//! | came with a reserved name in its header | once a line says whose it is |
+//! | came with a reserved name in its header | once a line says whose it is, or if that name is another sample's and heads others' settled lanes |
 //! | has a line with a reserved name | if somebody else's reads have that name too |
 //! | comes back, and its sample has gone on under a name that is withdrawn | once a line gives it another than its old name |
 //!
@@ -137,6 +137,16 @@ impl Persons {
             let names = others.flat_map(|lane| lane.holder.iter().chain(&lane.other_names));
             BTreeSet::from_iter(names.filter(|name| reserved.contains(name)))
         });
+        let in_others_headers = LazyCell::new(|| {
+            let lanes = self.records.iter().flat_map(FileRecord::certain);
+            let others = lanes.filter(|lane| lane.is_settled() && !self.is_withheld(lane));
+            BTreeSet::from_iter(
+                others.filter_map(|lane| lane.declared).filter(|name| reserved.contains(name)),
+            )
+        });
+        let is_common = |lane: &Lane| {
+            !is_back(lane) && lane.declared.is_some_and(|name| in_others_headers.contains(&name))
+        };
         for file in files.iter().take_while(|_| !open.is_empty()) {
             let Some(record) = open.get(&name_hash(&file.name)) else { continue };
             let lines = sheet.map_or_else(Lines::default, |sheet| Lines::new(sheet, file));
@@ -150,8 +160,13 @@ impl Persons {
                         return Err(reserved_name(&file.name, line, otherwise));
                     }
                     given if is_back(lane) && given == lane.holder => false,
-                    Some(_) => !is_shared || lines.groups.contains_key(&lane.part),
-                    None => false,
+                    Some(_) => {
+                        !is_shared || lines.groups.contains_key(&lane.part) || is_common(lane)
+                    }
+                    None => {
+                        is_common(lane)
+                            && lane.declared.is_some_and(|name| shared_names.contains(&name))
+                    }
                 };
                 if !is_named && came_reserved(lane) {
                     let name = lane.declared.and_then(|name| self.spelling(name, file));

@@ -480,7 +480,11 @@ fn changes_that_need_an_erased_earlier_name_are_given_it_and_nobody_is_withdrawn
             sandbox.ok("cohort sweep study");
             assert_eq!(files_with(&sandbox, "Wilhelmina"), [""; 0]);
         }
-        sandbox.ok("cohort add study namesake.sam");
+        sandbox.fails("cohort add study namesake.sam", "as the reads of a withdrawn sample were");
+        sandbox.write("sheet.csv", "sample,file\nOther,namesake.sam\n");
+        sandbox.ok("cohort add study namesake.sam --sample-sheet sheet.csv");
+        sandbox.write("sheet.csv", "sample,file\nWilhelmina,namesake.sam\n");
+        sandbox.ok("cohort relabel study --sample-sheet sheet.csv");
         let told = if has_namesake { "Wilhelmina changed" } else { "Wilhelmina added" };
         assert!(changes(&sandbox, "study").ends_with(told));
         assert_eq!(carriers(&sandbox, "study"), "Ann@100 Wilhelmina@700");

@@ -345,3 +345,12 @@ fn a_header_that_cannot_be_read_is_an_error() {
     let failure = registry.search("a.sam", &Unreadable, 100, Sought::Header).unwrap_err();
     assert!(failure.to_string().contains("the disk has failed"), "{failure}");
 }
+
+#[test]
+fn a_folder_keeps_anothers_reads_without_a_group_in_a_withdrawn_persons_later_file() {
+    let sandbox = two_files(Sandbox::new());
+    write_lanes(&sandbox, "late.sam", &[("2", "LAB9", 300), ("", "", 400)]);
+    added(&sandbox, "run1 run2", "Ann,a.sam, Bob,b.sam,");
+    sandbox.ok("cohort withdraw study Ann");
+    assert_eq!(added(&sandbox, "late.sam", "Ann,late.sam,2 Bob,late.sam,"), "Bob@200 Bob@400");
+}

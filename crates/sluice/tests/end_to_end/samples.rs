@@ -219,7 +219,7 @@ fn reads_that_a_job_has_passed_over_are_not_dropped_with_her() {
         sandbox.ok(&format!("run {VARIANTS} {option} data:{name}"));
     }
     sandbox.shell("rm cohort/one.sam");
-    sandbox.fails("data withdraw adopted S1", "`sluice data drop adopted one.sam`");
+    sandbox.fails("data withdraw adopted S1", "one.sam cannot be read");
     sandbox.ok("data drop adopted one.sam");
     for name in ["uploaded", "adopted"] {
         sandbox.ok(&format!("data withdraw {name} S1"));
