@@ -277,7 +277,7 @@ impl Shape<'_> {
             signs.clone().find(|sign| rows.clone().all(|row| row.contains(*sign))).or(signs.next())
         } else {
             let rest = first.trim_start_matches(|sign| !SEPARATORS.contains(&sign)).trim_start();
-            signs.find(|sign| rest.starts_with(*sign))
+            signs.find(|sign| rest.starts_with(*sign)).filter(|_| !has_several_alts(first))
         };
         of_titles.or(of_rows).unwrap_or(' ')
     }
@@ -480,6 +480,18 @@ impl Counting {
                 || has(&["kilo", "mega", "thousand", "million", "x1000"]),
         }
     }
+}
+
+/// Whether a line begins like `chr1:100:A:G,T`, whose comma is no separator.
+fn has_several_alts(line: &str) -> bool {
+    let is_alt = |text: &str| {
+        text.starts_with(['*', '<'])
+            || !text.is_empty() && text.chars().all(|base| "ACGTNacgtn".contains(base))
+    };
+    let word = line.split([' ', ';']).next().unwrap_or(line);
+    let mut pieces = word.split(',');
+    let first_alt = pieces.next().and_then(|allele| allele.rsplit_once([':', '-', '_']));
+    first_alt.is_some_and(|(_, alt)| is_alt(alt)) && pieces.next().is_some_and(is_alt)
 }
 
 /// Whether a line of a BED file begins as the settings of a genome browser do.

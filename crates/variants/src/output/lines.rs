@@ -124,6 +124,13 @@ impl Header {
         self.preamble.lines().filter_map(contig_in)
     }
 
+    /// Whether its job has counted only some regions or sites.
+    pub fn has_gaps(&self) -> bool {
+        let mut options =
+            self.value_of("sluice_options").into_iter().flat_map(|options| options.split(' '));
+        self.value_of("sluice_regions").is_some() || options.any(|word| word == "--only-sites")
+    }
+
     /// What follows `##KEY=`.
     pub fn value_of(&self, key: &str) -> Option<&str> {
         let lead = format!("##{key}=");

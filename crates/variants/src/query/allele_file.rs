@@ -10,8 +10,8 @@ use sluice_mapreduce::{Failure, Holders, Result, disk, is_standard_input, open_a
 use sluice_pileups::pileup::Change;
 use sluice_pileups::selection::plain_name;
 use sluice_pileups::selection::{
-    BYTE_ORDER_MARK, CONTIG, Regions, TableColumn, TableRow, TableShape, is_in_order, open_text,
-    read_table, unknown_contig, unreadable,
+    BYTE_ORDER_MARK, CONTIG, OR_SKIP, Regions, TableColumn, TableRow, TableShape, is_in_order,
+    open_text, read_table, unknown_contig, unreadable,
 };
 use smallvec::SmallVec;
 use std::fs::File;
@@ -101,9 +101,10 @@ impl AlleleFiles {
         holders: &mut dyn Holders,
         (lengths, contigs): (&[(&str, u64)], &FxHashMap<&str, u32>),
         regions: Option<&Regions>,
+        skips_unknown: bool,
     ) -> Result<Option<Listed>> {
         let spellings = contigs.keys().map(|name| (plain_name(name), *name)).collect();
-        let reader = Reader { contigs, lengths, spellings, regions };
+        let reader = Reader { contigs, lengths, spellings, regions, skips_unknown };
         let mut read = |path: &Option<PathBuf>, copy: &str| {
             let copy = holders.scratch().join(copy);
             path.as_deref().map(|path| reader.read(path, &copy, holders)).transpose()
@@ -126,6 +127,7 @@ struct Reader<'a> {
     /// Their names by their [plain](plain_name) ones.
     spellings: FxHashMap<String, &'a str>,
     regions: Option<&'a Regions>,
+    skips_unknown: bool,
 }
 
 /// What one line has.
@@ -189,6 +191,9 @@ impl Reader<'_> {
             let [contig, position, old, new] = cells_of(row).ok_or(
                 "expected CHROM, POS, REF and ALT, as four columns or as CHROM:POS:REF:ALT",
             )?;
+            if let Some(other) = further_allele(row) {
+                return Err(format!("{other} is a further allele; give each a line of its own"));
+            }
             let position = position.parse().map_err(|_| "POS is not a position, counted from 1")?;
             self.parse(contig, position, old, new).map(Some)
         })?;
@@ -213,6 +218,9 @@ impl Reader<'_> {
         let Some(&number) = self.contigs.get(contig) else {
             return match self.spellings.get(&plain_name(contig)) {
                 Some(name) => Err(format!("{}, such as {name}", unknown_contig(contig))),
+                None if !self.skips_unknown => {
+                    Err(format!("{}, {OR_SKIP}", unknown_contig(contig)))
+                }
                 None => Ok(Line { is_on_unknown_contig: true, ..line }),
             };
         };
@@ -269,6 +277,16 @@ fn cells_of(row: TableRow<'_>) -> Option<[&str; 4]> {
         }
         TableRow::Plain(cells) => super::alleles::fields_of(cells.first()?),
     }
+}
+
+/// Another allele that follows a row's first as one word. It may be meant, or be an annotation.
+fn further_allele(row: TableRow<'_>) -> Option<&str> {
+    let TableRow::Plain([first, rest @ ..]) = row else { return None };
+    let is_allele =
+        |[_, position, old, _]: &[&str; 4]| position.parse::<u32>().is_ok() && are_bases(old);
+    let allele_in = |word| super::alleles::fields_of(word).filter(is_allele);
+    let [_, own @ ..] = allele_in(first)?;
+    rest.iter().copied().find(|word| allele_in(word).is_some_and(|[_, other @ ..]| other != own))
 }
 
 /// The path of a file that can be opened twice. A pipe is given a `copy`, which also serves if the question is asked

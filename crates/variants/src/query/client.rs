@@ -182,6 +182,7 @@ impl Asked {
             }
             (None, Some(earlier)) => {
                 let pages = Pages::of(holders, &self.query, &self.allele_files)?;
+                self.if_partial.check_listed(holders, &self.query, &pages)?;
                 let alleles = Some(self.new_alleles(holders, earlier)?);
                 let query = Query { alleles, regions: Vec::new(), ..self.query.clone() };
                 let mut answers =
@@ -223,6 +224,7 @@ impl Asked {
         query: &Query,
     ) -> Result<Vec<PathBuf>> {
         let pages = Pages::of(holders, query, &self.allele_files)?;
+        self.if_partial.check_listed(holders, query, &pages)?;
         let answers = pages.ask(query, |page| holders.ask(reach, page.selection()))?;
         self.if_partial.check_regions(holders, &self.query).map(|()| answers)
     }

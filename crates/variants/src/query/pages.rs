@@ -142,6 +142,8 @@ impl Page {
 pub struct Pages {
     /// It is `None` for a question that is asked at once.
     pages: Vec<Option<Page>>,
+    /// The alleles of `--alleles-file`, if the job may not have counted them, and the contigs' names.
+    pub(super) in_doubt: Option<(Vec<Entry>, Vec<String>)>,
 }
 
 impl Pages {
@@ -151,7 +153,7 @@ impl Pages {
         files: &AlleleFiles,
     ) -> Result<Pages> {
         if !files.are_given() && query.regions.len() <= MAX_PLANNED_REGIONS {
-            return Ok(Pages { pages: vec![None] });
+            return Ok(Pages { pages: vec![None], in_doubt: None });
         }
         let header = header_of(holders)?;
         let contigs = Vec::from_iter(header.contigs());
@@ -163,6 +165,7 @@ impl Pages {
             holders,
             (&contigs, &numbers),
             Some(&regions).filter(|all| all.count() > 0),
+            query.skips_unknown,
         )?;
         let mut entries = listed.as_ref().map_or(&[][..], |listed| &listed.entries);
         let keeps = listed.as_ref().map(|listed| listed.keeps);
@@ -178,7 +181,10 @@ impl Pages {
             let list = keeps.map(|keeps| List::of(own, keeps, &contigs));
             Some(Page { span: ends[0]..ends[1], list, is_continued: ends[0] > (0, 0) })
         };
-        Ok(Pages { pages: cuts.windows(2).map(page).collect() })
+        let pages = cuts.windows(2).map(page).collect();
+        let names = || contigs.iter().map(|(name, _)| name.to_string()).collect();
+        let in_doubt = listed.filter(|listed| listed.keeps && header.has_gaps());
+        Ok(Pages { pages, in_doubt: in_doubt.map(|listed| (listed.entries, names())) })
     }
 
     /// Lets `ask` put each page of a query, and returns all the answers.

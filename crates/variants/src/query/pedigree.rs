@@ -2,15 +2,32 @@
 
 use serde::{Deserialize, Serialize};
 use sluice_mapreduce::{Failure, Result};
-use sluice_pileups::selection::{TableColumn, TableRow, TableShape, at_line, read_table};
+use sluice_pileups::selection::{
+    TableColumn, TableRow, TableShape, at_line, read_table, title_letters,
+};
 use std::collections::BTreeMap;
 use std::path::Path;
 
 const COLUMNS: [TableColumn; 3] = [
-    &["iid", "individualid", "individual", "sample", "sampleid", "child", "proband", "name", "id"],
+    &[
+        "iid",
+        "individualid",
+        "individual",
+        "sample",
+        "sampleid",
+        "child",
+        "childid",
+        "proband",
+        "probandid",
+        "name",
+        "id",
+    ],
     &["pat", "father", "fatherid", "paternal", "paternalid", "patid", "pid", "dad", "dadid"],
     &["mat", "mother", "motherid", "maternal", "maternalid", "matid", "mid", "mom", "momid"],
 ];
+/// These titles are known not to stand for a parent.
+const OTHER_TITLES: [&str; 8] =
+    ["fid", "family", "familyid", "sex", "gender", "pheno", "phenotype", "affected"];
 const SHAPE: TableShape<'static> = TableShape {
     columns: &COLUMNS,
     remarks: &[],
@@ -27,6 +44,33 @@ const NOBODY: [&str; 14] =
 /// A longer line of ancestors means that somebody is their own.
 const MAX_GENERATIONS: usize = 64;
 
+fn is_nobody(name: &str) -> bool {
+    NOBODY.iter().any(|word| word.eq_ignore_ascii_case(name))
+}
+
+/// Whether a line has only words, and one of them is the title of a column that a PED line has elsewhere.
+fn may_be_titles(cells: &[&str]) -> bool {
+    let is_word = |cell: &&str| !is_nobody(cell) && cell.parse::<f64>().is_err();
+    let is_misplaced =
+        |(place, cell): (usize, &&str)| !(SHAPE.may_be_at)(&title_letters(cell), place);
+    cells.iter().all(is_word) && cells.iter().enumerate().any(is_misplaced)
+}
+
+/// Why a column with an unknown title may be the parent's that a table lacks.
+fn doubt_of_titles(titles: &[String]) -> Option<String> {
+    let has = |column: &[&str], title: &String| column.contains(&title_letters(title).as_str());
+    let parents = ["father", "mother"].into_iter().zip(&COLUMNS[1..]);
+    let mut lacking = parents.filter(|(_, column)| !titles.iter().any(|title| has(column, title)));
+    let is_known = |title: &&String| {
+        COLUMNS.iter().any(|column| has(column, title)) || has(&OTHER_TITLES, title)
+    };
+    let (parent, _) = lacking.next()?;
+    let unknown = titles.iter().find(|title| !is_known(title))?;
+    Some(format!(
+        "no column has the title {parent}; give that to {unknown:?} if it is meant, or else to an empty column"
+    ))
+}
+
 /// Each person's father and mother, where they are known.
 #[derive(Clone, Serialize, Deserialize)]
 pub struct Pedigree(BTreeMap<String, [Option<String>; 2]>);
@@ -39,20 +83,25 @@ impl Pedigree {
             else {
                 return Err("expected a PED line: a family, a sample, a father and a mother".into());
             };
-            let known = |name: &str| {
-                let is_unknown = NOBODY.iter().any(|word| word.eq_ignore_ascii_case(name));
-                (!is_unknown).then(|| name.to_owned())
-            };
+            let is_wordy = matches!(row, TableRow::Plain(cells) if may_be_titles(cells));
+            let known = |name: &str| (!is_nobody(name)).then(|| name.to_owned());
             match (known(child), [father, mother].map(known)) {
                 (None, _) => Err("this line names no sample".into()),
                 (_, [Some(father), Some(mother)]) if father == mother => {
                     Err(format!("{father} is both the father and the mother"))
                 }
-                (Some(child), parents) => Ok(Some((child, parents))),
+                (Some(child), parents) => Ok(Some((child, parents, is_wordy))),
             }
         })?;
+        if let Some((line, (.., true))) = table.rows.first() {
+            let why = "this may be a line of titles; use sample, father and mother, or else a PED file's six columns";
+            return Err(at_line(path, *line, why));
+        }
+        if let Some(why) = doubt_of_titles(&table.titles) {
+            return Err(Failure::Input(format!("{}: {why}", path.display())));
+        }
         let mut people = BTreeMap::new();
-        for (line, (child, parents)) in table.rows {
+        for (line, (child, parents, _)) in table.rows {
             if people.get(&child).is_some_and(|earlier| *earlier != parents) {
                 return Err(at_line(path, line, &format!("{child} had other parents before")));
             }

@@ -128,12 +128,12 @@ impl Plan {
             && frequencies.is_none()
             && (query.samples.are_all() || query.filters.bounds.are_given());
         let is_regional = header.value_of("sluice_regions").is_some();
-        let options = header.value_of("sluice_options").unwrap_or_default();
-        let has_gaps = is_regional || options.split(' ').any(|word| word == "--only-sites");
         let mut named = named_regions(&query.names, &numbers)?;
         let targets = match coverage {
             Some(asked) => asked.targets(&regions, &named, &contigs, names.len())?,
-            None if has_gaps && alleles.is_none() => Targets::within(regions.clone(), &contigs),
+            None if header.has_gaps() && alleles.is_none() => {
+                Targets::within(regions.clone(), &contigs)
+            }
             None => Targets::default(),
         };
         let mut regions = if coverage.is_some() { targets.joined() } else { Regions::new(regions) };

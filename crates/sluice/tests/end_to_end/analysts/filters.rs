@@ -249,7 +249,7 @@ fn a_file_of_alleles_that_no_request_holds_is_applied_and_a_doubtful_one_is_refu
     let ask = |table: &str| {
         sandbox.write("table", table);
         sandbox
-            .shell("sluice fetch 2 --carriers --alleles-file table 2>&1 | grep -v ^CHROM | cut -f2")
+            .shell("sluice fetch 2 --carriers --alleles-file table --skip-unknown 2>&1 | grep -v ^CHROM | cut -f2")
     };
     assert_eq!(ask("c-1-g-t\nc:9973:GGG:GTG\n"), "1\n9974\n");
     assert!(
@@ -258,7 +258,7 @@ fn a_file_of_alleles_that_no_request_holds_is_applied_and_a_doubtful_one_is_refu
     assert!(ask("c 1 GG TT\n").contains("--atomize"));
     for (table, reason) in [
         ("chrc 1 G T\n", "no contig chrc; spell the contigs as it does, such as c"),
-        ("d 1 G T\n", "has none of its contigs"),
+        ("c 1 G T\nd 1 G T\n", "line 2: the reference has no contig d"),
         ("c 1 A T\n", "check its assembly"),
         ("c 1 G T\nc 5 - T\n", "line 2: REF and ALT must be bases"),
         ("c 0 1 G T\n", "line 1: expected CHROM, POS, REF and ALT"),

@@ -3,6 +3,7 @@
 mod coverage;
 mod families;
 mod filters;
+mod lists;
 
 use crate::sandbox::{Sandbox, VARIANTS, until};
 use rand::{Rng, SeedableRng, rngs::StdRng};

@@ -1,0 +1,92 @@
+//! A list of alleles or a pedigree is understood wholly, or refused.
+
+use crate::folders::{carriers, five_people};
+use crate::sandbox::Sandbox;
+
+fn study(options: &str) -> Sandbox {
+    let sandbox = Sandbox::in_memory();
+    sandbox.write(
+        "sites.vcf",
+        "##fileformat=VCFv4.2\n#CHROM\tPOS\tID\tREF\tALT\nc\t100\t.\tA\tC\nc\t200\t.\tA\tG\n",
+    );
+    five_people(&sandbox, "study", &format!("--genotypes {options}"));
+    sandbox.shell("sluice cohort add study *.sam; sluice cohort update study");
+    sandbox
+}
+
+fn listed(sandbox: &Sandbox, list: &str, options: &str) -> String {
+    sandbox.write("list", list);
+    carriers(sandbox, &format!("study --alleles-file list {options}"))
+}
+
+#[track_caller]
+fn refuses(sandbox: &Sandbox, list: &str, reason: &str) {
+    sandbox.write("list", list);
+    for question in ["--carriers", "--no-samples", "--format pgen"] {
+        sandbox.fails(&format!("fetch study {question} --alleles-file list -o none"), reason);
+    }
+}
+
+#[test]
+fn no_allele_of_a_line_is_dropped() {
+    let sandbox = study("");
+    for list in [
+        "c:100:A:G,C\nc:200:A:T,C\n",
+        "c-100-A-*,C one\nc-200-A-C two\n",
+        "c:100:A:C,benign\nc:200:A:C,GAA\n",
+        "c:100:A:C c-100-A-C\nc:200:A:C\n",
+    ] {
+        assert_eq!(listed(&sandbox, list, ""), "Ann@100 Bea@200", "{list}");
+    }
+    for list in ["c:100:A:C,c:200:A:C\n", "c:100:A:C c:200:A:C\n"] {
+        refuses(&sandbox, list, "c:200:A:C is a further allele");
+    }
+}
+
+#[test]
+fn an_unknown_contig_is_passed_over_only_on_request() {
+    let sandbox = study("");
+    refuses(&sandbox, "c:100:A:C\n23:200:A:C\n", "--skip-unknown");
+    assert_eq!(listed(&sandbox, "c:100:A:C\n23:200:A:C\n", "--skip-unknown"), "Ann@100");
+}
+
+#[test]
+fn an_allele_that_was_not_counted_is_not_said_to_have_no_carriers() {
+    for options in ["--regions c:1-150", "--sites sites.vcf --only-sites"] {
+        let sandbox = study(options);
+        let both = "c:100:A:C\nc:200:A:C\n";
+        refuses(
+            &sandbox,
+            both,
+            "has not counted 1 of the alleles in --alleles-file, such as one at c:200",
+        );
+        assert_eq!(listed(&sandbox, both, "--allow-partial"), "Ann@100");
+        assert_eq!(listed(&sandbox, both, "--regions c:100-100"), "Ann@100");
+        assert_eq!(listed(&sandbox, "c:100:A:C\n", ""), "Ann@100");
+        sandbox.write("list", "c:200:A:C\n");
+        assert_eq!(carriers(&sandbox, "study --exclude-alleles-file list"), "Ann@100");
+    }
+}
+
+#[test]
+fn no_column_of_a_pedigree_shifts_or_vanishes() {
+    let sandbox = study("");
+    let ask = "fetch study --carriers --de-novo --pedigree table";
+    for (table, reason) in [
+        (
+            "kid,father_id,mother_id,family_id\nAnn,Bea,Cleo,Ann\n",
+            "line 1: this may be a line of titles",
+        ),
+        ("kid,vater,mother,family\nAnn,Bea,Cleo,Ann\n", "line 1: this may be a line of titles"),
+        ("sample,father,mum\nAnn,Bea,Cleo\n", "no column has the title mother"),
+    ] {
+        sandbox.write("table", table);
+        sandbox.fails(&format!("{ask} -o none"), reason);
+    }
+    for table in
+        ["proband_id,father_id,mother_id,family_id\nAnn,Bea,Cleo,Ann\n", "f Ann Bea Cleo\n"]
+    {
+        sandbox.write("table", table);
+        sandbox.ok(&format!("{ask} -o found --overwrite"));
+    }
+}
