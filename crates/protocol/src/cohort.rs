@@ -43,7 +43,8 @@ pub struct CohortSpec {
     /// Stands for all that a file's records depend on, besides its content and its labels. Jobs of
     /// one kind share a data set's store if they have the same key, whatever their revisions.
     pub key: ContentHash,
-    /// The key of a store whose records include all of this job's. It may read that one, but adds nothing to it.
+    /// The key of a store whose records include all of this job's. The job takes it for its own, unless an earlier release
+    /// has made a store for its narrow one.
     pub wider_key: Option<ContentHash>,
     /// Stands for whatever else a summary depends on. One can be brought up to date only by a job
     /// that has the same.
@@ -71,6 +72,12 @@ pub struct Descent {
     pub own: Option<u64>,
     /// The same of the keys whose records it can use, the nearest first. Only the leader is told.
     pub forerunners: Vec<u64>,
+    /// What stands for its [wider key](CohortSpec::wider_key) in that form. Only the leader is told.
+    #[serde(with = "crate::encoding::since::Field::<9>")]
+    pub wider: Option<u64>,
+    /// The key that it has given up for the wider one.
+    #[serde(with = "crate::encoding::since::Field::<9>")]
+    pub narrow_key: Option<ContentHash>,
 }
 
 /// What a job's options say of single labels, such as a sample's sex. A label has [changed](Changes)
@@ -110,6 +117,16 @@ impl CohortUse {
 }
 
 impl CohortSpec {
+    /// Whether it has taken its [wider key](CohortSpec::wider_key) for its own.
+    pub fn is_widened(&self) -> bool {
+        self.descent.narrow_key.is_some()
+    }
+
+    /// Whether its store lacks records that a wider one would have.
+    pub fn is_narrow(&self) -> bool {
+        self.wider_key.is_some() && !self.is_widened()
+    }
+
     /// The ranges of a new store. Only the empty key lies in the [`LEDGER`].
     pub fn ranges(&self) -> PartitionBounds {
         PartitionBounds([vec![0]].into_iter().chain(self.grid.iter().cloned()).collect())

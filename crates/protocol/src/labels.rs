@@ -99,6 +99,9 @@ pub struct LabelRules {
     /// What its options say of whose the reads are, unless it reads whole files. Only the leader is told.
     #[serde(default)]
     pub naming: Option<std::sync::Arc<Naming>>,
+    /// Whether its store is the [wider](crate::CohortSpec::wider_key) one, all of whose records its maps must then make.
+    #[serde(default, with = "crate::encoding::since::Field::<9>")]
+    pub is_widened: bool,
 }
 
 /// Where a job's labels come from.

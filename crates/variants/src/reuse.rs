@@ -23,7 +23,7 @@ impl Reusable for Counting {
     }
 
     fn needs(&self, first: &[u8], last: Option<&[u8]>) -> bool {
-        let Some(regions) = self.options.mapped_regions() else { return true };
+        let Some(regions) = self.options.of_map().regions else { return true };
         let start_of_window = |key: &[u8]| {
             let mut bytes = [0; KEY_BYTES];
             bytes.iter_mut().zip(key).for_each(|(byte, given)| *byte = *given);

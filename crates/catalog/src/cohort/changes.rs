@@ -336,7 +336,7 @@ impl MetaState {
     pub(crate) fn change_store(&mut self, id: StoreId, change: &StoreChange) {
         if let StoreChange::Import { batch, blobs } = change {
             let store = self.stores.get(&id).filter(|_| self.rules() == Rules::Present);
-            let reference = store.map(|store| Reference::of(&store.spec.program));
+            let reference = store.map(|store| Reference::of(&store.spec));
             self.change_store(id, &as_append(batch, blobs, reference));
         }
         let store = self.stores.get(&id);

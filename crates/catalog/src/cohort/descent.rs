@@ -6,7 +6,7 @@ use sluice_protocol::{CohortSpec, CohortUse, JobSpec};
 use std::sync::Arc;
 
 impl MetaState {
-    /// Gives a job that has no store the key of its nearest forerunner's, and does the same for a
+    /// Gives a job that has no store the key of its nearest forerunner's, or else that of a
     /// [wider](CohortSpec::wider_key) store. The store itself does not change, so the forerunner can go on too.
     pub fn with_inherited_store(&self, mut spec: JobSpec) -> JobSpec {
         let has_store = self.stores.values().any(|store| store.is_made_by(&spec));
@@ -22,7 +22,7 @@ impl MetaState {
             let (wider, alike): (Vec<&CohortSpec>, Vec<_>) = forerunners
                 .into_iter()
                 .filter_map(store_of)
-                .partition(|other| cohort.wider_key.is_some() && other.wider_key.is_none());
+                .partition(|other| cohort.wider_key.is_some() && !other.is_narrow());
             let alike = alike.into_iter().next().filter(|_| !has_store);
             let wider = wider.into_iter().next().filter(|_| !has_wider_store);
             if alike.or(wider).is_some() {
@@ -33,6 +33,12 @@ impl MetaState {
                 cohort.descent.own = inherited.descent.own;
             }
             cohort.wider_key = wider.map(|inherited| inherited.key).or(cohort.wider_key);
+            let wider_own = cohort.descent.wider.take();
+            // A narrow store could serve no other list of sites, once the files are archived.
+            if let Some(key) = cohort.wider_key.filter(|_| !has_store && alike.is_none()) {
+                cohort.descent.narrow_key = Some(std::mem::replace(&mut cohort.key, key));
+                cohort.descent.own = wider.map_or(wider_own, |inherited| inherited.descent.own);
+            }
         }
         spec
     }

@@ -15,7 +15,7 @@ pub(crate) struct Fills(BTreeMap<String, (JobId, Arc<JobSpec>)>);
 
 /// Stands for the store that a job fills, and for the reference that this is to serve.
 pub fn fill_target(spec: &JobSpec) -> Option<String> {
-    let Reference(reference) = Reference::of(&spec.program);
+    let Reference(reference) = Reference::of(spec);
     let key = cohort_of(spec)?.key;
     Some(format!("{} {} {key} {reference:x}", dataset_of(spec)?, spec.program.kind))
 }
@@ -59,12 +59,10 @@ impl MetaState {
         }
         let Some(store) = self.stores.get_mut(&id) else { return };
         let of_fill = self.fills.0.values().find(|(job, _)| head.twin == Some(*job));
-        let of_fill = of_fill.map(|(_, spec)| Reference::of(&spec.program));
+        let of_fill = of_fill.map(|(_, spec)| Reference::of(spec));
         let Some(reference) = of_fill.or_else(|| store.reference_of(head)) else { return };
         store.note_head(reference, &head.members);
-        self.fills.0.retain(|_, (_, spec)| {
-            !store.serves(spec) || Reference::of(&spec.program) != reference
-        });
+        self.fills.0.retain(|_, (_, spec)| !store.serves(spec) || Reference::of(spec) != reference);
     }
 
     /// Forgets those of a data set or an output that has left the catalog.

@@ -174,8 +174,10 @@ impl Store {
     }
 
     /// The [options](CohortSpec::options) of the latest job that wrote here.
-    pub fn options(&self) -> Option<&str> {
-        Some(cohort_of(&self.spec)?.options.as_str()).filter(|options| !options.is_empty())
+    pub fn options(&self) -> Option<String> {
+        let cohort = cohort_of(&self.spec).filter(|cohort| !cohort.options.is_empty())?;
+        let limit = if cohort.is_narrow() { " (it holds nothing else)" } else { "" };
+        Some(format!("{}{limit}", cohort.options))
     }
 
     pub fn range_count(&self) -> u32 {
@@ -323,6 +325,11 @@ impl Store {
     /// A job that tells its changes keeps to its own store, since it must be able to add files.
     fn serves(&self, spec: &JobSpec) -> bool {
         self.is_made_by(spec) || spec.changes.is_none() && self.is_wider_than(spec)
+    }
+
+    /// Whether a job reads only a part of its records.
+    pub fn is_read_in_part_by(&self, spec: &JobSpec) -> bool {
+        !self.is_made_by(spec) || cohort_of(spec).is_some_and(CohortSpec::is_widened)
     }
 
     /// Whether a job may add files to it, and move its head.

@@ -9,16 +9,19 @@ use super::{MemberKey, Store, Version, cohort_of};
 use crate::{MetaState, hash_of};
 use rustc_hash::{FxHashMap, FxHashSet};
 use serde::{Deserialize, Serialize};
-use sluice_protocol::{DataFile, MemberId, Members, Program};
+use sluice_protocol::{DataFile, JobSpec, MemberId, Members};
 use std::collections::{BTreeMap, BTreeSet};
 
-/// Stands for the reference genome of a job.
+/// Stands for the reference genome of a job, and for its sites if it is [widened](sluice_protocol::CohortSpec::is_widened).
+/// A few members of such a job serve only those.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct Reference(pub(super) u64);
 
 impl Reference {
-    pub fn of(program: &Program) -> Reference {
-        Reference(hash_of(&Vec::from_iter(program.on_demand.iter().map(|file| file.hash))).id().0)
+    pub fn of(spec: &JobSpec) -> Reference {
+        let files = Vec::from_iter(spec.program.on_demand.iter().map(|file| file.hash));
+        let sites = cohort_of(spec).and_then(|cohort| cohort.descent.narrow_key);
+        Reference(hash_of(&(files, sites)).id().0)
     }
 }
 
@@ -167,8 +170,8 @@ impl Store {
     }
 
     /// The spares that a job should try in place of the current members that it has found `unfit`, one for each file.
-    pub fn spares_to_try(&self, program: &Program, unfit: &Members, lost: &Members) -> Members {
-        let served = self.references.served.get(&Reference::of(program));
+    pub fn spares_to_try(&self, spec: &JobSpec, unfit: &Members, lost: &Members) -> Members {
+        let served = self.references.served.get(&Reference::of(spec));
         let mut best = BTreeMap::new();
         for (member, key) in self.references.ready_spares() {
             let is_wanted = self.files.current_member(&key).is_none_or(|own| unfit.contains(own));
@@ -181,12 +184,12 @@ impl Store {
         best.into_values().map(|(_, member)| member).collect()
     }
 
-    /// The current members whose files a job with this program may have to read again.
-    pub fn unserved(&self, program: &Program) -> Members {
+    /// The current members whose files a job may have to read again.
+    pub fn unserved(&self, spec: &JobSpec) -> Members {
         let References { served, unfit, .. } = &self.references;
         let recorded = served.values().fold(unfit.clone(), |all, members| all.union(members));
         let own = served
-            .get(&Reference::of(program))
+            .get(&Reference::of(spec))
             .map_or_else(Members::default, |own| own.difference(unfit));
         let spares = self.references.ready_spares().filter(|(member, _)| own.contains(*member));
         let with_spares = spares.filter_map(|(_, key)| self.files.current_member(&key)).collect();
@@ -196,7 +199,7 @@ impl Store {
     /// That of its own job, if a version was made with that one's options. A job that inherits a store has sums of its own.
     pub(super) fn reference_of(&self, version: &Version) -> Option<Reference> {
         let is_own = cohort_of(&self.spec)?.summary_key == version.summary_key;
-        is_own.then(|| Reference::of(&self.spec.program))
+        is_own.then(|| Reference::of(&self.spec))
     }
 
     /// Follows a head that a job with this reference has made of these members.

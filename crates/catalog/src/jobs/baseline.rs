@@ -34,7 +34,11 @@ impl MetaState {
         else {
             return None;
         };
-        let options = (&spec.program.kind, cohort.key, cohort.summary_key);
+        let options = (
+            &spec.program.kind,
+            cohort.descent.narrow_key.unwrap_or(cohort.key),
+            cohort.summary_key,
+        );
         Some(hash_of(&(self.datasets.get(name)?.id(), options)))
     }
 

@@ -31,6 +31,7 @@ use crate::input::{Format, Group, Header, Samples};
 use crate::note::{Contigs, Note, Skipped, marks};
 use crate::options::MapOptions;
 use crate::reference::{PageCache, Reference};
+use crate::selection::Regions;
 use crate::window::Window;
 use backlog::Backlog;
 use builder::PileupBuilders;
@@ -112,6 +113,8 @@ pub struct Counter<'a> {
     saw_unlisted: bool,
     /// Whether a read without a known group was left out.
     omitted_ungrouped: bool,
+    /// Whether one that would count lay outside the [regions for those](MapOptions::ungrouped_regions).
+    passed_over_ungrouped: bool,
     /// Whether the header gives a column to the sample of reads without a known group.
     declares_ungrouped: bool,
     order: ReadOrder,
@@ -152,6 +155,7 @@ impl<'a> Counter<'a> {
             saw_ungrouped: false,
             saw_unlisted: false,
             omitted_ungrouped: false,
+            passed_over_ungrouped: false,
             declares_ungrouped: header.samples.lanes.declares_rest(),
             order: ReadOrder::default(),
             precedent: None,
@@ -192,7 +196,10 @@ impl<'a> Counter<'a> {
         let span =
             read.span().map_err(|problem| bad(problem + "; align or convert the file again"))?;
         self.order.observe(read.place);
-        if !self.is_in_regions(read, span) || self.leaves_out(read) {
+        if !self.is_in_regions(read, span)
+            || self.is_ungrouped_elsewhere(read, span)
+            || self.leaves_out(read)
+        {
             return Ok(());
         }
         let options = &self.options.pileup;
@@ -363,7 +370,22 @@ impl<'a> Counter<'a> {
     /// that show the header to be wrong.
     #[inline(always)]
     pub fn is_in_regions(&self, read: &Read<'_>, span: u64) -> bool {
-        let Some(regions) = &self.options.regions else { return true };
+        self.options.regions.is_none_or(|regions| self.lies_in(regions, read, span))
+    }
+
+    #[inline(always)]
+    fn is_ungrouped_elsewhere(&mut self, read: &Read<'_>, span: u64) -> bool {
+        let Some(regions) = self.options.ungrouped_regions else { return false };
+        let is_elsewhere = !self.declares_ungrouped
+            && read.group.find_in(&self.header.samples).is_none()
+            && !self.lies_in(regions, read, span);
+        self.passed_over_ungrouped |=
+            is_elsewhere && read.flags & UNMAPPED == 0 && self.passes_filters(read);
+        is_elsewhere
+    }
+
+    #[inline(always)]
+    fn lies_in(&self, regions: &Regions, read: &Read<'_>, span: u64) -> bool {
         if read.flags & UNMAPPED != 0 {
             return false;
         }
@@ -434,6 +456,7 @@ impl<'a> Counter<'a> {
             self.header,
             met_ungrouped,
             self.saw_unlisted,
+            self.passed_over_ungrouped,
             contigs,
         ));
         if let Some(window) = self.order.watermark(self.header, self.reference) {

@@ -38,7 +38,7 @@ impl MapOptions<'_> {
         }
         let evidence = Evidence { options: self, file, head: &head, labels, recorded };
         let lanes = evidence.proved_map().or_else(|| evidence.map_of_recorded_lanes())?;
-        Some(Note { head, lanes, contigs: None }.into_bytes())
+        Some(Note { head, lanes, contigs: None, regions: None }.into_bytes())
     }
 }
 

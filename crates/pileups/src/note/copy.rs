@@ -29,6 +29,8 @@ impl Member {
         let notes = Option::<Vec<_>>::from_iter(notes)?;
         let mut note = notes.iter().max_by_key(|note| note.head.has_rest)?.clone();
         note.head.saw_unlisted = notes.iter().any(|note| note.head.saw_unlisted);
+        note.head.has_regions = notes.iter().any(|note| note.head.has_regions);
+        note.regions = notes.iter().find_map(|note| note.regions);
         if let Some(all) = &mut note.contigs {
             notes
                 .iter()

@@ -48,7 +48,7 @@ impl MapOptions<'_> {
             }
         }
         Some(match lanes {
-            Some(lanes) => Note { head, lanes, contigs: None }.into_bytes(),
+            Some(lanes) => Note { head, lanes, contigs: None, regions: None }.into_bytes(),
             None => postcard::to_stdvec(&head).expect("a vector can grow"),
         })
     }

@@ -1,8 +1,8 @@
 //! The note that each map leaves of its file's read groups, and of what it has made of them. From it a later job
 //! learns without opening the file whether it can use that map's pileups, and which of them are whose.
 //!
-//! A cohort store keeps the notes, so this is a stored format: a [`Head`], a [`LaneMap`] and [`Contigs`]. Earlier releases
-//! wrote only the first.
+//! A cohort store keeps the notes, so this is a stored format: a [`Head`], a [`LaneMap`], [`Contigs`], and a checksum
+//! of any regions. Earlier releases wrote only the first, or the first three.
 
 mod by_reads;
 mod contigs;
@@ -54,6 +54,8 @@ pub struct Note {
     lanes: LaneMap,
     /// A note without these is of the reference that its store was made for, and of a map that skipped nothing.
     contigs: Option<Contigs>,
+    /// Stands for the regions outside which it lacks reads. Without this, they are those that its store was made for.
+    regions: Option<u64>,
 }
 
 impl Note {
@@ -63,18 +65,24 @@ impl Note {
         header: &Header,
         has_rest: bool,
         saw_unlisted: bool,
+        passed_over_ungrouped: bool,
         contigs: Contigs,
     ) -> Vec<u8> {
+        let has_undeclared = has_rest && !header.samples.lanes.declares_rest();
+        let has_regions = options.regions.is_some()
+            || options.ungrouped_regions.is_some() && (has_undeclared || passed_over_ungrouped);
         let head = Head {
             read_groups: header.read_groups.clone(),
             has_rest,
             saw_unlisted,
             hash_of_names: ContentHash::default(),
             marks: hash(&marks(options, &header.read_groups)),
-            has_regions: options.regions.is_some(),
+            has_regions,
             index_chunks: options.index_chunks.checksum(file),
         };
-        let note = Note { head, lanes: header.samples.lanes.clone(), contigs: Some(contigs) };
+        let regions = options.regions_checksum.filter(|_| has_regions);
+        let note =
+            Note { head, lanes: header.samples.lanes.clone(), contigs: Some(contigs), regions };
         note.encode(options, file)
     }
 
@@ -86,7 +94,12 @@ impl Note {
 
     fn into_bytes(mut self) -> Vec<u8> {
         self.head.hash_of_names = ContentHash::default();
-        postcard::to_stdvec(&(&self.head, &self.lanes, &self.contigs)).expect("a vector can grow")
+        let note = (&self.head, &self.lanes, &self.contigs);
+        let bytes = match self.regions {
+            None => postcard::to_stdvec(&note),
+            Some(regions) => postcard::to_stdvec(&(note, regions)),
+        };
+        bytes.expect("a vector can grow")
     }
 
     /// Reads a note of a file. Those who know the `labels` that its maps gave can read more of the old ones.
@@ -96,8 +109,15 @@ impl Note {
             [] => (hashed::recover(&head, options, file, labels)?, rest),
             _ => postcard::take_from_bytes(rest).ok()?,
         };
-        let contigs = if rest.is_empty() { None } else { postcard::from_bytes(rest).ok()? };
-        (lanes.lanes.len() == head.read_groups.len() + 1).then_some(Note { head, lanes, contigs })
+        let (contigs, rest) =
+            if rest.is_empty() { (None, rest) } else { postcard::take_from_bytes(rest).ok()? };
+        let regions = if rest.is_empty() { None } else { Some(postcard::from_bytes(rest).ok()?) };
+        (lanes.lanes.len() == head.read_groups.len() + 1).then_some(Note {
+            head,
+            lanes,
+            contigs,
+            regions,
+        })
     }
 
     /// What a job would make of the file, if it would look at the same reads as this map, and find no fault in them.
@@ -106,12 +126,20 @@ impl Note {
         let wanted = LaneMap::of_job(options, file, read_groups).ok()?;
         // Such a sample gets a column only if one of its reads lies in the job's regions.
         let has_undeclared = has_rest && !wanted.declares_rest();
+        let wants_regions = options.regions.or(options.ungrouped_regions).is_some();
+        let has_enough_places = match has_regions {
+            true => {
+                wants_regions
+                    && self.regions.is_none_or(|own| Some(own) == options.regions_checksum)
+            }
+            false => !(has_undeclared && wants_regions),
+        };
         // Only the reads tell whether a line of the sheet is meant for such a group.
         let names_others = |sheet: &SampleSheet| sheet.names_other_groups_than(read_groups);
         let is_alike = self.head.marks == hash(&marks(options, read_groups))
             && !(saw_unlisted && options.sheet.is_some_and(names_others))
             && !(has_rest && crate::input::misnames_ungrouped(options, file, read_groups))
-            && !(has_undeclared && has_regions != options.regions.is_some())
+            && has_enough_places
             && (options.skips_unknown
                 || self.contigs.iter().all(|contigs| contigs.skipped.is_empty()))
             && self.head.index_chunks == options.index_chunks.checksum(file);

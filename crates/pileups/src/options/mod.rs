@@ -17,6 +17,11 @@ pub struct MapOptions<'a> {
     pub sheet: Option<&'a SampleSheet>,
     /// If present, reads outside these are skipped.
     pub regions: Option<&'a Regions>,
+    /// The same, but only for the reads without a group whose sample the header does not declare. That sample gets a
+    /// column only for reads in the job's regions, also if all others are counted everywhere.
+    pub ungrouped_regions: Option<&'a Regions>,
+    /// Stands for either kind of regions, if there are any.
+    pub regions_checksum: Option<u64>,
     /// The stretches of each file that its index gives for those regions.
     pub index_chunks: &'a IndexChunks,
     /// The files that the client has compared with their indexes.
@@ -47,6 +52,8 @@ pub mod tests {
                 choice,
                 sheet: None,
                 regions: None,
+                ungrouped_regions: None,
+                regions_checksum: None,
                 index_chunks,
                 proved,
                 skips_unknown: false,

@@ -194,6 +194,10 @@ pub struct Variants {
     #[serde(skip)]
     regions_with_repeats: OnceLock<Regions>,
 
+    #[arg(skip)]
+    #[serde(skip)]
+    regions_checksum: OnceLock<Option<u64>>,
+
     /// What the client found doubtful in the files that the options name.
     #[arg(skip)]
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
@@ -233,11 +237,24 @@ impl Variants {
             pileup: self.pileup,
             choice: &self.choice,
             sheet: sheet.as_ref(),
-            regions: self.mapped_regions(),
+            regions: self.mapped_regions().filter(|_| !self.is_widened()),
+            ungrouped_regions: self.mapped_regions().filter(|_| self.is_widened()),
+            regions_checksum: self.regions_checksum(),
             index_chunks,
             proved: &self.proved.0,
             skips_unknown: self.skip_unknown,
         }
+    }
+
+    /// Whether it runs on the store of the whole genome, and so counts more than its sites.
+    pub(crate) fn is_widened(&self) -> bool {
+        self.choice.rules.is_widened && self.regions.is_empty() && self.only_sites
+    }
+
+    fn regions_checksum(&self) -> Option<u64> {
+        *self
+            .regions_checksum
+            .get_or_init(|| self.mapped_regions().map(|regions| checksum(&regions)))
     }
 
     /// The map skips the reads that lie outside these.
@@ -267,6 +284,7 @@ impl Variants {
             // These are in the mapped regions.
             repeats: _,
             regions_with_repeats: _,
+            regions_checksum: _,
             // These only choose and format rows.
             given: _,
             keep_ids: _,
@@ -297,7 +315,12 @@ impl Variants {
             prepared;
         // The pileups of a whole file do for any regions.
         let selections = self.mapped_regions().into_iter().map(Some).chain([None]);
-        selections.map(|regions| hash(&(pileup, reference, regions))).collect()
+        let mut keys =
+            Vec::from_iter(selections.map(|regions| hash(&(pileup, reference, regions))));
+        if self.is_widened() && self.mapped_regions().is_some() {
+            keys[0] = hash(&(keys[0], "widened"));
+        }
+        keys
     }
 
     /// A hash of all that decides the rows and their counts, except how each file's samples are named

@@ -47,6 +47,8 @@ impl Variants {
         let wider = self.wider_store_key().map(|_| earlier(None));
         Descent {
             own: keys(self.mapped_regions()).next(),
+            wider: self.wider_store_key().and_then(|_| keys(None).next()),
+            narrow_key: None,
             forerunners: earlier(self.mapped_regions())
                 .chain(wider.into_iter().flatten())
                 .collect(),
@@ -81,6 +83,7 @@ impl Variants {
             given: _,
             repeats: _,
             regions_with_repeats: _,
+            regions_checksum: _,
             keep_ids: _,
             skip_unusable_sites: _,
             genotypes: _,
@@ -115,7 +118,7 @@ impl Variants {
     /// Stands for all by which a job [accepts](sluice_mapreduce::Reusable::accepts) a file's pileups,
     /// and that is not in the store's key.
     pub(crate) fn labelling_key(&self) -> ContentHash {
-        let Prepared { sheet, index_chunks, regions, reference, former_sites: _ } =
+        let Prepared { sheet, index_chunks, regions: _, reference, former_sites: _ } =
             &self.prepared.0;
         let key = hash(&(sheet, index_chunks, reference, self.skip_unknown));
         let rules = &self.choice.rules;
@@ -123,7 +126,7 @@ impl Variants {
             true => key,
             false => hash(&(key, &rules.withdrawn, &rules.files)),
         };
-        // A job with `--only-sites` may be reading the store of the whole genome.
-        if regions.is_some() { hash(&key) } else { key }
+        // Jobs with any lists of `--only-sites` share the store of the whole genome.
+        self.regions_checksum().map_or(key, |regions| hash(&(key, regions)))
     }
 }

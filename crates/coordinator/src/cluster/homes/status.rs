@@ -80,7 +80,7 @@ impl StoreSurvey {
         StoreStatus {
             id: store.id.to_string(),
             kind: store.spec.program.kind.clone(),
-            options: store.options().map(String::from),
+            options: store.options(),
             files: (files - lost) as u64,
             lacking_files: (store.lacking_files() + lost) as u64,
             former_files: (counted.len() - files - files_to_erase) as u64,

@@ -637,11 +637,10 @@ impl Night {
         version: Arc<Version>,
     ) {
         let moves_head = !self.spec.program.labels.is_subset
-            && cluster
-                .meta()
-                .stores
-                .get(&store)
-                .is_some_and(|store| store.is_written_by(&self.spec));
+            && cluster.meta().stores.get(&store).is_some_and(|store| {
+                store.is_written_by(&self.spec)
+                    && (self.spec.changes.is_some() || !store.is_read_in_part_by(&self.spec))
+            });
         let findings = step.core.goal.version().and_then(|version| version.findings());
         let described = findings.iter().flat_map(|found| &found.described).cloned().collect();
         let new = NewVersion { store, version, moves_head, described };
@@ -667,7 +666,7 @@ impl Night {
         let has_carved = |store: &Store| {
             version.is_some_and(|version| store.carved().intersects(&version.labels().members))
         };
-        if store.is_some_and(|store| !store.is_made_by(&self.spec) || has_carved(store)) {
+        if store.is_some_and(|store| store.is_read_in_part_by(&self.spec) || has_carved(store)) {
             report.counters.clear();
         }
         let (job, unix_ms) = (self.job, cluster.unix_ms());

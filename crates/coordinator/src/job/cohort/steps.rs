@@ -84,8 +84,12 @@ pub(super) fn reinstatement(
     if unfit.is_empty() || !store.is_written_by(spec) {
         return None;
     }
-    let spares = store.spares_to_try(&spec.program, unfit, &cluster.lost_members(store));
+    let spares = store.spares_to_try(spec, unfit, &cluster.lost_members(store));
     (!spares.is_empty()).then(|| StoreChange::Reinstate(spares).of(store.id))
+}
+
+fn is_widened(spec: &JobSpec) -> bool {
+    matches!(&spec.cohort, CohortUse::Fit(cohort) if cohort.is_widened())
 }
 
 /// Whether these files are counted whole, and by their headers.
@@ -113,7 +117,7 @@ impl Order<'_> {
         let sheet = self.night().and_then(|night| meta.unrecorded_sheet(night));
         let units = files.iter().map(|file| Units::of_job(file, &rules, sheet)).collect();
         let store = self.store;
-        let reference = Reference::of(&self.spec.program);
+        let reference = Reference::of(self.spec);
         let source = Source::Files(self.night());
         move |cluster, flow| {
             let first = cluster.begin_append(flow, store, &keys, source).start;
@@ -144,6 +148,8 @@ impl Order<'_> {
             && ours.refuses_equal_inputs == theirs.refuses_equal_inputs
             && ours.program.revision == theirs.program.revision
             && ours.program.on_demand == theirs.program.on_demand
+            && their_rules.is_widened == is_widened(ours)
+            && (!is_widened(ours) || ours.program.options == theirs.program.options)
             && ours.program.folders == theirs.program.folders
             && theirs.copies == cluster.store_copies()
             && rules.names == their_rules.names
@@ -339,7 +345,9 @@ impl Order<'_> {
         let keeping = |file| Some(Keeping::in_catalog(owner, file, choice::may_write(spec, owner)));
         let keeping = files.iter().map(keeping).collect();
         let mut program = Program { labels: rules, ..spec.program.clone() };
-        Arc::make_mut(&mut program.labels).is_on_store = true;
+        let labels = Arc::make_mut(&mut program.labels);
+        labels.is_on_store = true;
+        labels.is_widened = is_widened(spec);
         let spec = Arc::new(JobSpec {
             user,
             priority,

@@ -163,7 +163,7 @@ impl Upkeep {
     /// The current members of a store that are readable, and that its own job or one that is to fill it may not be able to use.
     pub fn unserved(&self, cluster: &Cluster, store: &Store) -> Members {
         let fills = self.fills.iter().map(|fill| &fill.spec).filter(|spec| store.is_made_by(spec));
-        let unserved = fills.chain([&store.spec]).map(|spec| store.unserved(&spec.program));
+        let unserved = fills.chain([&store.spec]).map(|spec| store.unserved(spec));
         let unserved = unserved.fold(Members::default(), |all, some| all.union(&some));
         unserved.difference(&cluster.lost_members(store))
     }
@@ -489,9 +489,7 @@ impl Upkeep {
         }
         // A night with another reference may have run since.
         let is_opened = fill.is_opened
-            && store.is_some_and(|store| {
-                Reference::of(&store.spec.program) == Reference::of(&spec.program)
-            });
+            && store.is_some_and(|store| Reference::of(&store.spec) == Reference::of(spec));
         let coverage = store.map_or_else(
             || choice::nothing_of(entry, None),
             |store| choice::without(cluster, store, None, &store.to_renew.union(&fill.misfits)),

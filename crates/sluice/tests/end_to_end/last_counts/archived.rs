@@ -157,3 +157,52 @@ fn a_misspelt_sample_fails_a_job_whose_files_are_archived() {
         status["state"] == "failed" && status.to_string().contains("Bae")
     });
 }
+
+fn only_sites(sandbox: &Sandbox, places: &[(&str, u32)]) -> String {
+    let site = |(contig, at): &(&str, u32)| format!("{contig}\t{at}\t.\tA\tC\n");
+    sandbox.write("sites", String::from_iter(places.iter().map(site)));
+    "--reference grown.fa --sites sites --only-sites".into()
+}
+
+#[test]
+fn a_store_that_listed_sites_have_made_serves_any_other_list() {
+    let sandbox = cohort();
+    let changes = "--deliver changes --since none";
+    assert_eq!(
+        run(&sandbox, &format!("{} {changes}", only_sites(&sandbox, &[("c", 100)]))),
+        "Ann@c:100"
+    );
+    archive(&sandbox, 1);
+    sandbox.write("reads/cleo.sam", sam("Cleo", &[("c", 200), ("c", 300)]));
+    sandbox.shell("sluice data add cohort --adopt $PWD/reads cleo.sam");
+    assert_eq!(run(&sandbox, &only_sites(&sandbox, &[("c", 200)])), "Bea@c:200 Cleo@c:200");
+    archive(&sandbox, 1);
+    let options = only_sites(&sandbox, &[("c", 300), ("virus", 7)]);
+    assert_eq!(
+        run(&sandbox, &format!("{options} --genotypes {changes}")),
+        "Cleo@c:300 Bea@virus:7"
+    );
+    assert_eq!(
+        night(&sandbox, "grown.fa"),
+        "Ann@c:100 Bea@c:200 Cleo@c:200 Cleo@c:300 Ann@virus:5 Bea@virus:7"
+    );
+}
+
+#[test]
+fn listed_sites_take_no_counts_from_the_whole_genome_for_reads_without_a_group() {
+    let sandbox = cohort();
+    let stray = "x\t0\tc\t900\t60\t1M\t*\t0\t0\tC\tI\n".repeat(5);
+    sandbox.write("reads/stray.sam", sam("Cleo", &[("c", 300)]) + &stray);
+    sandbox.shell("sluice data add cohort --adopt $PWD/reads stray.sam");
+    let whole = night(&sandbox, "grown.fa");
+    assert!(whole.contains("stray@c:900"), "{whole}");
+    let options = only_sites(&sandbox, &[("c", 300)]);
+    sandbox.ok(&format!("run variants {options} --cluster= -o here reads"));
+    let listed = format!("{options} --deliver changes --since none");
+    run(&sandbox, &listed);
+    archive(&sandbox, 1);
+    assert_eq!(night(&sandbox, "grown.fa"), whole);
+    run(&sandbox, &listed);
+    sandbox.ok("fetch 4 -o stored");
+    assert!(sandbox.vcf("stored") == sandbox.vcf("here"));
+}
