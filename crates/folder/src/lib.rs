@@ -29,6 +29,7 @@ mod changes;
 mod consent;
 mod deliveries;
 mod division;
+mod growth;
 mod indexing;
 mod input;
 mod listing;

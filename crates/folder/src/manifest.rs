@@ -48,6 +48,9 @@ pub struct Manifest {
     pub current: Members,
     /// The members that have had a withdrawn person's reads or name. No version with any of them can be read.
     pub erased: Members,
+    /// The members that lacked the reads on a new contig when the reference last grew.
+    #[serde(default)]
+    pub outgrown: Members,
     /// Counts the changes to whose reads may be counted. Work that was planned before one is begun again.
     pub consents: u64,
     /// Grows with every change to whose the reads are, or to what is said of a sample.

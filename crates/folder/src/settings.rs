@@ -28,7 +28,7 @@ pub struct Settings {
     pub key: ContentHash,
     /// The keys from before its reference gained contigs, the latest first. A cluster's store keeps its first.
     #[serde(default)]
-    former_keys: Vec<ContentHash>,
+    pub former_keys: Vec<ContentHash>,
     pub bounds: PartitionBounds,
     pub files: Vec<ContentHash>,
 }
@@ -42,6 +42,8 @@ pub enum Founding {
     Same,
     /// One whose reference has gained contigs.
     Grown,
+    /// One that has gone back to an earlier reference.
+    Shortened,
     /// One whose copy of this reference was damaged. It keeps its options.
     Mended,
 }
@@ -90,13 +92,20 @@ impl Snapshot<'_> {
 
 impl Cohort {
     /// Makes a cohort for a job that is [prepared to grow](sluice_mapreduce::Registry::prepare_to_grow). One that has
-    /// the same options is left as it is, but takes a reference that has only [gained contigs](sluice_protocol::Descent).
+    /// the same options is left as it is, but takes a reference that has only [gained contigs](sluice_protocol::Descent),
+    /// or [one that it has had](crate::growth).
     pub fn init(&self, program: &Program, remarks: BTreeMap<String, String>) -> Result<Founding> {
         let (settings, spec, host) = self.settings_for(program)?;
         if log::latest(&self.place)?.is_some() {
             self.check_remarks_agree(&remarks)?;
         }
-        let founding = self.found(&settings, &spec, &host)?;
+        let has_gone_back = log::latest(&self.place)?.is_some()
+            && self.retrying(|snapshot| self.go_back(snapshot, &settings, &spec, &host))?;
+        let founding =
+            if has_gone_back { Founding::Shortened } else { self.found(&settings, &spec, &host)? };
+        if founding == Founding::Grown {
+            self.note_outgrown_members()?;
+        }
         self.record_remarks(&remarks)?;
         Ok(founding)
     }

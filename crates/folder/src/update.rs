@@ -123,6 +123,17 @@ impl Cohort {
         updated.warnings.extend(unfinished);
         Ok(Updated { has_erased, ..updated })
     }
+
+    /// Has the next `add` count the files of these members again.
+    pub(crate) fn want(&self, members: &Members) -> Result<()> {
+        let wanted = self.edit(&Scope::whole(), |register, _| {
+            let entries =
+                register.files.values_mut().filter(|entry| members.contains(entry.member_id()));
+            let news = entries.filter(|entry| !entry.is_wanted).map(|entry| entry.is_wanted = true);
+            Ok((news.count() > 0).then_some(()))
+        });
+        wanted.map(drop)
+    }
 }
 
 impl<'a> Night<'a> {
@@ -415,19 +426,15 @@ impl<'a> Night<'a> {
         let names = self.want_files(members)?;
         Ok(Failure::Input(format!(
             "the pileups of {names} cannot be divided as their samples now are, or lack the reads on a new contig; add those files \
-             again, or take them out with `sluice cohort drop`, which gives up the counts of all of their samples"
+             again, or take them out with `sluice cohort drop`, which gives up the counts of all of their samples; after a new \
+             contig you may also repeat `sluice cohort init` with the earlier reference"
         )))
     }
 
-    /// Has the next `add` count the files of these members again. Returns the first of their names.
+    /// [Wants](Cohort::want) the files of these members. Returns the first of their names.
     fn want_files(&self, members: &Members) -> Result<String> {
         const MAX_NAMED: usize = 10;
-        self.cohort.edit(&Scope::whole(), |register, _| {
-            let entries =
-                register.files.values_mut().filter(|entry| members.contains(entry.member_id()));
-            let news = entries.filter(|entry| !entry.is_wanted).map(|entry| entry.is_wanted = true);
-            Ok((news.count() > 0).then_some(()))
-        })?;
+        self.cohort.want(members)?;
         let register = self.snapshot.register(&Scope::whole())?;
         let files = register.files.iter().filter(|(_, entry)| members.contains(entry.member_id()));
         let names = Vec::from_iter(files.take(MAX_NAMED).map(|(name, _)| name.as_str())).join(", ");

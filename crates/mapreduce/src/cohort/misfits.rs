@@ -5,7 +5,7 @@ use super::file_names::FileNames;
 use super::ledger::{Entry, for_each_record};
 use super::ledger_index::LedgerIndex;
 use super::{Fit, Members, malformed, summarizer};
-use crate::{Job, Result};
+use crate::{Job, PartBytes, Result};
 use sluice_protocol::MemberId;
 use std::collections::BTreeMap;
 
@@ -54,6 +54,29 @@ pub fn find_misfits(
         renamed: members_with(&fits, Fit::Renamed),
         mixed: members_with(&fits, Fit::Mixed),
     })
+}
+
+/// Those of some members that do not [suit](super::Summarizes::suits_reference) this job's reference.
+pub fn of_other_reference(
+    job: &dyn Job,
+    ledger: PartBytes<'_>,
+    members: &Members,
+) -> Result<Members> {
+    let names = FileNames::of(job);
+    let job = summarizer(job)?;
+    let mut found = Vec::new();
+    for_each_record(
+        job.schema(),
+        &Batches::pop(&mut ledger.into())?,
+        members,
+        |member, record| {
+            let entry = Entry::parse(record)?;
+            let suits = job.suits_reference(&names.reveal(entry.name), &entry.notes()?)?;
+            found.extend((!suits).then_some(member));
+            Ok(())
+        },
+    )?;
+    Ok(Members::from_iter(found))
 }
 
 fn members_with(fits: &BTreeMap<MemberId, Fit>, wanted: Fit) -> Members {

@@ -57,6 +57,7 @@ pub use index_labels::{Index, IndexLayer};
 pub use label_order::sort_by_label;
 pub use ledger::FileFacts;
 pub use local::{LocalStore, LocalVersion};
+pub use misfits::of_other_reference;
 pub use provisional::Settled;
 pub use recall::recall;
 pub use review::{review, summarize_ledger};
@@ -163,6 +164,11 @@ pub trait Summarizes: Sync {
     /// Whether the member whose maps have left these [notes](crate::Emit::note) of a file, and have given these
     /// labels, serves this job.
     fn fit(&self, file: &str, notes: &[&[u8]], labels: &[&str]) -> Result<Fit>;
+
+    /// Whether such a member has the records that this job's reference would give, whatever its labels.
+    fn suits_reference(&self, _file: &str, _notes: &[&[u8]]) -> Result<bool> {
+        Ok(true)
+    }
 
     /// How to copy such a member without what is withheld from this job. The copy has this
     /// job's labels if those divide no unit. There is none if the notes do not tell which records are whose.

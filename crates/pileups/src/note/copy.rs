@@ -158,6 +158,13 @@ impl MapOptions<'_> {
         }
     }
 
+    /// See [`sluice_mapreduce::cohort::Summarizes::suits_reference`]. A note that cannot be read without its member is
+    /// of a release that skipped no contigs.
+    pub fn suits_reference(&self, reference: &Reference, file: &str, notes: &[&[u8]]) -> bool {
+        let notes = notes.iter().filter_map(|note| Note::read(self, file, note, &[]));
+        notes.filter_map(|note| note.contigs).all(|contigs| contigs.serve(reference))
+    }
+
     /// See [`sluice_mapreduce::cohort::Summarizes::copy`].
     pub fn copy(&self, file: &str, notes: &[&[u8]], labels: &[&str]) -> Option<FileCopy> {
         let original = Member::read(self, file, notes, labels)?;

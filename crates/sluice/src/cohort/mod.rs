@@ -143,6 +143,7 @@ async fn init(session: Session, matches: &ArgMatches, registry: Registry) -> Res
     let url = &session.url;
     let text = match founding {
         Founding::Grown => format!("{url} has the new contigs from its next update on"),
+        Founding::Shortened => format!("{url} has its earlier reference from its next update on"),
         Founding::New => {
             format!("{url} is an empty cohort; `sluice cohort add {url} FILE...` counts files")
         }

@@ -138,6 +138,10 @@ impl Summarizes for Counting {
         Ok(self.options.of_map().fit(self.reference()?, file, notes, labels))
     }
 
+    fn suits_reference(&self, file: &str, notes: &[&[u8]]) -> Result<bool> {
+        Ok(self.options.of_map().suits_reference(self.reference()?, file, notes))
+    }
+
     fn copy(&self, file: &str, notes: &[&[u8]], labels: &[&str]) -> Option<FileCopy> {
         self.options.of_map().copy(file, notes, labels)
     }

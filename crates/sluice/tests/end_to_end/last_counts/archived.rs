@@ -1,19 +1,23 @@
 //! Once a listing shows nothing lacking, the reads are deleted, and every set of options that it has shown still works.
 
 use crate::sandbox::{Sandbox, until};
-use crate::untidy::{carriers_of_job, sam, write_reference};
+use crate::untidy::{carriers_in, carriers_of_job, sam, write_reference};
 use sluice_protocol::StoreStatus;
 
 const WITHOUT: &str = "Ann@c:100 Bea@c:200";
 const WITH_VIRUS: &str = "Ann@c:100 Bea@c:200 Ann@virus:5 Bea@virus:7";
 
-fn cohort() -> Sandbox {
-    let sandbox = Sandbox::with_cluster("--threads 1 --schedulers 1");
-    write_reference(&sandbox, "reference.fa", &["c"]);
-    write_reference(&sandbox, "grown.fa", &["c", "virus"]);
-    write_reference(&sandbox, "other.fa", &["c", "bacterium"]);
+fn write_files(sandbox: &Sandbox) {
+    write_reference(sandbox, "reference.fa", &["c"]);
+    write_reference(sandbox, "grown.fa", &["c", "virus"]);
+    write_reference(sandbox, "other.fa", &["c", "bacterium"]);
     sandbox.write("reads/ann.sam", sam("Ann", &[("c", 100), ("virus", 5)]));
     sandbox.write("reads/bea.sam", sam("Bea", &[("c", 200), ("virus", 7)]));
+}
+
+fn cohort() -> Sandbox {
+    let sandbox = Sandbox::with_cluster("--threads 1 --schedulers 1");
+    write_files(&sandbox);
     sandbox.shell("sluice data adopt cohort $PWD/reads");
     sandbox
 }
@@ -176,7 +180,7 @@ fn a_store_that_listed_sites_have_made_serves_any_other_list() {
     sandbox.write("reads/cleo.sam", sam("Cleo", &[("c", 200), ("c", 300)]));
     sandbox.shell("sluice data add cohort --adopt $PWD/reads cleo.sam");
     assert_eq!(run(&sandbox, &only_sites(&sandbox, &[("c", 200)])), "Bea@c:200 Cleo@c:200");
-    archive(&sandbox, 1);
+    sandbox.shell("rm reads/cleo.sam");
     let options = only_sites(&sandbox, &[("c", 300), ("virus", 7)]);
     assert_eq!(
         run(&sandbox, &format!("{options} --genotypes {changes}")),
@@ -205,4 +209,24 @@ fn listed_sites_take_no_counts_from_the_whole_genome_for_reads_without_a_group()
     run(&sandbox, &listed);
     sandbox.ok("fetch 4 -o stored");
     assert!(sandbox.vcf("stored") == sandbox.vcf("here"));
+}
+
+#[test]
+fn a_folder_goes_back_to_its_earlier_reference_if_a_file_is_gone() {
+    let sandbox = Sandbox::new();
+    write_files(&sandbox);
+    sandbox.write("new/cleo.sam", sam("Cleo", &[("c", 300), ("virus", 9)]));
+    sandbox.shell(
+        "sluice cohort init study --reference reference.fa; sluice cohort add study --skip-unknown reads
+         sluice cohort update study -o first; rm reads/ann.sam
+         sluice cohort init study --reference grown.fa; sluice cohort add study reads; rm -r reads",
+    );
+    sandbox.fails("cohort add study new", "no new file was counted");
+    sandbox.fails("cohort update study", "ann.sam");
+    sandbox.shell(
+        "sluice cohort init study --reference reference.fa; sluice cohort add study --skip-unknown new",
+    );
+    assert_eq!(crate::folders::changes(&sandbox, "study"), "#since job-1 Cleo added");
+    sandbox.shell("sluice cohort sweep study; sluice cohort verify study");
+    assert_eq!(carriers_in(&sandbox, "sluice fetch study"), format!("{WITHOUT} Cleo@c:300"));
 }

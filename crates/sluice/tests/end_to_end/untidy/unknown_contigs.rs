@@ -99,12 +99,12 @@ fn so_does_a_cohort_in_a_folder() {
     sandbox.fails("cohort init study --reference other.fa", "other options");
     sandbox.fails("cohort init study --reference grown.fa --genotypes", "other options");
     sandbox.ok("cohort init study --reference grown.fa");
-    sandbox.fails(&format!("cohort init study {REFERENCE}"), "other options");
     sandbox.fails("cohort update study", "bea.sam");
     assert_eq!(sandbox.ok("cohort add study --skip-unknown reads")["new_files"], 1);
     assert_eq!(crate::folders::changes(&sandbox, "study"), "#since job-1 Bea changed");
     assert_eq!(carriers_in(&sandbox, "sluice fetch study"), WITH_VIRUS);
     assert_eq!(carriers_in(&sandbox, "sluice fetch study --version 1"), WITHOUT);
+    sandbox.fails(&format!("cohort init study {REFERENCE}"), "cannot go back");
     sandbox.ok("run variants --reference grown.fa --skip-unknown -o plain reads");
     sandbox.ok("fetch study -o stored");
     assert!(sandbox.vcf("plain") == sandbox.vcf("stored"));
