@@ -143,6 +143,29 @@ impl Store {
         self.carvings.originals.values().map(|original| original.member).collect()
     }
 
+    /// Prepares for such an edit. A key recurs when somebody is readmitted and withdrawn again, and its old member may lack
+    /// others who have been readmitted since. The file's later member has them, so that one is carved.
+    pub(super) fn forget_earlier_carves(
+        &mut self,
+        removed: &[(usize, DataFile)],
+        added: &[DataFile],
+    ) {
+        let removed = FxHashMap::from_iter(removed.iter().map(|(_, file)| (&file.name, file)));
+        for new in added.iter().filter(|new| !new.labels.withdrawn.is_empty()) {
+            let has_gained_marks = |old: &&&DataFile| {
+                old.hash == new.hash
+                    && old.labels.withdrawn.iter().all(|mark| new.labels.withdrawn.contains(mark))
+            };
+            let latest =
+                removed.get(&new.name).filter(has_gained_marks).and_then(|old| self.member_of(old));
+            if let Some((earlier, key)) = self.member_of(new).zip(MemberKey::of(new))
+                && latest.is_some_and(|latest| latest > earlier)
+            {
+                self.files.erase(earlier, &key);
+            }
+        }
+    }
+
     /// Follows an edit, which may have marked some files anew.
     pub(super) fn keep_originals(&mut self, removed: &[(usize, DataFile)], added: &[DataFile]) {
         let removed = FxHashMap::from_iter(removed.iter().map(|(_, file)| (&file.name, file)));

@@ -6,7 +6,7 @@
 
 use super::{Store, StoreId, Version};
 use crate::Departure;
-use crate::{Entry, MetaState};
+use crate::{Entry, MetaState, Rules};
 use rustc_hash::FxHashSet;
 use serde::{Deserialize, Serialize};
 use sluice_protocol::{DataFile, JobId, Lanes, Members, Resource};
@@ -58,6 +58,7 @@ impl Store {
 impl MetaState {
     /// Follows the latest edit of a data set, which can still be undone.
     pub(crate) fn edit_stores(&mut self, name: &str) {
+        let rules = self.rules();
         let Some(entry) = self.datasets.get(name) else { return };
         let Some((removed, added)) = entry.latest_edit() else { return };
         let added = &entry.dataset.files[entry.dataset.files.len() - added..];
@@ -79,6 +80,9 @@ impl MetaState {
         for store in self.stores.values_mut().filter(is_its) {
             let members = dropped.iter().filter_map(|file| store.member_of(file)).collect();
             store.drop_lanes(&dropped_lanes, &members);
+            if rules == Rules::Present {
+                store.forget_earlier_carves(removed, added);
+            }
             let left = store.files.edit(removed, added.len(), &entry.dataset.files);
             store.release(self.last_job, Release::Members(left));
             store.keep_originals(removed, added);

@@ -680,7 +680,6 @@ fn a_night_needs_no_relabel_for_a_file_that_was_away_while_its_sample_got_anothe
 }
 
 #[test]
-#[should_panic(expected = "NoRecount is broken")]
 fn a_shared_file_is_not_read_again_when_a_readmitted_sample_is_withdrawn_again() {
     holds(&[
         adopt(1, Content::Cat),
