@@ -285,7 +285,10 @@ impl<'a> Expected<'a> {
         assert!(allows_repeats || self.repeats != Refused::InAnyPlan, "{what}: it was not refused");
         let mut report: JobReport = serde_json::from_value(answer["report"].take()).unwrap();
         // Pileups of whole files cannot give the counters of regions.
-        if !(self.is_partial && report.reused_bytes > 0 && report.counters.is_empty()) {
+        let stores_whole_files = !command.contains("--regions")
+            && matches!(report.store, Some(sluice_protocol::StoreReport::Used { .. }));
+        let has_whole_files = report.reused_bytes > 0 || stores_whole_files;
+        if !(self.is_partial && has_whole_files && report.counters.is_empty()) {
             report.counters.retain(|_, reads| *reads > 0);
             assert_eq!(report.counters, self.counters, "{what}");
         }
