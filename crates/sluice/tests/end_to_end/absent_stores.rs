@@ -247,11 +247,6 @@ fn a_night_mends_a_batch_that_is_partly_lost_and_lets_its_erasure_end() {
 #[test]
 fn an_erasure_in_a_batch_that_is_partly_lost_ends_without_a_night() {
     let sandbox = withdrawn_from_a_partly_lost_batch();
-    // The range may yet come back, with the last counts of the file's other samples.
-    until("the erasure waits", || {
-        store(&sandbox).erasure_waits_for == Some(sluice_protocol::ErasureWait::Confirmation)
-    });
-    sandbox.ok(&format!("data withdraw cohort {HER} --outputs --confirm"));
     until("the other ranges have lost her", || {
         store(&sandbox).files_to_erase == 0 && her_blobs(&sandbox).is_empty()
     });
@@ -286,6 +281,11 @@ fn an_erasure_from_a_shared_file_ends_though_its_member_is_partly_lost() {
     sandbox.restart();
     until("the store misses its files", || store(&sandbox).files == 0);
     sandbox.ok(&format!("data withdraw cohort {HER} --outputs"));
+    // The range may yet come back, with the last counts of the file's other samples.
+    until("the erasure waits", || {
+        store(&sandbox).erasure_waits_for == Some(sluice_protocol::ErasureWait::Confirmation)
+    });
+    sandbox.ok(&format!("data withdraw cohort {HER} --outputs --confirm"));
     until("the other ranges have lost her", || {
         store(&sandbox).files_to_erase == 0 && her_blobs(&sandbox).is_empty()
     });
