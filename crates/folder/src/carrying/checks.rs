@@ -9,7 +9,7 @@ use super::{Errand, Standing, columns};
 use crate::Snapshot;
 use crate::register::Register;
 use crate::settings::Settings;
-use sluice_mapreduce::{Failure, Program, Result, Sheet};
+use sluice_mapreduce::{Description, Failure, Program, Result, Sheet};
 use sluice_protocol::{
     CarriedFile, Roll, StoreOutline, StoredFile, Transcript, WhichStore, name_hash,
 };
@@ -40,8 +40,9 @@ impl Errand<'_> {
         let cohort = register.side(&roll);
         let for_data_set = Verdicts::on(Side::of(transcript), cohort).all();
         for_data_set.map_err(|objection| self.refusal_for(&objection))?;
+        let mut night = None;
         if self.is_export {
-            self.check_export(transcript, snapshot, register, &settings)?;
+            night = Some(self.check_export(transcript, snapshot, register, &settings)?);
             register.follow_names_of(&transcript.roll);
             roll = register.roll();
         } else {
@@ -49,12 +50,17 @@ impl Errand<'_> {
         }
         let cohort = register.side(&roll);
         let for_cohort = Verdicts::on(cohort, Side::of(transcript)).all();
-        for_cohort.map_err(|objection| self.refusal_for(&objection))?;
+        let cleared = for_cohort.map_err(|objection| self.refusal_for(&objection))?;
         if self.standing == Standing::Strangers {
             self.check_no_header_is_withdrawn(Side::of(transcript), cohort)?;
             self.check_no_header_is_withdrawn(cohort, Side::of(transcript))?;
         }
-        self.check_no_namesakes_meet(&transcript.roll, &roll)
+        self.check_no_namesakes_meet(&transcript.roll, &roll)?;
+        if let Some(night) = night {
+            register.take_withdrawals(&cleared)?;
+            self.try_entering(transcript, register, night.sheet.as_ref())?;
+        }
+        Ok(())
     }
 
     fn check_is_no_other_study(
@@ -75,14 +81,15 @@ impl Errand<'_> {
         )))
     }
 
+    /// Returns what the data set's latest job has said of its files.
     fn check_export(
         &mut self,
         transcript: &Transcript,
         snapshot: &Snapshot<'_>,
         register: &Register,
         settings: &Settings,
-    ) -> Result<()> {
-        let (outline, program) = self.check_source(transcript)?;
+    ) -> Result<Description> {
+        let (outline, program, night) = self.check_source(transcript)?;
         self.check_store_fits(outline, settings)?;
         if !self.cohort.sums_like(snapshot, &program)? {
             let (url, name) = (&self.cohort.url, self.data_set.name());
@@ -94,7 +101,8 @@ impl Errand<'_> {
         }
         self.check_file_names(transcript, register)?;
         self.check_readmitted_are_counted(transcript, register)?;
-        self.check_names_may_follow(transcript, register)
+        self.check_names_may_follow(transcript, register)?;
+        Ok(night)
     }
 
     /// A cohort makes no version while a shared file lacks the reads of somebody who is readmitted.
@@ -122,17 +130,17 @@ impl Errand<'_> {
         )))
     }
 
-    /// Refuses a data set that cannot be exported anywhere. Returns its store, and the program that a cohort makes of that.
+    /// Refuses a data set that cannot be exported anywhere. Returns its store, and the two parts of its latest job.
     pub(super) fn check_source<'t>(
         &self,
         transcript: &'t Transcript,
-    ) -> Result<(&'t StoreOutline, Program)> {
+    ) -> Result<(&'t StoreOutline, Program, Description)> {
         let outline = transcript.store.as_ref().ok_or_else(|| self.no_store())?;
         self.data_set.check_may_fetch()?;
         let program = self.data_set.complete_program(&outline.program)?;
         let (program, description) = self.cohort.registry.forget_files(&program)?;
         self.check_is_recorded(transcript, description.sheet.as_ref())?;
-        Ok((outline, program))
+        Ok((outline, program, description))
     }
 
     pub(super) fn check_is_recorded(

@@ -65,7 +65,7 @@ impl Cohort {
             errand.store = super::store_like(data_set, &settings)?;
         } else if !exists {
             let transcript = errand.transcript()?;
-            let (outline, program) = errand.check_source(&transcript)?;
+            let (outline, program, _) = errand.check_source(&transcript)?;
             self.init_like(outline, &program)?;
         }
         errand.join()?;
@@ -144,6 +144,17 @@ impl Errand<'_> {
                 "data:{name} has no cohort store; `sluice run variants --deliver changes` makes one"
             ),
         })
+    }
+
+    /// Enters the files that are to be carried into a register that is not committed, to see whether it refuses any.
+    pub(super) fn try_entering(
+        &mut self,
+        transcript: &Transcript,
+        register: &mut Register,
+        sheet: Option<&Sheet>,
+    ) -> Result<()> {
+        let wanted = self.wanted_files(transcript, register, &BTreeSet::new(), true);
+        if wanted.is_empty() { Ok(()) } else { register.enter_exported(&wanted, sheet) }
     }
 
     /// `had` are the marks that this command has carried.

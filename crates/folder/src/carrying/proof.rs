@@ -5,7 +5,7 @@
 //! name loses nothing, and nor does anybody whom the receiver has readmitted since, or whose reads are in doubt.
 
 use super::events::{Kind, Precedence, Side};
-use super::rolls::{self, Contents, counted, counterparts, is_withheld};
+use super::rolls::{self, Contents, counterparts, is_withheld};
 use sluice_protocol::{
     AttributedLane, Attribution, CarriedFile, FilePart, Grounds, Roll, Withdraw, name_hash,
 };
@@ -68,7 +68,7 @@ struct Hearing<'a> {
 }
 
 impl Hearing<'_> {
-    /// Weighs one counted lane of the receiver's. Its `file` may have left, and the sender may have been `told` of that.
+    /// Weighs one lane of the receiver's. Its `file` may have left, and the sender may have been `told` of that.
     fn weigh(
         &mut self,
         file: Option<&CarriedFile>,
@@ -150,7 +150,14 @@ impl Verdicts {
         let present = receiver.roll.files.iter().map(|file| (Some(file), &file.attribution));
         for (file, own) in present.chain(receiver.roll.others.iter().map(|own| (None, own))) {
             let told = known.like(own);
-            counted(&own.lanes, receiver.roll)
+            // A lane in doubt may be withheld under a name that is not its owner's.
+            let is_at_stake = |lane: &&AttributedLane| {
+                let is_out = is_withheld(lane, &receiver.roll.withdrawn) && !is_in_doubt(lane);
+                lane.has_reads == Some(true) && !is_out
+            };
+            own.lanes
+                .iter()
+                .filter(is_at_stake)
                 .for_each(|lane| hearing.weigh(file, own, lane, told));
         }
         let Hearing { readmitted, new_names, found, mut objections, identified, unlisted, .. } =

@@ -35,7 +35,7 @@ impl Register {
         }
     }
 
-    fn take_withdrawals(&mut self, cleared: &Cleared) -> Result<()> {
+    pub(super) fn take_withdrawals(&mut self, cleared: &Cleared) -> Result<()> {
         let news = cleared.roll();
         if news.withdrawn.is_empty() {
             return Ok(());

@@ -249,3 +249,19 @@ fn an_export_after_a_readmission_asks_for_the_night_that_counts_her_again() {
     sandbox.shell(&format!("{night}; sluice data export cohort study"));
     assert_eq!(carriers(&sandbox, "study"), "Ann@100 Bea@200 Cleo@300 Wilhelmina@600 Fay@700");
 }
+
+#[test]
+fn an_export_that_cannot_name_a_returned_file_has_dropped_nothing() {
+    let sandbox = exported();
+    sandbox
+        .write("sheet.csv", "sample,file\nAnn,ann.sam\nBea,bea.sam\nCleo,cleo.sam\nFay,dora.sam\n");
+    sandbox.shell(&format!(
+        "sluice data add cohort dora.sam; sluice {NIGHT} --sample-sheet sheet.csv data:cohort
+         sluice data drop cohort dora.sam; sed -i /Fay/d sheet.csv
+         sluice {NIGHT} --sample-sheet sheet.csv data:cohort
+         sluice data add cohort dora.sam; sluice data drop cohort cleo.sam"
+    ));
+    sandbox.fails("data export cohort study", "whose name was not kept");
+    sandbox.ok("cohort update study");
+    assert_eq!(carriers(&sandbox, "study"), "Ann@100 Bea@200 Cleo@300");
+}
