@@ -271,7 +271,7 @@ pub struct CohortTask {
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum CohortStep {
     /// Make a batch of the job's files, which become these members, in order. Their ids ascend.
-    Append(Arc<Vec<Member>>),
+    Append(Arc<Vec<Member>>, BatchLabel),
     /// Make one batch of these members, and leave out all others.
     Merge(Members, BatchLabel),
     /// Make a batch with a copy of each of some members. The copies lack what is withheld from the job, and have its labels.
@@ -286,7 +286,7 @@ pub enum CohortStep {
     Index(IndexOrder),
 }
 
-/// What each blob of a merged or carved batch says of itself, so that a catalog which has never had it can take it in.
+/// What each blob of a cluster's batch says of itself, so that a catalog which has never had it can take it in.
 /// This is a stored format.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct BatchLabel {
@@ -296,6 +296,18 @@ pub struct BatchLabel {
     pub marks: Vec<u64>,
     /// The members that were [carved](CohortStep::Carve), each with the key of her file.
     pub carved: Vec<(MemberId, [u8; 16])>,
+    /// The members whose files are recorded, each with its key. Only the blob of the [`LEDGER`] has these.
+    #[serde(with = "crate::encoding::since::Field::<9>")]
+    pub files: Vec<(MemberId, [u8; 16])>,
+}
+
+impl BatchLabel {
+    /// What the task of a range needs of it.
+    pub fn for_range(&self, range: Partition) -> BatchLabel {
+        let files = if range == LEDGER { self.files.clone() } else { Vec::new() };
+        let marks = self.marks.clone();
+        BatchLabel { store: self.store, marks, carved: self.carved.clone(), files }
+    }
 }
 
 /// A blob that has a [`BatchLabel`].

@@ -79,7 +79,7 @@ fn main() -> Result<(), Box<dyn std::error::Error>> {
         let file = tempfile::tempfile_in(folder.path())?;
         let mut blob = BufWriter::with_capacity(HASH_CHUNK_BYTES, Blob(file.try_clone()?));
         let began = Instant::now();
-        append(job, &members, &segments, workspace, &mut blob)?;
+        append(job, &members, None, &segments, workspace, &mut blob)?;
         blob.flush()?;
         let megabytes = file.metadata()?.len() as f64 / 1e6;
         println!("{megabytes:.0} MB at {:.0} MB/s", megabytes / began.elapsed().as_secs_f64());

@@ -50,7 +50,14 @@ pub enum StoreChange {
     /// Removes a store that no version and no job uses.
     Remove,
     /// Has these members read from a batch that a lost history has made, and that has this label.
-    Found { members: Members, label: BatchLabel, blobs: Vec<BasePart> },
+    Found {
+        members: Members,
+        label: BatchLabel,
+        blobs: Vec<BasePart>,
+        /// Those of them that supersede their files' lost members.
+        #[serde(with = "since::Field::<9>")]
+        successors: Members,
+    },
     /// Adds a batch of members that were [carved](Store::to_carve) for these files.
     Carve { first: MemberId, files: Vec<MemberKey>, blobs: Vec<BasePart> },
     /// Adds a batch of copies of these members, which have other labels. They supersede those.
@@ -228,8 +235,11 @@ impl MetaState {
             {
                 Err(Refusal::conflict("a member has left the store meanwhile"))
             }
-            StoreChange::Found { members, label, blobs } => {
-                require(store.recognizes(members, label), "that batch has other members")?;
+            StoreChange::Found { members, label, blobs, successors } => {
+                require(
+                    store.recognizes(members, label, successors),
+                    "that batch has other members",
+                )?;
                 self.check_new_blobs(store, blobs)
             }
             StoreChange::Append { first, files, blobs, .. }
@@ -414,7 +424,10 @@ impl MetaState {
             StoreChange::Merge { replaced, members, blobs } => {
                 store.merge(replaced, members, blobs)
             }
-            StoreChange::Found { members, label, blobs } => store.take_found(members, label, blobs),
+            StoreChange::Found { members, label, blobs, successors } => {
+                let superseded = store.take_found(members, label, blobs, successors);
+                store.release(last_job, Release::Members(superseded));
+            }
             StoreChange::Head(version) => {
                 self.blobs
                     .commit_to_store(id, version.blobs(), || store.lanes_of(&version.members));

@@ -277,13 +277,13 @@ impl Cluster {
                 return None;
             };
             let members = pileups.members();
-            let gain = members.intersection(&lost).len() + store.wanted_carved(label).len();
             let blobs = Vec::from_iter(batch.iter().map(|stored| stored.part));
             let ids = blobs[0].blob.0..blobs[0].blob.0 + blobs.len() as u64;
             let maker = Maker::Step { store: store.id, members: Members::default(), night: None };
             let labelling =
                 Change::Blobs(BlobChange::Begin { ids, label: batch[0].label.clone(), maker });
-            let finding = StoreChange::Found { members, label: label.clone(), blobs }.of(store.id);
+            let (finding, gain) = store.finding((members, label.clone()), blobs, &lost, &lost);
+            let finding = finding.of(store.id);
             let fits = label.store == store.id.0 && gain > 0 && self.meta.check(&finding).is_ok();
             fits.then_some(((gain, batch[0].place == Place::SetAside), [labelling, finding]))
         });

@@ -57,7 +57,7 @@ pub(super) enum Work {
         /// those ranges have no members, and what they write is not used.
         lost: BTreeMap<Partition, BasePart>,
     },
-    /// Some members are copied. The order has a label if that is to erase somebody, and none if it is to rename.
+    /// Some members are copied.
     Carve(Copying),
     Index(Box<NewIndex>),
     /// Some files are mapped for the sake of their kept runs, and perhaps shuffled, for a night to take the step over.
@@ -88,7 +88,14 @@ impl NewIndex {
     }
 }
 
+#[derive(Clone, Copy, PartialEq)]
+pub(super) enum CopyPurpose {
+    Erase,
+    Rename,
+}
+
 pub(super) struct Copying {
+    pub purpose: CopyPurpose,
     pub order: Box<CopyOrder>,
     /// The originals that the ledger's task has refused to copy.
     pub indivisible: Members,
@@ -97,6 +104,7 @@ pub(super) struct Copying {
 pub(super) struct Append {
     first: MemberId,
     files: Vec<MemberKey>,
+    label: BatchLabel,
     /// Those of each file, unless they are its header's.
     units: Vec<Option<Units>>,
     reference: Reference,
@@ -286,14 +294,15 @@ impl Goal {
     pub fn task(&self, meta: &MetaState, range: Partition) -> Option<Box<CohortTask>> {
         let (step, read) = match &self.step()?.work {
             Work::MapAhead { .. } => return None,
-            Work::Append(append) => {
-                (CohortStep::Append(append.members.clone()), Members::default())
-            }
+            Work::Append(append) => (
+                CohortStep::Append(append.members.clone(), append.label.for_range(range)),
+                Members::default(),
+            ),
             Work::Merge { lost, .. } if lost.contains_key(&range) => {
                 (CohortStep::Merge(Members::default(), BatchLabel::default()), Members::default())
             }
             Work::Merge { members, label, .. } => {
-                (CohortStep::Merge(members.clone(), label.clone()), members.clone())
+                (CohortStep::Merge(members.clone(), label.for_range(range)), members.clone())
             }
             Work::Carve(Copying { order, .. }) => {
                 let kept = order.kept.clone().filter(|_| range != LEDGER);
@@ -345,7 +354,7 @@ impl Step {
     pub fn appends(&self) -> bool {
         match &self.work {
             Work::Append(_) => true,
-            Work::Carve(Copying { order, .. }) => order.label.is_none(),
+            Work::Carve(copying) => copying.purpose == CopyPurpose::Rename,
             Work::Version(_) | Work::Merge { .. } | Work::Index(_) | Work::MapAhead { .. } => false,
         }
     }
@@ -380,12 +389,12 @@ impl Step {
                     reference: Some(*reference),
                 }
             }
-            Work::Carve(Copying { order, .. }) => {
+            Work::Carve(Copying { order, purpose, .. }) => {
                 let first = order.first;
                 let files = order.files.iter().copied().map(MemberKey).collect();
-                match order.label {
-                    Some(_) => StoreChange::Carve { first, files, blobs },
-                    None => StoreChange::Rename {
+                match purpose {
+                    CopyPurpose::Erase => StoreChange::Carve { first, files, blobs },
+                    CopyPurpose::Rename => StoreChange::Rename {
                         first,
                         files,
                         originals: order.members.clone(),
@@ -440,12 +449,14 @@ impl Append {
     pub fn new(
         first: MemberId,
         files: Vec<MemberKey>,
+        label: BatchLabel,
         units: Vec<Option<Units>>,
         reference: Reference,
     ) -> Append {
         Append {
             first,
             files,
+            label,
             units,
             reference,
             members: Arc::default(),

@@ -15,7 +15,7 @@ use crate::{
     Extent, FlushInput, Job, PartitionBounds, RecordTotals, Records, Result, Run, Workspace,
 };
 use serde::{Deserialize, Serialize};
-use sluice_protocol::{LEDGER, MapOutputId, Member};
+use sluice_protocol::{BatchLabel, LEDGER, MapOutputId, Member, Partition};
 use std::collections::BTreeMap;
 use std::collections::btree_map::Entry;
 use std::io::Write;
@@ -113,6 +113,7 @@ fn tag(
 pub fn append(
     job: &dyn Job,
     members: &[Member],
+    label: Option<(Partition, &BatchLabel)>,
     segments: &[(MapOutputId, Extent)],
     workspace: &Workspace,
     out: &mut dyn Write,
@@ -120,7 +121,7 @@ pub fn append(
     catching_panics(|| {
         let sources = segments.iter().map(Source::Fetched);
         let mut records = merge_with(None, sources, &half_of(workspace))?;
-        write_part(out, |out| write_batch(job, members, &mut records, out))?;
+        write_part(out, |out| write_batch(job, members, label, &mut records, out))?;
         records.finish()
     })
 }
@@ -128,6 +129,7 @@ pub fn append(
 fn write_batch(
     job: &dyn Job,
     members: &[Member],
+    label: Option<(Partition, &BatchLabel)>,
     records: &mut Merge<'_>,
     out: &mut dyn Write,
 ) -> Result<()> {
@@ -166,7 +168,7 @@ fn write_batch(
         identity: *identity,
         labels: labels.iter().map(String::as_str).collect(),
     });
-    batch.finish(&Vec::from_iter(stored), None)
+    batch.finish(&Vec::from_iter(stored), label)
 }
 
 fn combine(job: &dyn Job, key: &[u8], value: &mut Vec<u8>, other: &[u8]) -> Result<()> {

@@ -1,7 +1,7 @@
 //! A batch's blob: the records that its members have in one range, by key and then by member.
 //!
 //! ```text
-//! blob      = blocks, index of the blocks, members, the range and the label if it was merged, trailer
+//! blob      = blocks, index of the blocks, members, the range and the label if it has one, the label's files, trailer
 //! block     = directory, values
 //! directory = for each record its key, its member and the length of its value
 //! ```
@@ -120,15 +120,20 @@ impl<'a> BatchWriter<'a> {
         }
         let ids = Members::from_iter(members.iter().map(|member| member.id));
         let mut members = encode(&(ids, members));
-        members.extend(label.iter().flat_map(encode));
         let mut sections = self.ledger_index.finish();
+        if let Some((range, BatchLabel { store, marks, carved, files })) = label {
+            members.extend(encode(&(range, store, marks, carved)));
+            if range == LEDGER && !files.is_empty() {
+                sections.push(("files", encode(files)));
+            }
+        }
         sections.extend([("index", encode(&self.index)), ("members", members)]);
         let sections = Vec::from_iter(sections.iter().map(|(name, bytes)| (*name, &bytes[..])));
         self.out.finish(Kind::Batch, &sections)
     }
 }
 
-/// What a blob says of itself, if it is one of a merged or carved batch.
+/// What a blob says of itself, if it is one of a batch that has a label.
 pub fn read_label(file: &dyn ReadAt, part: BasePart) -> Result<Option<LabelledBlob>> {
     let blob = Section::from(PartBytes { file, bytes: part.bytes }).pop_layer(Kind::Batch)?;
     let Some(blob) = blob else { return Ok(None) };
@@ -138,10 +143,13 @@ pub fn read_label(file: &dyn ReadAt, part: BasePart) -> Result<Option<LabelledBl
     if rest.is_empty() {
         return Ok(None);
     }
-    let (range, mut label): (Partition, BatchLabel) = decode(rest)?;
+    let (range, store, marks, carved): (Partition, _, _, _) = decode(rest)?;
+    let mut label = BatchLabel { store, marks, carved, files: Vec::new() };
     let batch = ContentHash::of(&encode(&(&members, &label)));
     if range != LEDGER {
         (label.marks, label.carved) = Default::default();
+    } else if let Some(files) = blob.section("files") {
+        label.files = decode(&files.read_all()?)?;
     }
     Ok(Some(LabelledBlob { part, range, members, batch, label }))
 }

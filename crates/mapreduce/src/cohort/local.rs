@@ -95,7 +95,7 @@ impl LocalStore {
         let output = flush(job, mapped, bounds, workspace)?;
         for (range, blobs) in (0..).zip(&mut self.ranges) {
             let segment = output.extent(range).map(|extent| (MapOutputId::default(), extent));
-            append(job, &members, segment.as_slice(), workspace, blobs)?;
+            append(job, &members, None, segment.as_slice(), workspace, blobs)?;
         }
         self.next_member += members.len() as MemberId;
         Ok(members.iter().map(|member| member.id).collect())

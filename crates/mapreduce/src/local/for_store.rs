@@ -107,7 +107,7 @@ impl MappedFiles {
     ) -> Result<()> {
         let (written, segments) = super::segments_of(&self.runs, range);
         super::check_read_back(
-            cohort::append(job, members, &segments, workspace, out),
+            cohort::append(job, members, None, &segments, workspace, out),
             written,
             workspace,
         )

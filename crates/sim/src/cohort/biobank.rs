@@ -276,7 +276,7 @@ impl World {
         let order = match &task.step {
             CohortStep::Summarize(order) => order,
             CohortStep::Review(_) => return bytes as f64 * KEY_BYTES / LEDGER_BYTES / MERGE_SPEED,
-            CohortStep::Append(_) => return bytes as f64 / APPEND_SPEED,
+            CohortStep::Append(..) => return bytes as f64 / APPEND_SPEED,
             _ => return bytes as f64 / MERGE_SPEED,
         };
         let sums = order.earlier.iter().map(|earlier| earlier.bytes).sum::<u64>();

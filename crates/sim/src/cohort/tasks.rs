@@ -206,7 +206,7 @@ impl World {
         };
         let batches = batches.iter().map(read).collect::<Result<Vec<_>, Failure>>()?;
         let held = match step {
-            CohortStep::Append(members) => {
+            CohortStep::Append(members, _) => {
                 Held::Batch(self.checker.stores.records_of(job, members))
             }
             CohortStep::Carve(..) => unreachable!("no modelled file is marked by a withdrawal"),

@@ -65,6 +65,7 @@ mod relabels;
 mod relinked;
 mod remembered;
 mod requests;
+mod restores;
 mod s3;
 mod same_answer;
 mod samples;

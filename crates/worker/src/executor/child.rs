@@ -268,10 +268,11 @@ impl OpenJob {
                     let about = &about(input.partition, &input.keys, &no_labels);
                     let part = PartFile::make(part, input.partition, worker, |out| {
                         match &step {
-                            CohortStep::Append(members) => {
+                            CohortStep::Append(members, label) => {
                                 return cohort::append(
                                     code,
                                     members,
+                                    Some((input.partition, label)),
                                     &input.segments,
                                     workspace,
                                     out,

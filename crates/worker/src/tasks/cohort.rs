@@ -72,7 +72,7 @@ impl Runner<'_> {
             CohortStep::Summarize(SummaryOrder { earlier, .. }) => earlier.as_slice(),
             CohortStep::Recall(order) => std::slice::from_ref(&order.summary),
             CohortStep::Review(order) => &order.baseline_blobs(),
-            CohortStep::Append(_)
+            CohortStep::Append(..)
             | CohortStep::Merge(..)
             | CohortStep::Carve(_)
             | CohortStep::Index(_) => &[],

@@ -2,14 +2,14 @@
 //!
 //! After a restore or a rollback, the catalog may name batches that were merged or rewritten since. The workers
 //! are then asked for the labels of the blobs that it does not know. A batch that is whole, and has a member who is
-//! missed or was carved out of one, is [taken in](StoreChange::Found).
+//! missed, was carved out of one or succeeds one, is [taken in](Store::finding).
 
 use crate::cluster::Cluster;
 use crate::cluster::examinations::Examined;
 use crate::tuning::RECORD_HOLDERS_EVERY;
 use sluice_catalog::Change;
 use sluice_catalog::blobs::{BlobChange, Maker};
-use sluice_catalog::cohort::{Store, StoreChange};
+use sluice_catalog::cohort::Store;
 use sluice_protocol::{
     BlobId, ContentHash, Finding, LEDGER, LabelledBlob, Question, Time, id_ranges,
 };
@@ -105,6 +105,7 @@ impl Cluster {
     fn best_find(&self, store: &Store) -> Option<Change> {
         let found = Some(&self.homes.search.found).filter(|found| !found.is_empty())?;
         let missed = self.missed_members(store);
+        let lost = self.lost_members(store).intersection(&missed);
         let is_held = |blob: &&LabelledBlob| !self.holders_of_all([blob.part.blob]).is_empty();
         let whole = |blobs: &BTreeMap<BlobId, LabelledBlob>| {
             let is_there = |blob: &&LabelledBlob| {
@@ -115,9 +116,9 @@ impl Cluster {
             let ranges = blobs.values().filter(is_there).map(|blob| (blob.range, blob));
             let ranges = BTreeMap::from_iter(ranges);
             let LabelledBlob { members, label, .. } = (*ranges.get(&LEDGER)?).clone();
-            let gain = members.intersection(&missed).len() + store.wanted_carved(&label).len();
             let blobs = ranges.values().map(|blob| blob.part).collect();
-            let change = StoreChange::Found { members, label, blobs }.of(store.id);
+            let (change, gain) = store.finding((members, label), blobs, &missed, &lost);
+            let change = change.of(store.id);
             (gain > 0 && self.meta.check(&change).is_ok())
                 .then_some(((gain, ranges.values().all(is_held)), change))
         };

@@ -4,7 +4,9 @@ use super::{choice, stacking};
 use crate::cluster::Cluster;
 use crate::cluster::kept::Keeping;
 use crate::job::RunningJob;
-use crate::job::goal::{Append, Copying, Goal, NewIndex, NewSummaries, Sponsor, Step, Work};
+use crate::job::goal::{
+    Append, CopyPurpose, Copying, Goal, NewIndex, NewSummaries, Sponsor, Step, Work,
+};
 use crate::job::policy::sites;
 use crate::tuning::MAX_ROUND_BYTES;
 use rustc_hash::FxHashMap;
@@ -121,7 +123,8 @@ impl Order<'_> {
         let source = Source::Files(self.night());
         move |cluster, flow| {
             let first = cluster.begin_append(flow, store, &keys, source).start;
-            Append::new(first, keys, units, reference)
+            let label = cluster.meta().stores[&store].label_to_append(first, &keys);
+            Append::new(first, keys, label, units, reference)
         }
     }
 
@@ -299,7 +302,7 @@ impl Order<'_> {
             let first = cluster.begin_carve(flow, store, &keys, &members);
             let label = cluster.meta().stores[&store].label_to_carve(first, &keys);
             let forfeited = cluster.meta().stores[&store].forfeited().intersection(&members);
-            copying(&files, first, Some(label), forfeited)
+            copying(CopyPurpose::Erase, &files, first, label, forfeited)
         })
     }
 
@@ -311,7 +314,8 @@ impl Order<'_> {
             let originals = files.keys().copied().collect();
             let members =
                 cluster.begin_append(flow, store, &keys, Source::Members(&originals, night));
-            copying(&files, members.start, None, Members::default())
+            let label = cluster.meta().stores[&store].label_to_rename(members.start, &files);
+            copying(CopyPurpose::Rename, &files, members.start, label, Members::default())
         })
     }
 
@@ -374,15 +378,16 @@ fn threads_for_a_range(cluster: &Cluster, store: &Store) -> u32 {
 }
 
 fn copying(
+    purpose: CopyPurpose,
     originals: &BTreeMap<MemberId, MemberKey>,
     first: MemberId,
-    label: Option<BatchLabel>,
+    label: BatchLabel,
     forfeited: Members,
 ) -> Work {
     let members = originals.keys().copied().collect();
     let files = originals.values().map(|key| key.0).collect();
-    let order = CopyOrder { members, first, files, label, kept: None, forfeited };
-    Work::Carve(Copying { order: Box::new(order), indivisible: Members::default() })
+    let order = CopyOrder { members, first, files, label: Some(label), kept: None, forfeited };
+    Work::Carve(Copying { purpose, order: Box::new(order), indivisible: Members::default() })
 }
 
 /// For the forecast of a job that would run on a store: a job of one stage over only the files that it

@@ -1,0 +1,102 @@
+//! A restore loses nobody's counts, and lets no withdrawal go by what a lost history has overruled.
+
+use crate::backup::wipe_and_restore;
+use crate::folders::carriers;
+use crate::sandbox::{Sandbox, VARIANTS, until};
+use crate::store_homes::store;
+
+const SHEET: &str = "--sample-sheet sheet.csv --allow-unused-lines";
+
+/// Writes `reads/ann.sam` and so on. Ann's reads lie at position 100, Bea's at 200, and so on.
+fn four_people() -> Sandbox {
+    let sandbox = Sandbox::with_cluster("--threads 1");
+    sandbox.write("reference.fa", format!(">c\n{}\n", "A".repeat(1000)));
+    for (name, at) in [("ann", 100), ("bea", 200), ("cleo", 300), ("dora", 400)] {
+        write_sam(&sandbox, name, at);
+    }
+    sandbox
+}
+
+fn write_sam(sandbox: &Sandbox, name: &str, at: u32) {
+    let header = format!("@SQ\tSN:c\tLN:1000\n@RG\tID:g{at}\tSM:{name}\n");
+    let read = format!("r{at}\t0\tc\t{at}\t60\t1M\t*\t0\t0\tC\tI\tRG:Z:g{at}\n");
+    sandbox.write(&format!("reads/{name}.sam"), header + &read.repeat(5));
+}
+
+/// These are the samples of `ann.sam`, `bea.sam`, `cleo.sam` and `dora.sam`.
+fn write_sheet(sandbox: &Sandbox, [ann, bea, cleo, dora]: [&str; 4]) {
+    let lines = format!("{ann},ann.sam\n{bea},bea.sam\n{cleo},cleo.sam\n{dora},dora.sam\n");
+    sandbox.write("sheet.csv", format!("sample,file\n{lines}"));
+}
+
+fn adopt(sandbox: &Sandbox, options: &str) {
+    sandbox.ok(&format!("data adopt cohort {} {options}", sandbox.path("reads").display()));
+}
+
+fn night_command(options: &str) -> String {
+    format!(
+        "run {VARIANTS} --deliver changes --since none --overwrite -o out {options} data:cohort"
+    )
+}
+
+/// Returns its carriers.
+#[track_caller]
+fn night(sandbox: &Sandbox, options: &str) -> String {
+    carriers(sandbox, &sandbox.ok(&night_command(options))["job"].to_string())
+}
+
+/// Keeps only the last output, and lets the store give up what the others needed.
+fn remove_old_outputs(sandbox: &Sandbox) {
+    let mut versions = store(sandbox).versions;
+    versions.sort();
+    versions.pop();
+    versions.iter().for_each(|job| _ = sandbox.ok(&format!("data rm job-{job}")));
+    until("the store is tidy", || {
+        let store = store(sandbox);
+        store.former_files == 0 && store.files_to_erase == 0 && !store.summary_to_erase
+    });
+}
+
+/// After the backup, `supersede` gives some files new members. The old ones are then unlinked with Dora's.
+fn counts_outlast_a_restore(supersede: fn(&Sandbox), expected: &str) {
+    let sandbox = four_people();
+    write_sheet(&sandbox, ["P1", "P2", "P3", "P4"]);
+    adopt(&sandbox, "");
+    night(&sandbox, SHEET);
+    sandbox.ok("admin backup before");
+    let old_blobs = sandbox.blobs();
+    supersede(&sandbox);
+    remove_old_outputs(&sandbox);
+    sandbox.shell("rm reads/{ann,bea,cleo}.sam; sluice data drop cohort dora.sam");
+    night(&sandbox, SHEET);
+    remove_old_outputs(&sandbox);
+    until("the backup's blobs have gone", || old_blobs.iter().all(|blob| !blob.exists()));
+
+    wipe_and_restore(&sandbox, "before");
+    sandbox.ok("data drop cohort dora.sam");
+    assert_eq!(night(&sandbox, SHEET), expected);
+}
+
+#[test]
+fn counts_outlast_a_restore_after_a_trial_without_the_sheet() {
+    let trial = |sandbox: &Sandbox| {
+        night(sandbox, "");
+        night(sandbox, SHEET);
+    };
+    counts_outlast_a_restore(trial, "P1@100 P2@200 P3@300");
+}
+
+#[test]
+fn counts_outlast_a_restore_after_a_recount() {
+    let recount = |sandbox: &Sandbox| _ = night(sandbox, &format!("{SHEET} --reuse none"));
+    counts_outlast_a_restore(recount, "P1@100 P2@200 P3@300");
+}
+
+#[test]
+fn counts_outlast_a_restore_though_their_new_batch_was_never_merged() {
+    let rename_three = |sandbox: &Sandbox| {
+        write_sheet(sandbox, ["Q1", "Q2", "Q3", "P4"]);
+        night(sandbox, SHEET);
+    };
+    counts_outlast_a_restore(rename_three, "Q1@100 Q2@200 Q3@300");
+}
