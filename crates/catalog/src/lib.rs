@@ -370,6 +370,9 @@ pub enum Change {
     Unchecked(JobId, Vec<String>),
     /// Records what is known of an export of the data set that has this name and this id.
     Link { dataset: String, id: String, url: String, step: LinkStep },
+    /// Records the read groups of the files of these members of a store, as their notes have them.
+    #[serde(with = "sluice_protocol::encoding::since::Variant::<9>")]
+    ReadGroups((StoreId, Vec<(sluice_protocol::MemberId, Vec<sluice_protocol::DeclaredGroup>)>)),
 }
 
 impl Change {
@@ -660,6 +663,7 @@ impl MetaState {
                 (self.memos.doubt, self.memos.waiting) = Default::default()
             }
             Change::Settle(settlement) => self.settle(settlement),
+            Change::ReadGroups((store, groups)) => self.describe_members(*store, groups),
             Change::Link { dataset, url, step, .. } => self.change_link(dataset, url, step),
             Change::Share(sharing) => self.access.share(sharing),
             Change::Unshare(sharing) => self.unshare(sharing),
@@ -727,6 +731,10 @@ impl MetaState {
                 self.note_drained_witness(worker, *is_draining);
                 self.seen_draining.retain(|name, _| self.draining.contains(name));
             }
+        }
+        // A data set that is added has its id only once its request has been applied.
+        if matches!(change, Change::Requested(_) | Change::Edit(_) | Change::Adoption(_)) {
+            self.repeat_awaited_withdrawals();
         }
         self.settle_stores();
         self.forget_departed_labels();

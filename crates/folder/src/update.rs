@@ -227,6 +227,7 @@ impl<'a> Night<'a> {
         let wanted = self.register.files.values().filter(|entry| entry.is_wanted);
         let order = ReviewOrder {
             to_describe: Default::default(),
+            lacking_groups: Members::default(),
             set_aside: Vec::new(),
             members: manifest.current.clone(),
             earlier: earlier.map(|version| version.members.clone()).unwrap_or_default(),

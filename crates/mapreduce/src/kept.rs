@@ -51,6 +51,11 @@ pub trait Reusable: Sync {
         BTreeMap::new()
     }
 
+    /// The read groups in the header of the file whose map has left this note, if it has kept them.
+    fn read_groups(&self, _note: &[u8]) -> Option<Vec<sluice_protocol::DeclaredGroup>> {
+        None
+    }
+
     /// Whether the job has any use for the groups from `first` up to and including `last`, or up to
     /// the end. Either may be any bytes. Other groups are left out of a run that is reused.
     fn needs(&self, _first: &[u8], _last: Option<&[u8]>) -> bool {

@@ -408,6 +408,19 @@ impl Cohort {
         }
     }
 
+    /// Whether a lane that no withdrawal has taken is in doubt, and is taken for a withdrawn person's.
+    pub fn may_omit_anothers_lane(&self) -> bool {
+        self.present_lanes().into_iter().any(|lane| {
+            self.grounds.get(&lane) == Some(&Grounds::InDoubt)
+                && self.is_withdrawn(lane)
+                && !self.is_withheld(lane)
+        })
+    }
+
+    pub fn withdrawn_contents(&self, person: Person) -> BTreeSet<Content> {
+        self.withdrawals[&person].lanes.iter().map(|lane| lane.content).collect()
+    }
+
     /// Makes a withdrawal of a lost history again, which has left these contents out to the end.
     pub fn recall(&mut self, person: Person, then: &Cohort, dropped: &BTreeSet<Content>) {
         let life = self.life;

@@ -182,8 +182,24 @@ impl<H: Home> Referee<H> {
         let life = cohort.life;
         self.forfeit_forgotten_versions(life, old.filter(|_| is_added));
         self.truth.note_removal(dataset, old);
+        self.follow_returned_reads(dataset);
         self.mark(!is_added, "a withdrawn person's file is left out");
         Ok(())
+    }
+
+    fn follow_returned_reads(&mut self, dataset: Dataset) {
+        if !self.truth.now.awaited.is_empty() {
+            self.truth.follow_returned_reads(dataset);
+            self.accept_optional_drops();
+        }
+    }
+
+    /// A job may be refused if it would leave out a lane that a lost relabel may have taken from a withdrawn person.
+    fn is_rightly_contested(&mut self, request: Request, outcome: &Result<(), Refused>) -> bool {
+        let Request::Over(dataset, _) = request else { return false };
+        outcome.as_ref().is_err_and(|why| why.contains("a restore has undone a relabel"))
+            && self.truth.went_back_at > 0
+            && self.truth.now.cohort(dataset).is_some_and(|cohort| cohort.may_omit_anothers_lane())
     }
 
     fn abandon_upload(&mut self, dataset: Dataset, content: Content) {
@@ -222,6 +238,7 @@ impl<H: Home> Referee<H> {
         granted(self.home.adopt_lazily(dataset, cohort.life, &cohort.files))?;
         self.truth.now.names.insert(dataset, cohort.life);
         self.truth.now.cohorts.insert(cohort.life, cohort);
+        self.follow_returned_reads(dataset);
         Ok(())
     }
 
@@ -283,7 +300,7 @@ impl<H: Home> Referee<H> {
             self.mark(true, "a sheet is refused");
             return Ok(());
         }
-        if reservation.excuses(&outcome)? {
+        if reservation.excuses(&outcome)? || self.is_rightly_contested(record.request, &outcome) {
             self.mark(true, "a reserved name is refused");
             return Ok(());
         }
@@ -331,7 +348,7 @@ impl<H: Home> Referee<H> {
         };
         let job = Job(self.step);
         let outcome = self.home.submit(job, record.request, sheet.as_ref());
-        if reservation.excuses(&outcome)? {
+        if reservation.excuses(&outcome)? || self.is_rightly_contested(record.request, &outcome) {
             return Ok(None);
         }
         granted(outcome)?;
@@ -547,6 +564,7 @@ impl<H: Home> Referee<H> {
         let Some(person) = pick(&withdrawn, place) else { return Ok(()) };
         let before = cohort.clone();
         cohort.readmit(person);
+        self.truth.now.awaited.remove(&(dataset, person));
         self.truth.note_consents(dataset, &before);
         granted(self.home.readmit(dataset, person))
     }

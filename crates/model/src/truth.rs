@@ -36,6 +36,8 @@ pub(crate) struct Timeline {
     pub jobs: BTreeMap<Job, Fate>,
     /// How many of the consents it has heard of.
     pub consents_heard: usize,
+    /// The withdrawals that it has lost, each by its data set just afterwards, and the last life in which it holds again.
+    pub awaited: BTreeMap<(Dataset, Person), (Cohort, Option<Life>)>,
     /// The backups that have led to it.
     pub ancestors: BTreeSet<usize>,
     /// The jobs whose outputs may be gone only here, since another timeline has purged what this one had made of them.
@@ -147,6 +149,11 @@ impl Truth {
             BTreeMap::from_iter(lost.iter().map(|lost| ((lost.dataset, lost.person), &lost.then)));
         let mut recalled = 0;
         for ((dataset, person), then) in latest {
+            let life = self.now.names.get(&dataset).copied();
+            match then {
+                Some(then) => self.now.awaited.insert((dataset, person), (then.clone(), life)),
+                None => self.now.awaited.remove(&(dataset, person)),
+            };
             let Some((cohort, then)) = self.now.cohort(dataset).zip(then.as_ref()) else {
                 continue;
             };
@@ -183,6 +190,22 @@ impl Truth {
         }
         self.now.consents_heard = self.consents.len();
         recalled
+    }
+
+    /// A withdrawal outlasts a restore also if its owner has to make the data set again, and gives it the person's reads.
+    pub fn follow_returned_reads(&mut self, dataset: Dataset) {
+        let Timeline { cohorts, names, awaited, .. } = &mut self.now;
+        let Some(cohort) = names.get(&dataset).and_then(|life| cohorts.get_mut(life)) else {
+            return;
+        };
+        let present = BTreeSet::from_iter(cohort.files.values().map(|file| file.content));
+        for ((_, person), (then, life)) in awaited.iter_mut().filter(|(key, _)| key.0 == dataset) {
+            if *life != Some(cohort.life) && !then.withdrawn_contents(*person).is_disjoint(&present)
+            {
+                cohort.recall(*person, then, &BTreeSet::new());
+                *life = Some(cohort.life);
+            }
+        }
     }
 
     pub fn is_owed(&self, job: Job) -> bool {

@@ -29,6 +29,7 @@ mod zeros;
 
 pub use count::mates;
 pub use count::{READS_COUNTED, READS_SKIPPED};
+pub use note::read_groups_in;
 pub use options::{MapOptions, PileupOptions};
 pub use simd::{Simd, Width};
 pub use storage::Storage;

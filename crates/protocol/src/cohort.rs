@@ -343,6 +343,8 @@ pub struct ReviewOrder {
     pub excused: Members,
     /// The members that the catalog has no record of.
     pub to_describe: Members,
+    /// The members whose [`Findings::read_groups`] are wanted.
+    pub lacking_groups: Members,
     /// The [`Findings::judged`] of any earlier version of the store.
     pub judged: Judged,
 }
@@ -479,6 +481,8 @@ pub struct Findings {
     pub settled_labels: u64,
     /// The sums of its members' counters, for the job's report.
     pub counters: BTreeMap<String, u64>,
+    /// The read groups of some of the files of the [`ReviewOrder::lacking_groups`].
+    pub read_groups: Vec<(MemberId, Vec<crate::DeclaredGroup>)>,
     /// What the job's [cautions](crate::Cautions) have to say.
     pub warnings: Vec<String>,
     /// What the next review need not do again.

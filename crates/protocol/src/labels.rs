@@ -294,6 +294,8 @@ pub struct Descendants {
     pub jobs: Vec<Descendant>,
     /// How many further outputs, of other users, have no record of their input.
     pub untraced: u32,
+    /// Whether a trash has expired outputs of which nothing is recorded.
+    pub has_untraced_trash: bool,
 }
 
 /// One output or unfinished job.
@@ -324,4 +326,6 @@ pub struct Descendant {
     pub holds: BTreeSet<String>,
     /// Those of whom only its own list of labels can tell that.
     pub may_hold: BTreeSet<String>,
+    /// Those of them of whom that list proves nothing, since it may have their names on others' reads, and others' on theirs.
+    pub may_be_misnamed: BTreeSet<String>,
 }

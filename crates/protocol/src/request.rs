@@ -307,6 +307,9 @@ pub struct AdoptOptions {
     pub is_lazy: bool,
     /// How many copies each file should have. By default that is two if a quarter of the data set's files have two.
     pub copies: Option<crate::DeclaredCopies>,
+    /// Pass over the files that the data set does not have already.
+    #[serde(with = "crate::encoding::since::Field::<9>")]
+    pub takes_no_new_files: bool,
 }
 
 /// Something that an operator can change while the cluster runs.

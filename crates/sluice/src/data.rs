@@ -105,6 +105,11 @@ pub enum Command {
         // journal/editing-data-sets.md treats edits, but not this flag.
         #[arg(long)]
         replace: bool,
+        /// Adopt only the files that the data set has already, and pass over the rest of the folder
+        // Records anew how its files are held, and gains no time. It is off since `add` is for new files.
+        // Give it with --shared after an upgrade. See journal/bugs/upgrade-brings-dropped-files-back.md.
+        #[arg(long, requires = "adopt", conflicts_with_all = ["files", "input_list"])]
+        no_new_files: bool,
         /// Take this file out in the same step
         #[arg(long, value_name = "FILE")]
         remove: Vec<String>,
@@ -337,6 +342,7 @@ impl AdoptArgs {
             trust_copies: self.trust_copies,
             is_lazy: false,
             copies: self.copies,
+            takes_no_new_files: false,
         })
     }
 }
@@ -393,14 +399,23 @@ pub async fn run(global: &Global, command: Command, registry: &Registry) -> Resu
             adopt(&mut client, &name, &folder, options, unguarded, None, token).await
         }
         Command::Add {
-            name, files, adopt: Some(folder), replace, remove, checks, token, ..
+            name,
+            files,
+            adopt: Some(folder),
+            replace,
+            no_new_files,
+            remove,
+            checks,
+            token,
+            ..
         } => {
             let (edit, unguarded) = (Some(Edit { remove, replace }), checks.allow_unguarded);
+            let options = checks.options(&folder, files, registry)?;
             adopt(
                 &mut client,
                 &name,
                 &folder,
-                checks.options(&folder, files, registry)?,
+                AdoptOptions { takes_no_new_files: no_new_files, ..options },
                 unguarded,
                 edit,
                 token,

@@ -374,6 +374,7 @@ impl Submission {
         };
         let only = self.adopt_list.clone();
         let options = AdoptOptions {
+            takes_no_new_files: false,
             roll_call: data::roll_call(args.without, args.shared),
             kind: only.is_empty().then(|| self.file_kind.clone()),
             is_flat: only.is_empty() && self.args.flat,

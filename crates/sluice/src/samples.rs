@@ -139,7 +139,10 @@ fn describe(
     lines.extend((done.untraced_outputs > 0).then(|| {
         format!("an earlier release has not recorded the input of {} of other users; have an operator repeat this", show::count(done.untraced_outputs, "output"))
     }));
-    if done.outputs.is_empty() && done.untraced_outputs == 0 {
+    lines.extend(done.untraced_trash.then(|| {
+        "outputs that expired under an earlier release may hold them; they leave the trash within seven days, or with `sluice admin purge`".into()
+    }));
+    if done.outputs.is_empty() && done.untraced_outputs == 0 && !done.untraced_trash {
         lines.push(format!("no output of data:{name} holds any of them"));
     }
     lines.extend(done.exports.iter().map(|url| owed_export(name, url)));

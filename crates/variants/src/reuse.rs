@@ -22,6 +22,10 @@ impl Reusable for Counting {
         self.options.of_map().named_by_group(file, note)
     }
 
+    fn read_groups(&self, note: &[u8]) -> Option<Vec<sluice_mapreduce::DeclaredGroup>> {
+        sluice_pileups::read_groups_in(note)
+    }
+
     fn needs(&self, first: &[u8], last: Option<&[u8]>) -> bool {
         let Some(regions) = self.options.of_map().regions else { return true };
         let start_of_window = |key: &[u8]| {

@@ -9,6 +9,7 @@
 mod erasure;
 mod fate;
 mod hidden;
+mod old_trash;
 mod spans;
 #[cfg(test)]
 mod tests;

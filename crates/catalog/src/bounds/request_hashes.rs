@@ -47,13 +47,22 @@ pub fn adopt_options(options: &AdoptOptions) -> impl Serialize {
     #[derive(Serialize)]
     struct Hashed<Old, New>(Old, #[serde(skip_serializing_if = "Option::is_none")] Option<New>);
 
-    let AdoptOptions { only, roll_call, kind, is_flat, trust_copies, is_lazy, copies } = options;
+    let AdoptOptions {
+        only,
+        roll_call,
+        kind,
+        is_flat,
+        trust_copies,
+        is_lazy,
+        copies,
+        takes_no_new_files,
+    } = options;
     let is_plain = *roll_call == RollCall::Everyone && kind.is_none() && !is_flat;
     let without_copies = Hashed(
         (only, false, trust_copies, is_lazy),
         (!is_plain).then_some((roll_call, kind, is_flat)),
     );
-    Hashed(without_copies, *copies)
+    Hashed(Hashed(without_copies, *copies), takes_no_new_files.then_some("no new files"))
 }
 
 #[cfg(test)]

@@ -338,6 +338,7 @@ impl MetaState {
                         let files = dataset_identity(&entry.dataset);
                         entry.making = Some(Making { nonce: Some(nonce), files });
                     }
+                    self.repeat_awaited_withdrawals();
                 }
                 _ => self.apply(change),
             }

@@ -2,9 +2,13 @@
 //!
 //! Whatever depends on such a fact is refused, and the refusal names the command by which its owner supplies it.
 
+use crate::cohort::{Store, StoreId};
 use crate::{DatasetEdit, Entry, MetaState, Origin, output_name};
-use sluice_protocol::{Attachment, DataFile, JobId, Refusal, Settlement, SharedOptions};
-use std::collections::BTreeSet;
+use sluice_protocol::{
+    Attachment, DataFile, DeclaredGroup, Header, JobId, MemberId, Members, Refusal, Settlement,
+    SharedOptions,
+};
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 impl Entry {
@@ -38,6 +42,32 @@ impl Entry {
 }
 
 impl MetaState {
+    /// The members whose files' read groups must be known to record this job's sheet, and are not.
+    pub fn members_lacking_groups(&self, store: &Store, job: JobId) -> Members {
+        let sheet = self.unrecorded_sheet(job);
+        let needs_groups = sheet.is_some_and(|sheet| sheet.lines_for("").has_groups_of_any_file());
+        let entry = self.datasets.get(&store.dataset).filter(|_| needs_groups);
+        let files = entry.iter().flat_map(|entry| &entry.dataset.files);
+        let vague = files.filter(|file| !matches!(file.labels.header, Header::Groups(_)));
+        vague.filter_map(|file| store.member_of(file)).collect()
+    }
+
+    pub(crate) fn describe_members(
+        &mut self,
+        id: StoreId,
+        groups: &[(MemberId, Vec<DeclaredGroup>)],
+    ) {
+        let Some(store) = self.stores.get(&id).filter(|store| store.is_attached()) else { return };
+        let Some(entry) = self.datasets.get(&store.dataset) else { return };
+        let groups = BTreeMap::from_iter(groups.iter().map(|(member, groups)| (*member, groups)));
+        let header = |file: &DataFile| {
+            let own = groups.get(&store.member_of(file)?)?;
+            Some((file.name.clone(), Vec::clone(own)))
+        };
+        let headers = entry.dataset.files.iter().filter_map(header).collect();
+        self.describe_files(&store.dataset.clone(), &headers);
+    }
+
     pub(crate) fn has_unknown_shared_options(&self, job: JobId) -> bool {
         self.jobs
             .get(&job)

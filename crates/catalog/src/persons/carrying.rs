@@ -24,6 +24,7 @@ impl FileRecord {
                 _ if lane.is_withdrawn => Grounds::Withdrawn,
                 Basis::Header => Grounds::Header,
                 Basis::Disputed(said) => Grounds::Disputed(said),
+                Basis::Contested(()) => Grounds::Disputed(None),
                 Basis::Suspect(name) => Grounds::Suspect(name),
                 Basis::Settled => Grounds::Settled,
             },

@@ -14,6 +14,7 @@ mod excerpts;
 mod filling;
 mod finished_names;
 mod former_files;
+mod guesses;
 mod listing;
 mod losses;
 mod matching;

@@ -77,6 +77,35 @@ impl Persons {
         editor.finish();
     }
 
+    /// Follows the recall of these withdrawals from a history that had a relabel. That has given to others whatever
+    /// else the table still takes for those persons'.
+    pub(crate) fn contest_other_reads(
+        &mut self,
+        names: &BTreeSet<NameHash>,
+        numbering: &mut Numbering,
+    ) {
+        let is_meant = |lane: &Lane| {
+            lane.is_certain()
+                && matches!(lane.basis, Basis::Disputed(_))
+                && lane.holder.is_some_and(|name| names.contains(&name))
+        };
+        let records = self.places().filter(|(_, record)| record.lanes.iter().any(is_meant));
+        let places = Vec::from_iter(records.map(|(place, _)| place));
+        let mut editor = Editor::new(self, numbering);
+        for place in places {
+            editor.change(place, |record, _| {
+                let meant = record.lanes.iter_mut().filter(|lane| is_meant(lane));
+                meant.for_each(|lane| lane.basis = Basis::Contested(()));
+            });
+        }
+        editor.finish();
+    }
+
+    /// Whether the data set has a file with this content.
+    pub(crate) fn has_content(&self, content: ContentHash) -> bool {
+        self.places_of_content(content).any(|place| self.record(place).is_present)
+    }
+
     /// Notes that a sheet has overruled some headers, and that the table may lack what it said.
     pub fn note_sheet(&mut self) {
         self.has_sheet = true;
@@ -183,7 +212,9 @@ impl Editor<'_> {
     }
 
     fn dispute(&mut self, is_meant: impl Fn(&Lane) -> bool) {
-        let is_open = |lane: &Lane| !lane.is_withdrawn && !lane.is_suspect() && is_meant(lane);
+        let is_open = |lane: &Lane| {
+            !lane.is_withdrawn && !lane.is_suspect() && !lane.is_contested() && is_meant(lane)
+        };
         let records = self.table.places().filter(|(_, record)| record.lanes.iter().any(is_open));
         for place in Vec::from_iter(records.map(|(place, _)| place)) {
             self.change(place, |record, _| {

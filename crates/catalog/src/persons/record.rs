@@ -87,6 +87,10 @@ pub(super) enum Basis {
     Suspect(NameHash),
     /// A sheet or a withdrawal has settled it. Only a relabel overrules that.
     Settled,
+    /// Its holder is withdrawn, but that withdrawal did not take it, in a lost history that had a relabel. A sheet of
+    /// before that relabel must not give it back to that person.
+    #[serde(with = "since::Variant::<9>")]
+    Contested(()),
 }
 
 /// Whether a lane has reads.
@@ -138,6 +142,10 @@ impl Lane {
 
     pub fn is_suspect(&self) -> bool {
         matches!(self.basis, Basis::Suspect(_))
+    }
+
+    pub fn is_contested(&self) -> bool {
+        self.basis == Basis::Contested(())
     }
 
     pub fn give_to(&mut self, holder: NameHash) {

@@ -113,6 +113,8 @@ pub(crate) struct Recorded {
     pub moved: Lanes,
     /// Whether it gives some settled reads another name than their person's.
     pub has_other_names: bool,
+    /// Whether it has contradicted a lane's person without settling the lane.
+    pub has_disputed: bool,
 }
 
 /// The new name of each person whose column a sheet renames.
@@ -266,6 +268,21 @@ impl Persons {
                 && self.line_for(record, lane, lines).is_none()
                 && lane.holder.is_some_and(|name| self.was_misnamed(name))
         };
+        let is_contested = |lane: &Lane| {
+            let given = self.line_for(record, lane, lines).map(name_hash);
+            lane.is_contested()
+                && !lines.is_incomplete
+                && given.or(lane.holder).is_some_and(|name| self.is_withdrawn(name))
+        };
+        if record.lanes.iter().any(is_contested) {
+            let file = files.iter().find(|file| name_hash(&file.name) == record.name);
+            return Err(Refusal::conflict(format!(
+                "this job would leave out reads of {} as a withdrawn sample's, but the withdrawal did not \
+                 take them, and a restore has undone a relabel; use the --sample-sheet of that relabel, \
+                 or if they are that sample's, have the owner run `sluice data relabel` to say so",
+                file.map_or("a file", |file| &file.name)
+            )));
+        }
         let why = if record.lanes.iter().any(is_open) {
             "has a read group that may have been a withdrawn sample's in an earlier file"
         } else if !record.unplaced.iter().all(|name| lines.gives_reads_to(*name)) {
@@ -485,6 +502,7 @@ impl Persons {
         let is_trial = is_trial || renames.is_err();
         let has_other_names = !renames.as_ref().is_ok_and(Renames::is_empty);
         let mut moved = Vec::new();
+        let mut has_disputed = false;
         let renames = renames.unwrap_or_default();
         let renamed = BTreeSet::from_iter(renames.values().copied());
         let is_first = !is_trial && self.awaits_first_sheet();
@@ -503,7 +521,11 @@ impl Persons {
                 let disputed = |said| {
                     (
                         lane.holder,
-                        if lane.is_suspect() { lane.basis } else { Basis::Disputed(said) },
+                        if lane.is_suspect() || lane.is_contested() {
+                            lane.basis
+                        } else {
+                            Basis::Disputed(said)
+                        },
                     )
                 };
                 match given {
@@ -525,6 +547,8 @@ impl Persons {
                     if lane.holder != holder {
                         moved.extend(lane.ids());
                     }
+                    has_disputed |=
+                        basis != lane.basis && matches!(basis, Basis::Disputed(Some(_)));
                     lane.holder = holder;
                     lane.basis = basis;
                 }
@@ -534,7 +558,12 @@ impl Persons {
         if is_first {
             editor.rename_former_files();
         }
-        Recorded { news: editor.finish(), moved: Lanes::from_iter(moved), has_other_names }
+        Recorded {
+            news: editor.finish(),
+            moved: Lanes::from_iter(moved),
+            has_other_names,
+            has_disputed,
+        }
     }
 
     pub fn awaits_first_sheet(&self) -> bool {

@@ -162,7 +162,10 @@ impl Persons {
         for place in &editor.table.with_withdrawn | &editor.table.special {
             editor.change(place, |record, _| {
                 for lane in &mut record.lanes {
-                    if matches!(lane.basis, Basis::Suspect(name) if names.contains(&name)) {
+                    if matches!(lane.basis, Basis::Suspect(name) if names.contains(&name))
+                        || lane.is_contested()
+                            && lane.holder.is_some_and(|name| names.contains(&name))
+                    {
                         lane.basis = Basis::Disputed(None);
                     }
                 }
@@ -301,7 +304,7 @@ impl Persons {
     pub(super) fn is_in_doubt(&self, record: &FileRecord) -> bool {
         let is_open = |lane: &Lane| match lane.basis {
             Basis::Header => self.has_sheet || lane.holder.is_none(),
-            Basis::Disputed(_) | Basis::Suspect(_) => true,
+            Basis::Disputed(_) | Basis::Suspect(_) | Basis::Contested(()) => true,
             Basis::Settled => false,
         };
         record.certain().any(is_open) || !record.unplaced.is_empty()

@@ -35,6 +35,9 @@ pub struct Memos {
     pub roster_changes: Vec<(String, crate::rights::witnesses::RosterStep)>,
     /// The drained workers that were gone when the last one left service. They do not count even if all are drained.
     pub(crate) retired: BTreeSet<String>,
+    /// The withdrawals that were recalled, for any later data set that gets their contents.
+    #[serde(with = "sluice_protocol::encoding::since::Field::<9>")]
+    pub(crate) awaited: Vec<crate::datasets::consent::Awaited>,
 }
 
 /// Why the log may lack a withdrawal that the workers have yet to show.

@@ -46,6 +46,8 @@ impl MetaState {
         self.record_set_aside_of_version_8();
         self.note_relabels_of_version_8();
         self.recover_cohort_events();
+        self.doubt_guesses_about_version_7();
+        self.keep_trash_of_version_7();
         self.workers.upgrade();
         self.note_references_of_heads();
         self.screen_lanes_of_version_8();

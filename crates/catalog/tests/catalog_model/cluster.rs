@@ -218,7 +218,12 @@ impl Home for Cluster {
         life: Life,
         files: &BTreeMap<FileName, File>,
     ) -> Result<(), Refused> {
-        self.list_files(dataset, life, files)
+        self.list_files(dataset, life, files)?;
+        // A job would wait for these hashes.
+        if self.meta.must_judge_files(&self.meta.datasets[&name_of(dataset)]) {
+            self.hash_all_files();
+        }
+        Ok(())
     }
 
     fn add(&mut self, dataset: Dataset, name: FileName, file: File) -> Result<(), Refused> {

@@ -2,7 +2,8 @@
 //!
 //! The catalog decides what is withdrawn, and which outputs *hold* it. The client finds out the two things that the
 //! catalog cannot know: whether a file has reads without a group, and which names an output has. The names count only
-//! for input that has no lanes in this data set, or whose lanes were not recorded exactly.
+//! for input that has no lanes in this data set, or whose lanes were not recorded exactly. Even there a name proves
+//! something only if the catalog knows the output to have named its reads as the table does.
 
 use super::relabel::HEADERS_IN_AN_EDIT;
 use super::{Listing, MAX_TRIES, is_stale};
@@ -33,6 +34,8 @@ pub struct Withdrawal {
     pub outputs: Vec<Holder>,
     /// How many outputs may too, of which the caller may be told nothing.
     pub untraced_outputs: u32,
+    /// Whether the trash has outputs that expired under an earlier release, and that may too.
+    pub untraced_trash: bool,
     /// The URLs of the exports that may still have any of the labels.
     pub exports: Vec<String>,
 }
@@ -109,10 +112,9 @@ fn judge(
     let by_lanes = |doubt| Holder::new(job, &job.may_hold, Some(doubt));
     let hides_names = listing.is_err() || has_strangers && matches!(job.names, NamedBy::Sheet(_));
     let is_readable = job.is_committed && !job.is_lost;
+    let proved = &(&named & &job.may_hold) - &job.may_be_misnamed;
     match job.is_of_dataset {
-        Some(true) if !named.is_disjoint(&job.may_hold) => {
-            Holder::new(job, &(&named & &job.may_hold), None)
-        }
+        Some(true) if !proved.is_empty() => Holder::new(job, &proved, None),
         None if !named.is_empty() => {
             by_name(Some("it has that name, and its input is not recorded"))
         }
@@ -127,6 +129,13 @@ fn judge(
         _ if has_strangers && !job.may_hold.is_empty() => {
             by_lanes("it has other names for its samples")
         }
+        Some(true) if !job.may_be_misnamed.is_empty() => Holder::new(
+            job,
+            &job.may_be_misnamed,
+            Some(
+                "it is not recorded which reads it has, and its names may be of before a correction",
+            ),
+        ),
         _ if has_names && job.may_have_copies && is_readable && hides_names => Holder::new(
             job,
             labels,
@@ -350,6 +359,7 @@ impl Client {
     ) -> Result<Withdrawal> {
         let after = self.descendants(name, labels).await?;
         done.untraced_outputs = after.untraced;
+        done.untraced_trash = after.has_untraced_trash;
         let is_open = |job: &Descendant| {
             job.holds.is_empty() && (job.has_other_input || !job.may_hold.is_empty())
         };

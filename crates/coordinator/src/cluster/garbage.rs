@@ -227,6 +227,10 @@ impl Cluster {
         damaged.filter(move |id| self.is_set_aside(*id, worker, false))
     }
 
+    pub fn has_untraced_trash(&self) -> bool {
+        self.trash.copies.keys().any(|blob| self.meta.is_of_untraced_output(*blob))
+    }
+
     fn is_unowned(&self, id: BlobId) -> bool {
         self.replicas.owned_item(id).is_none() && self.uploads.containing(id).is_none()
     }

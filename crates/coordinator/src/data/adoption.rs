@@ -150,7 +150,15 @@ impl Adoption {
                 // A file that the edit takes out may well still lie in the folder.
                 let removed = self.dataset.edit.iter().flat_map(|(edit, _)| &edit.remove);
                 let removed = BTreeSet::from_iter(removed.filter(|_| self.options.only.is_empty()));
-                for file in files.iter().filter(|file| !removed.contains(&file.name)) {
+                let entry = cluster.meta().datasets.get(&self.dataset.name);
+                let present = entry.filter(|_| self.options.takes_no_new_files);
+                let present =
+                    present.map(|entry| entry.files_named(files.iter().map(|file| &file.name)));
+                let is_wanted = |file: &&FoundFile| {
+                    !removed.contains(&file.name)
+                        && present.as_ref().is_none_or(|present| present.contains_key(&file.name))
+                };
+                for file in files.iter().filter(is_wanted) {
                     self.found.entry(file.name.clone()).or_default().push((worker, file.clone()));
                 }
             }

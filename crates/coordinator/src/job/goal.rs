@@ -203,7 +203,7 @@ impl Goal {
 
     /// The files whose members its carve has refused to copy.
     pub fn indivisible_files(&self) -> Vec<MemberKey> {
-        let Some(Step { work: Work::Carve(Copying { order, indivisible }), .. }) = self.step()
+        let Some(Step { work: Work::Carve(Copying { order, indivisible, .. }), .. }) = self.step()
         else {
             return Vec::new();
         };

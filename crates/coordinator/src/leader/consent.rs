@@ -28,6 +28,7 @@ impl Leader {
             let why = "the workers that have some outputs may be about to join";
             return Err(Refusal::unavailable(why, Duration::from_millis(250)));
         }
+        all.has_untraced_trash = self.cluster.has_untraced_trash();
         Ok(all)
     }
 

@@ -7,9 +7,12 @@ use super::misfits::{Misfits, find_misfits};
 use super::same_reads::Comparison;
 use super::{Members, summarizer};
 use crate::{Cautions, Failure, Job, Result};
-use sluice_protocol::{Judged, NamedGroups, Review, ReviewOrder};
+use sluice_protocol::{DeclaredGroup, Judged, MemberId, NamedGroups, Review, ReviewOrder};
 use std::collections::{BTreeSet, HashSet};
 use std::ops::ControlFlow;
+
+/// The read groups that a review reports take about so many bytes at most. The next one reports further ones.
+const MAX_READ_GROUP_BYTES: usize = 8 << 20;
 
 /// Goes on with what is then settled, or breaks with what must be done first. Fails if two files have the same reads, or would
 /// be one label only by their names.
@@ -83,4 +86,24 @@ pub fn judge_cautions(
     let lenient = (!order.set_aside.is_empty()).then(|| cautions.without_marks());
     let cautions = lenient.as_ref().unwrap_or(cautions);
     cautions.judge(labels, &marks, files, &dropped).map_err(Failure::Fatal)
+}
+
+/// The read groups of those of these members whose notes have all of them.
+pub fn read_groups_of(
+    job: &dyn Job,
+    index: &LedgerIndex<'_>,
+    members: &Members,
+) -> Result<Vec<(MemberId, Vec<DeclaredGroup>)>> {
+    let mut all = Vec::new();
+    let Some(reusable) = job.reusable().filter(|_| !members.is_empty()) else { return Ok(all) };
+    let mut bytes = 0;
+    index.facts(members, |member, entry| {
+        let groups = entry.notes()?.first().and_then(|note| reusable.read_groups(note));
+        if let Some(groups) = groups.filter(|_| bytes < MAX_READ_GROUP_BYTES) {
+            bytes += groups.iter().map(|group| group.id.len() + group.sample.len()).sum::<usize>();
+            all.push((member, groups));
+        }
+        Ok(())
+    })?;
+    Ok(all)
 }

@@ -169,6 +169,7 @@ impl LocalStore {
         let were = earlier.map(|earlier| earlier.members.clone()).unwrap_or_default();
         let order = ReviewOrder {
             to_describe: Default::default(),
+            lacking_groups: Members::default(),
             set_aside: Vec::new(),
             members: members.clone(),
             earlier: were,

@@ -6,7 +6,7 @@
 
 use super::batch::{Batches, StoredMember, subset_of};
 use super::changes::{Digests, ReaderChanges, add_file};
-use super::judgement::{judge_cautions, judge_members};
+use super::judgement::{judge_cautions, judge_members, read_groups_of};
 use super::ledger_index::{LedgerIndex, MissingIndexes};
 use super::trailer::Section;
 use super::version::write_summary;
@@ -63,6 +63,7 @@ pub fn review(
             labels: census.label_count as u64,
             settled_labels: census.label_count.saturating_sub(touched_labels) as u64,
             counters: index.counters(&order.members)?.0,
+            read_groups: read_groups_of(job, &index, &order.lacking_groups)?,
             warnings: judge_cautions(job, &cautions, &index, order, &listed)?,
             judged,
             described: describe(&batches, &order.to_describe)?,

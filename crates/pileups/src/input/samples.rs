@@ -59,6 +59,11 @@ impl ReadGroup {
         self.id = [MASK, &hashes].concat();
     }
 
+    /// Whether that was done.
+    pub fn is_masked(&self) -> bool {
+        self.hidden().is_some()
+    }
+
     /// Undoes that, if the `ID` is among these.
     pub fn reveal_id<'a>(&mut self, mut known: impl Iterator<Item = &'a [u8]>) {
         if let Some((part, mark)) = self.hidden()

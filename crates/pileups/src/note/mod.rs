@@ -157,6 +157,17 @@ pub fn marks(options: &MapOptions<'_>, groups: &[ReadGroup]) -> Vec<u64> {
     groups.iter().filter(is_due).map(ReadGroup::mark).collect()
 }
 
+/// See [`sluice_mapreduce::Reusable::read_groups`]. A note has only hashes of those that tell of withheld reads.
+pub fn read_groups_in(note: &[u8]) -> Option<Vec<sluice_mapreduce::DeclaredGroup>> {
+    let (head, _) = postcard::take_from_bytes::<Head>(note).ok()?;
+    let declared = |group: ReadGroup| {
+        let is_masked = group.is_masked();
+        let sample = String::from_utf8(group.sample).ok().filter(|_| !is_masked)?;
+        Some(sluice_mapreduce::DeclaredGroup { id: group.id, sample })
+    };
+    head.read_groups.into_iter().map(declared).collect()
+}
+
 impl MapOptions<'_> {
     /// Whether a map of this file would now give the records, and skip the bytes, that the one which left `note` did.
     pub fn accepts(&self, file: &str, note: &[u8]) -> bool {

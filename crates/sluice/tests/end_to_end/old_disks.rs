@@ -1,6 +1,7 @@
 //! The disks and the backups of clusters that spoke versions 3 to 8. `golden/released/N-cluster.sh`
 //! made each, and says what it holds. Some of that is in a snapshot, and the rest in the log.
 
+mod guesses;
 mod unknowns;
 mod version_7;
 mod version_8;

@@ -10,7 +10,7 @@ const SHEET: &str = "--sample-sheet sheet.csv --allow-unused-lines";
 /// Writes `reads/ann.sam` and so on. Ann's reads lie at position 100, Bea's at 200, and so on.
 fn four_people() -> Sandbox {
     let sandbox = Sandbox::with_cluster("--threads 1");
-    sandbox.write("reference.fa", format!(">c\n{}\n", "A".repeat(1000)));
+    sandbox.write("cohort/reference.fa", format!(">c\n{}\n", "A".repeat(1000)));
     for (name, at) in [("ann", 100), ("bea", 200), ("cleo", 300), ("dora", 400)] {
         write_sam(&sandbox, name, at);
     }
@@ -99,4 +99,66 @@ fn counts_outlast_a_restore_though_their_new_batch_was_never_merged() {
         night(sandbox, SHEET);
     };
     counts_outlast_a_restore(rename_three, "Q1@100 Q2@200 Q3@300");
+}
+
+/// Bea is withdrawn from a data set that the restored backup does not have.
+fn restored_before_the_adoption() -> Sandbox {
+    let sandbox = four_people();
+    sandbox.ok("admin backup before");
+    adopt(&sandbox, "");
+    sandbox.ok("data withdraw cohort bea");
+    wipe_and_restore(&sandbox, "before");
+    sandbox
+}
+
+#[test]
+fn a_lost_withdrawal_holds_in_a_data_set_that_is_made_again_until_a_readmission() {
+    let sandbox = restored_before_the_adoption();
+    for make in ["adopt cohort $PWD/reads --lazy", "put cohort reads/*.sam"] {
+        sandbox.shell(&format!("sluice data {make}"));
+        assert_eq!(night(&sandbox, ""), "ann@100 cleo@300 dora@400");
+        sandbox.ok("data rm cohort");
+    }
+    adopt(&sandbox, "");
+    sandbox.shell("sluice data readmit cohort bea; sluice data rm cohort");
+    adopt(&sandbox, "");
+    assert_eq!(night(&sandbox, ""), "ann@100 bea@200 cleo@300 dora@400");
+}
+
+#[test]
+fn a_lost_withdrawal_takes_nothing_from_a_namesake() {
+    let sandbox = restored_before_the_adoption();
+    write_sam(&sandbox, "bea", 250);
+    adopt(&sandbox, "");
+    assert_eq!(night(&sandbox, ""), "ann@100 bea@250 cleo@300 dora@400");
+}
+
+#[test]
+fn a_sheet_of_before_a_lost_relabel_gives_a_withdrawn_person_nobodys_reads() {
+    let sandbox = four_people();
+    sandbox.ok("data put cohort reads/*.sam");
+    write_sheet(&sandbox, ["P1", "P2", "P3", "P4"]);
+    night(&sandbox, SHEET);
+    sandbox.ok("admin backup before");
+    write_sheet(&sandbox, ["P2", "P1", "P3", "P4"]);
+    sandbox.shell(
+        "sluice data relabel cohort --sample-sheet sheet.csv; sluice data withdraw cohort P1",
+    );
+
+    wipe_and_restore(&sandbox, "before");
+    write_sheet(&sandbox, ["P1", "P2", "P3", "P4"]);
+    sandbox.fails(&night_command(SHEET), "a restore has undone a relabel");
+    sandbox.shell("sluice data withdraw cohort P1; sluice data get cohort ann.sam -o back");
+    write_sheet(&sandbox, ["P2", "P1", "P3", "P4"]);
+    assert_eq!(night(&sandbox, SHEET), "P2@100 P3@300 P4@400");
+}
+
+#[test]
+fn a_swap_that_a_trial_has_shown_is_still_in_doubt_after_a_restore() {
+    let sandbox = four_people();
+    sandbox.shell("sluice data put cohort reads/*.sam; sluice admin backup before");
+    write_sheet(&sandbox, ["bea", "ann", "cleo", "dora"]);
+    sandbox.ok(&format!("run {VARIANTS} {SHEET} --samples ann,bea data:cohort"));
+    wipe_and_restore(&sandbox, "before");
+    sandbox.fails("data withdraw cohort ann", "not known whose");
 }

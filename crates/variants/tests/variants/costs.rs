@@ -97,6 +97,7 @@ fn bytes_read_by_a_review(old_files: usize) -> usize {
 
     let order = ReviewOrder {
         to_describe: Default::default(),
+        lacking_groups: Members::default(),
         members,
         earlier: old.clone(),
         baselines: vec![Baseline::Version(JobId(1), old, None)],

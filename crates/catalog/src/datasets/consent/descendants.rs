@@ -3,11 +3,11 @@
 //! An output holds the person if its job has read one of the person's lanes. The catalog does not have an output's
 //! labels, which may be 250,000. Where a job's lanes do not tell all, a client reads those from the output itself.
 
-use crate::persons::Held;
+use crate::persons::{Held, NameHash};
 use crate::rights::access::Caller;
 use crate::{Entry, JobRecord, MetaState, Origin, dataset_names, output_name};
 use sluice_protocol::{
-    Action, Descendant, Descendants, FilePage, Header, Input, Resource, name_hash,
+    Action, Descendant, Descendants, FilePage, Header, Input, NamedBy, Resource, name_hash,
 };
 use std::cell::LazyCell;
 use std::collections::BTreeSet;
@@ -24,7 +24,7 @@ enum Verdict {
 }
 
 impl JobRecord {
-    fn verdict_on(&self, held: Option<&Held>) -> Verdict {
+    fn verdict_on(&self, name: NameHash, held: Option<&Held>) -> Verdict {
         let reads = &self.reads;
         let Some(held) = held else {
             return if reads.is_partial { Verdict::MayHold } else { Verdict::Lacks };
@@ -34,7 +34,10 @@ impl JobRecord {
         if !has_own && !has_undivided {
             let may_have =
                 [&held.presumed, &held.doubtful].map(|lanes| reads.lanes.intersects(lanes));
-            if may_have.contains(&true) { Verdict::MayHold } else { Verdict::Lacks }
+            let mut guessed = reads.guessed_absent.iter().filter(|(absent, _)| **absent != name);
+            let was_guessed = guessed
+                .any(|(_, lanes)| lanes.intersects(&held.own) || lanes.intersects(&held.undivided));
+            if may_have.contains(&true) || was_guessed { Verdict::MayHold } else { Verdict::Lacks }
         } else if reads.is_partial || !has_own && self.spec.program.labels.is_subset {
             Verdict::MayHold
         } else {
@@ -83,7 +86,21 @@ impl MetaState {
     ) -> Descendants {
         let id = entry.id();
         let may_edit = caller.may(self, Action::Edit, &Resource::in_catalog(&entry.dataset.name));
-        let held = entry.persons.lanes_of(&labels.iter().map(|label| name_hash(label)).collect());
+        let names = BTreeSet::from_iter(labels.iter().map(|label| name_hash(label)));
+        let mut held = entry.persons.lanes_of(&names);
+        for (name, around) in entry.persons.lanes_around_unplaced(&names) {
+            let doubtful = &mut held.entry(name).or_default().doubtful;
+            *doubtful = doubtful.union(&around);
+        }
+        let against_headers = LazyCell::new(|| entry.persons.names_against_headers());
+        let recorded_sheets = LazyCell::new(|| {
+            let recorded = self.jobs.iter().filter(|(job, record)| {
+                record.reads.has_recorded_names
+                    && record.is_committed()
+                    && self.dataset_counted_by(**job).is_some_and(|counted| counted.id() == id)
+            });
+            Vec::from_iter(recorded.map(|(_, record)| record.spec.program.labels.names))
+        });
         let contents = BTreeSet::from_iter(held.values().flat_map(|held| &held.contents).copied());
         let unrelated = LazyCell::new(|| {
             let inputs = self.datasets.values().filter(|other| other.has_lanes());
@@ -106,9 +123,10 @@ impl MetaState {
             let is_of_dataset = sources.as_ref().map(|sources| sources.contains(&id));
             let is_of_dataset = is_of_dataset.or(has_lanes.then_some(true));
             let with_verdict = |verdict: Verdict| {
-                let meant = labels
-                    .iter()
-                    .filter(|label| record.verdict_on(held.get(&name_hash(label))) == verdict);
+                let meant = labels.iter().filter(|label| {
+                    let name = name_hash(label);
+                    record.verdict_on(name, held.get(&name)) == verdict
+                });
                 BTreeSet::from_iter(meant.cloned())
             };
             let holds = with_verdict(Verdict::Holds);
@@ -121,7 +139,24 @@ impl MetaState {
                 has_paths
                     || sources.as_ref().is_none_or(|all| all.is_empty() || all.iter().any(is_other))
             };
+            let may_hold = match is_of_dataset {
+                Some(false) => BTreeSet::new(),
+                None if record.reads.lanes.is_empty() => labels.clone(),
+                _ => with_verdict(Verdict::MayHold),
+            };
+            let has_recorded_name = |label: &String| match record.spec.program.labels.names {
+                _ if record.reads.has_recorded_names => true,
+                NamedBy::Files | NamedBy::Pool => !against_headers.contains(&name_hash(label)),
+                sheet @ NamedBy::Sheet(_) => {
+                    record.reads.moved.is_empty() && recorded_sheets.contains(&sheet)
+                }
+                NamedBy::Unrecorded => {
+                    !entry.persons.has_sheet() && !against_headers.contains(&name_hash(label))
+                }
+            };
+            let misnamed = may_hold.iter().filter(|label| !has_recorded_name(label));
             jobs.push(Descendant {
+                may_be_misnamed: misnamed.cloned().collect(),
                 job,
                 user: record.spec.user.clone(),
                 kind: record.spec.program.kind.clone(),
@@ -134,13 +169,14 @@ impl MetaState {
                 may_have_copies: !contents.is_empty()
                     && has_other(&|source| !unrelated.contains(source)),
                 holds,
-                may_hold: match is_of_dataset {
-                    Some(false) => BTreeSet::new(),
-                    None if record.reads.lanes.is_empty() => labels.clone(),
-                    _ => with_verdict(Verdict::MayHold),
-                },
+                may_hold,
             });
         }
-        Descendants { withdrawn: entry.persons.withdrawn_names().clone(), jobs, untraced }
+        Descendants {
+            withdrawn: entry.persons.withdrawn_names().clone(),
+            jobs,
+            untraced,
+            has_untraced_trash: false,
+        }
     }
 }

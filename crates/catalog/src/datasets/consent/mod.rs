@@ -6,9 +6,11 @@
 
 mod carrying;
 mod descendants;
+mod guesses;
 mod recall;
 mod recording;
 
+pub(crate) use recall::Awaited;
 pub use recording::Reads;
 
 use crate::blobs::Hidden;
@@ -315,7 +317,9 @@ impl MetaState {
                 self.change_persons(name, |persons, _, numbering| {
                     persons.readmit(labels, numbering)
                 });
-                self.note_readmission(name, &labels.iter().map(|label| name_hash(label)).collect());
+                let names = labels.iter().map(|label| name_hash(label)).collect();
+                self.note_readmission(name, &names);
+                self.forget_awaited(name, &names);
             }
             Step::Carry { roll, files } => self.take_roll(name, roll, files),
             Step::Relabel(sheet) => self.relabel(name, sheet.as_ref()),
@@ -353,7 +357,11 @@ impl MetaState {
         self.remember(id.map(sluice_protocol::Fact::Relabel));
     }
 
-    fn describe_files(&mut self, name: &str, headers: &BTreeMap<String, Vec<DeclaredGroup>>) {
+    pub(crate) fn describe_files(
+        &mut self,
+        name: &str,
+        headers: &BTreeMap<String, Vec<DeclaredGroup>>,
+    ) {
         let Some(entry) = self.datasets.get_mut(name) else { return };
         for file in entry.files_mut() {
             if let Some(header @ Header::Groups(_)) =

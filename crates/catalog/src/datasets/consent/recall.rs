@@ -3,10 +3,14 @@
 //! The data set may then be older than any that the person was withdrawn from. It may have been made anew since, and
 //! its files may have yet to be listed or hashed. Each is judged by its content once that is known, and no job is
 //! accepted before.
+//!
+//! Its owner may also have to make it again after the restore. So a lost withdrawal [waits](Awaited) for its contents in
+//! any later data set of that name, until its person is readmitted. A namesake is not withdrawn by it.
 
 use super::{ConsentChange, Step};
 use crate::persons::NameHash;
-use crate::{Change, DatasetEdit, Entry, MetaState, dataset_names};
+use crate::{Change, DatasetEdit, Entry, MetaState, Rules, dataset_names};
+use serde::{Deserialize, Serialize};
 use sluice_protocol::{
     DataFile, Dataset, Edit, Fact, JobId, JobSpec, Lanes, Memo, Refusal, WithheldFile,
 };
@@ -14,6 +18,26 @@ use std::collections::{BTreeMap, BTreeSet};
 
 /// The files of each withdrawn name.
 type Recalled = BTreeMap<NameHash, Vec<WithheldFile>>;
+
+/// A withdrawal that the log has lost.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub(crate) struct Awaited {
+    owner: String,
+    dataset: String,
+    label: NameHash,
+    files: Vec<WithheldFile>,
+    /// The id of the last data set in which it was made again.
+    made_in: Option<String>,
+}
+
+/// Version 7 gave a person all reads of a shared file that had no recorded line, though a line for any file may have
+/// given some to another. Which reads that person has there is therefore not known.
+fn without_guess(file: WithheldFile) -> WithheldFile {
+    match file.has_all_else == Some(true) && !file.is_dropped {
+        true => WithheldFile { parts: BTreeMap::new(), has_all_else: None, ..file },
+        false => file,
+    }
+}
 
 /// The owner, the data set and the name of which a fact tells that it is withdrawn or readmitted.
 fn subject_of(fact: &Fact) -> Option<(&String, &String, NameHash)> {
@@ -103,23 +127,110 @@ impl MetaState {
 
     pub(crate) fn repeat_lost_withdrawals(&mut self, change: &Change) {
         for (name, recalled) in self.lost_withdrawals(change) {
-            let files = &self.datasets[&name].dataset.files;
-            let recalled = by_hashes(recalled, files);
-            let taken = names_of(&recalled, files);
-            // Afterwards the table gives those reads no label, and the next changes must name them.
-            self.remember_former_labels(&name, &taken, &BTreeMap::new());
-            self.change_persons(&name, |persons, _, numbering| {
-                persons.recall(&recalled, numbering);
-                BTreeSet::new()
-            });
-            self.spare_late_files(&name);
-            let last_job = Some(JobId(self.last_job));
-            self.datasets
-                .entry(name.clone())
-                .and_modify(|entry| entry.last_job_before_consent = last_job);
-            self.follow_withdrawals(&name);
-            self.keep_spared_members();
+            let relabel = Fact::Relabel(self.datasets[&name].id());
+            let was_relabelled = self.memos.has(&relabel)
+                || self.memos.due_with(change).iter().any(|memo| memo.fact == relabel);
+            let withdrawn = self.datasets[&name].persons.withdrawn_names();
+            let new = recalled.keys().copied().filter(|label| !withdrawn.contains(label));
+            let contested = BTreeSet::from_iter(new.filter(|_| was_relabelled));
+            self.repeat_withdrawals(&name, recalled);
+            if self.rules == Rules::Present && !contested.is_empty() {
+                self.change_persons(&name, |persons, _, numbering| {
+                    persons.contest_other_reads(&contested, numbering);
+                    BTreeSet::new()
+                });
+            }
         }
+        if self.rules == Rules::Present {
+            self.await_contents(change);
+        }
+    }
+
+    fn await_contents(&mut self, change: &Change) {
+        let due = self.memos.due_with(change);
+        let awaited = std::mem::take(&mut self.memos.awaited).into_iter();
+        let by_subject = |one: Awaited| ((one.owner.clone(), one.dataset.clone(), one.label), one);
+        let mut awaited = BTreeMap::from_iter(awaited.map(by_subject));
+        for memo in due {
+            let Fact::Consent { owner, dataset, label, files } = memo.fact else { continue };
+            let subject = (owner.clone(), dataset.clone(), label);
+            awaited.remove(&subject);
+            if let Some(files) = files.filter(|files| !files.is_empty()) {
+                let entry = self.datasets.get(&dataset).filter(|entry| entry.owner == owner);
+                let made_in = entry.map(Entry::id);
+                awaited.insert(subject, Awaited { owner, dataset, label, files, made_in });
+            }
+        }
+        self.memos.awaited = awaited.into_values().collect();
+    }
+
+    /// The lost withdrawals that have yet to be made again in a data set.
+    fn awaited_by<'a>(&'a self, entry: &'a Entry) -> impl Iterator<Item = &'a Awaited> {
+        let id = std::cell::LazyCell::new(|| entry.id());
+        self.memos.awaited.iter().filter(move |awaited| {
+            awaited.dataset == entry.dataset.name
+                && awaited.owner == entry.owner
+                && awaited.made_in.as_ref() != Some(&*id)
+        })
+    }
+
+    /// Makes the lost withdrawals again whose contents have come into a new data set.
+    pub(crate) fn repeat_awaited_withdrawals(&mut self) {
+        let names = self.memos.awaited.iter().map(|awaited| &awaited.dataset);
+        for name in Vec::from_iter(BTreeSet::from_iter(names).into_iter().cloned()) {
+            let Some(entry) = self.datasets.get(&name) else { continue };
+            let has_come = |file: &WithheldFile| entry.persons.has_content(file.content);
+            let due = self.awaited_by(entry).filter(|awaited| awaited.files.iter().any(has_come));
+            let due =
+                Recalled::from_iter(due.map(|awaited| (awaited.label, awaited.files.clone())));
+            if due.is_empty() {
+                continue;
+            }
+            let id = entry.id();
+            for awaited in &mut self.memos.awaited {
+                if awaited.dataset == name
+                    && awaited.owner == entry.owner
+                    && due.contains_key(&awaited.label)
+                {
+                    awaited.made_in = Some(id.clone());
+                }
+            }
+            self.repeat_withdrawals(&name, due);
+        }
+    }
+
+    /// Follows a readmission.
+    pub(super) fn forget_awaited(&mut self, name: &str, labels: &BTreeSet<NameHash>) {
+        let Some(entry) = self.datasets.get(name) else { return };
+        self.memos.awaited.retain(|awaited| {
+            awaited.dataset != name
+                || awaited.owner != entry.owner
+                || !labels.contains(&awaited.label)
+        });
+    }
+
+    fn repeat_withdrawals(&mut self, name: &str, mut recalled: Recalled) {
+        if self.rules == Rules::Present {
+            for files in recalled.values_mut() {
+                *files = std::mem::take(files).into_iter().map(without_guess).collect();
+            }
+        }
+        let files = &self.datasets[name].dataset.files;
+        let recalled = by_hashes(recalled, files);
+        let taken = names_of(&recalled, files);
+        // Afterwards the table gives those reads no label, and the next changes must name them.
+        self.remember_former_labels(name, &taken, &BTreeMap::new());
+        self.change_persons(name, |persons, _, numbering| {
+            persons.recall(&recalled, numbering);
+            BTreeSet::new()
+        });
+        self.spare_late_files(name);
+        let last_job = Some(JobId(self.last_job));
+        self.datasets
+            .entry(name.into())
+            .and_modify(|entry| entry.last_job_before_consent = last_job);
+        self.follow_withdrawals(name);
+        self.keep_spared_members();
     }
 
     /// Spares the files that a recalled withdrawal is about to drop, and that were withheld ever since they came. Their members
@@ -202,7 +313,11 @@ impl MetaState {
     /// Has a job wait while a file of its input may turn out to have withdrawn reads.
     pub fn check_files_are_judged(&self, spec: &JobSpec) -> Result<(), Refusal> {
         let entries = dataset_names(&spec.inputs).filter_map(|name| self.datasets.get(name));
-        let mut guarded = entries.filter(|entry| !entry.persons.withdrawn_names().is_empty());
-        guarded.try_for_each(Entry::check_hashed)
+        entries.filter(|entry| self.must_judge_files(entry)).try_for_each(Entry::check_hashed)
+    }
+
+    /// Whether a file of this data set may have withdrawn reads that only its hash will show.
+    pub fn must_judge_files(&self, entry: &Entry) -> bool {
+        !entry.persons.withdrawn_names().is_empty() || self.awaited_by(entry).next().is_some()
     }
 }

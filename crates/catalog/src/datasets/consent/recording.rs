@@ -28,6 +28,9 @@ pub struct Reads {
     /// Those of its lanes that have been given to other persons since it was accepted.
     #[serde(with = "since::Field::<9>")]
     pub(crate) moved: Lanes,
+    /// The further lanes that it may have, since they were only guessed to be those of a person who was withdrawn then.
+    #[serde(with = "since::Field::<9>")]
+    pub(crate) guessed_absent: BTreeMap<NameHash, Lanes>,
 }
 
 /// Whether a job's sheet may be a mere try on a part of the data set. One that delivers changes is a night, also if
@@ -95,6 +98,7 @@ impl MetaState {
                 let otherwise = "have the owner run `sluice data relabel` with that sheet";
                 let files = &entry.dataset.files;
                 entry.persons.check_reserved_names(files, naming.sheet.as_ref(), otherwise)?;
+                entry.persons.check_withheld_by_header(files, naming.sheet.as_ref())?;
                 entry.persons.complete_rules(&mut rules);
             }
         }
@@ -313,10 +317,13 @@ impl MetaState {
             let fact = is_first.then(|| Fact::Sheet { dataset: entry.id() });
             let rules = self.rules();
             let (mut moved, mut has_other_names) = (Lanes::default(), false);
+            let mut has_disputed = false;
+            let id = entry.id();
             self.change_persons(name, |persons, entry, numbering| {
                 let files = entry.files_for(Some(job));
                 let recorded = persons.take_sheet(&sheet, &files, is_trial(&spec), numbering);
                 (moved, has_other_names) = (recorded.moved, recorded.has_other_names);
+                has_disputed = recorded.has_disputed;
                 if has_other_names && rules == Rules::Present {
                     persons.note_columns(&sheet, &files, numbering);
                 }
@@ -334,6 +341,10 @@ impl MetaState {
                 }
             }
             self.note_moved_lanes(&moved, |id, reads| id != job && reads.sheet.is_none());
+            // After a restore no withdrawal may go by the headers that it has contradicted.
+            if has_disputed && self.rules == Rules::Present {
+                self.remember([Fact::Relabel(id)]);
+            }
             if fact.is_some() {
                 self.remember(fact);
             }

@@ -636,6 +636,11 @@ impl Night {
         store: StoreId,
         version: Arc<Version>,
     ) {
+        // The commit records the sheet, whose lines may need these.
+        let findings = step.core.goal.version().and_then(|version| version.findings());
+        if let Some(findings) = findings.filter(|findings| !findings.read_groups.is_empty()) {
+            cluster.propose(Change::ReadGroups((store, findings.read_groups.clone())), None);
+        }
         let moves_head = !self.spec.program.labels.is_subset
             && cluster.meta().stores.get(&store).is_some_and(|store| {
                 store.is_written_by(&self.spec)

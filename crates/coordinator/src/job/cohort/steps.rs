@@ -231,8 +231,10 @@ impl Order<'_> {
             }
             _ => Members::default(),
         };
+        let lacking_groups = self.night().map(|night| meta.members_lacking_groups(store, night));
         let order = ReviewOrder {
             to_describe,
+            lacking_groups: lacking_groups.unwrap_or_default().intersection(&members),
             earlier: earlier.as_ref().map(|version| version.members.clone()).unwrap_or_default(),
             dropped: dropped.collect(),
             members,

@@ -10,16 +10,21 @@ const DATA_SETS: [(&str, &str); 3] =
     [("plain", ""), ("named", "--sample-sheet sheet.csv"), ("pool", "--pooled")];
 
 fn upgraded() -> Sandbox {
+    let sandbox = stopped_with_disks_of("7-withheld");
+    assert!(!workers_files_with_the_name(&sandbox).is_empty());
+    sandbox.restart();
+    sandbox
+}
+
+pub(super) fn stopped_with_disks_of(archive: &str) -> Sandbox {
     let mut sandbox = Sandbox::with_cluster("--threads 1 --schedulers 1 --workers 3");
     sandbox.set("SLUICE_USER", "uid-0");
     ["scheduler", "worker"].iter().for_each(|kind| sandbox.signal(kind, Signal::KILL));
-    let archive = concat!(env!("CARGO_MANIFEST_DIR"), "/../../golden/released/7-withheld.tar.gz");
+    let archive = format!("{}/../../golden/released/{archive}.tar.gz", env!("CARGO_MANIFEST_DIR"));
     sandbox.shell(&format!(
         "rm -r cluster/scheduler-1 cluster/worker-? cluster/credentials; tar --extract --no-same-owner -f {archive}
          sed -i '1i force-join = true' cluster/scheduler-1.toml"
     ));
-    assert!(!workers_files_with_the_name(&sandbox).is_empty());
-    sandbox.restart();
     sandbox
 }
 
