@@ -418,7 +418,7 @@ fn the_listing_counts_a_file_that_only_an_unfinished_job_still_has() {
     let mut site = Site { free_bytes: 1 << 40, ..Site::new(files) };
     site.join("third", "c", &[]);
     let input = vec![Input::Dataset("reads".into())];
-    site.ask(Request::Submit(JobSpec::new("once", Program::new("job", ""), input).into()));
+    site.ask(Request::Submit(JobSpec::new("once", Program::new("job", ""), input)));
     let (owner, request, absences) = Default::default();
     let added = Dataset { name: "reads".into(), files: Vec::new(), copies: Copies::Exactly(2) };
     let edit = Edit { remove: vec!["lone".into()], replace: false };
