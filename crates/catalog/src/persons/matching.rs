@@ -4,8 +4,10 @@
 //! would refuse it for, so that no line is recorded for other reads than were meant.
 
 use super::Persons;
+use super::sheets::Lines;
 use sluice_protocol::{
     DataFile, FilePart, Header, NamedGroups, Refusal, Sheet, SheetLines, check_one_file_each,
+    name_hash,
 };
 use std::collections::{BTreeMap, HashSet};
 
@@ -25,9 +27,41 @@ impl Persons {
         others: &[Located<'_>],
         dropped: &HashSet<u64>,
     ) -> Result<(), Refusal> {
-        check_paths(sheet, given, others, dropped).map_err(Refusal::invalid)?;
+        let files = given.iter().chain(others).copied();
+        let dropped = self.with_rightful_heirs(sheet, files, dropped.clone());
+        check_paths(sheet, given, others, &dropped).map_err(Refusal::invalid)?;
         given.iter().try_for_each(|file| self.check_groups(sheet, *file))?;
         self.check_groups_of_any_file(sheet, given, others).map_err(Refusal::invalid)
+    }
+
+    /// Adds to `dropped` the files that may keep a line which matches a dropped file too, since it only repeats their record.
+    pub(crate) fn with_rightful_heirs<'a>(
+        &self,
+        sheet: &Sheet,
+        files: impl Iterator<Item = Located<'a>>,
+        mut dropped: HashSet<u64>,
+    ) -> HashSet<u64> {
+        let is_heir = |(file, path): &Located<'_>| {
+            let shorter = sheet.lines_for(path).path.filter(|line| line.len() < file.name.len());
+            shorter.is_some_and(|line| dropped.contains(&name_hash(line)))
+                && self.repeats_record(sheet, file)
+        };
+        let nested =
+            files.take_while(|_| !dropped.is_empty()).filter(|(file, _)| file.name.contains('/'));
+        let heirs = Vec::from_iter(nested.filter(is_heir).map(|(file, _)| name_hash(&file.name)));
+        dropped.extend(heirs);
+        dropped
+    }
+
+    fn repeats_record(&self, sheet: &Sheet, file: &DataFile) -> bool {
+        let Some(record) = self.place_of(file).map(|place| self.record(place)) else {
+            return false;
+        };
+        let lines = Lines::new(sheet, file);
+        record.certain().all(|lane| {
+            let given = self.line_for(record, lane, &lines).map(name_hash);
+            lane.is_settled() && (given.or(lane.declared) == lane.holder || self.is_withheld(lane))
+        })
     }
 
     fn check_groups(&self, sheet: &Sheet, (file, path): Located<'_>) -> Result<(), Refusal> {

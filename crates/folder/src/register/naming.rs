@@ -9,6 +9,9 @@ use sluice_mapreduce::{Description, Failure, Result, Sheet, tails};
 use sluice_protocol::{FilePart, Header};
 use std::collections::BTreeMap;
 
+/// Whose each part of a file is.
+type Holders = Vec<(FilePart, Option<NameHash>)>;
+
 /// What a sheet says of a file that has this path and this header.
 pub fn lines_for(sheet: &Sheet, path: &str, header: &Header) -> Names {
     let lines = sheet.lines_for(path);
@@ -113,7 +116,7 @@ impl Register {
     }
 
     /// All that decides the columns of a file, if the cohort has it.
-    pub fn holders_of(&self, name: &str) -> Option<(Vec<(FilePart, Option<NameHash>)>, Names)> {
+    pub fn holders_of(&self, name: &str) -> Option<(Holders, Names)> {
         let entry = self.files.get(name)?;
         let holders = self.persons.holders_in(&entry.as_file(name)).collect();
         Some((holders, entry.unlisted_lines.clone()))

@@ -354,3 +354,16 @@ fn a_folder_keeps_anothers_reads_without_a_group_in_a_withdrawn_persons_later_fi
     sandbox.ok("cohort withdraw study Ann");
     assert_eq!(added(&sandbox, "late.sam", "Ann,late.sam,2 Bob,late.sam,"), "Bob@200 Bob@400");
 }
+
+#[test]
+fn a_recorded_line_stays_good_when_a_file_of_the_same_short_name_is_dropped() {
+    let sandbox = two_files(Sandbox::with_cluster(CLUSTER));
+    write_lanes(&sandbox, "all/run1/S1.sam", &[("1", "LAB1", 300)]);
+    write_lanes(&sandbox, "all/run2/S1.sam", &[("1", "LAB2", 400)]);
+    sandbox.shell("sluice data adopt cohort $PWD/all --shared");
+    night(&sandbox, "Ann,run1/S1.sam, Bob,S1.sam,");
+    sandbox.ok("data drop cohort run1/S1.sam");
+    assert_eq!(night(&sandbox, "Bob,S1.sam,"), "Bob@400");
+    sandbox.ok("run variants --reference reference.fa --sample-sheet sheet data:cohort");
+    refused_night(&sandbox, "Other,S1.sam,", "both a dropped file and run2/S1.sam");
+}

@@ -8,7 +8,7 @@ use sluice_protocol::encoding::since;
 use sluice_protocol::{
     Attachment, Fact, FileRule, Input, JobId, JobSpec, Lanes, Naming, Refusal, Sheet, name_hash,
 };
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::{BTreeMap, BTreeSet, HashSet};
 use std::panic::{AssertUnwindSafe, catch_unwind, resume_unwind};
 use std::sync::Arc;
 
@@ -59,6 +59,14 @@ impl MetaState {
     /// The lines of an owner's unfinished job that may not be on record.
     pub fn unrecorded_sheet(&self, job: JobId) -> Option<&Sheet> {
         self.jobs.get(&job)?.reads.sheet.as_ref()
+    }
+
+    /// The [dropped](Entry::dropped) paths by which a job's sheet is judged.
+    pub fn dropped_for(&self, entry: &Entry, job: Option<JobId>) -> HashSet<u64> {
+        let dropped = entry.dropped().collect();
+        let Some(sheet) = job.and_then(|job| self.unrecorded_sheet(job)) else { return dropped };
+        let files = entry.dataset.files.iter().map(|file| (file, file.name.as_str()));
+        entry.persons.with_rightful_heirs(sheet, files, dropped)
     }
 
     /// The lanes that are withdrawn from any data set.

@@ -223,8 +223,11 @@ impl Order<'_> {
             .into_iter()
             .find(|version| !is_missed(cluster, spec, store, version, &members))
             .cloned();
-        let dropped =
-            meta.datasets.get(&store.dataset).into_iter().flat_map(|entry| entry.dropped());
+        let dropped = meta
+            .datasets
+            .get(&store.dataset)
+            .into_iter()
+            .flat_map(|entry| meta.dropped_for(entry, self.night()));
         let to_describe = match self.sponsor {
             Sponsor::Night { .. } if !spec.program.labels.is_subset => {
                 meta.unrecorded_members(store.id, &members)

@@ -136,7 +136,8 @@ impl History<'_> {
 }
 
 /// Returns the kinds of step that were accepted, and those that were refused.
-fn play(sandbox: &Sandbox, seed: u64) -> BTreeSet<(&'static str, bool)> {
+fn play(seed: u64) -> BTreeSet<(&'static str, bool)> {
+    let sandbox = &Sandbox::with_cluster(CLUSTER);
     let random = &mut StdRng::seed_from_u64(seed);
     let name = format!("h{seed}");
     write_lanes(sandbox, &format!("{name}/zoe.sam"), &[("0", "Zoe", 50)]);
@@ -170,12 +171,10 @@ fn play(sandbox: &Sandbox, seed: u64) -> BTreeSet<(&'static str, bool)> {
 
 #[test]
 fn a_cluster_and_a_folder_give_equal_columns_or_both_refuse() {
-    let sandbox = Sandbox::with_cluster(CLUSTER);
     let number = |name| std::env::var(name).ok().map(|value| value.parse::<u64>().unwrap());
     let first = number("SLUICE_FIRST_SHEET_SEED").unwrap_or(0);
     let count = number("SLUICE_SHEET_HISTORIES").unwrap_or(HISTORIES);
-    let outcomes =
-        BTreeSet::from_iter((first..first + count).flat_map(|seed| play(&sandbox, seed)));
+    let outcomes = BTreeSet::from_iter((first..first + count).flat_map(play));
     for step in ["add", "relabel", "withdraw"] {
         assert!(count < HISTORIES || outcomes.contains(&(step, true)), "no {step} was accepted");
     }
