@@ -403,15 +403,10 @@ impl<'a> Night<'a> {
         let edit = |register: &mut Register| {
             for (((original, file), copy), kept) in files.iter().zip(first..).zip(&kept) {
                 let member = register.files.get(&file.name).and_then(|entry| entry.member.as_ref());
-                let Some((_, member)) = member.filter(|(id, _)| id == original) else {
+                if member.is_none_or(|(id, _)| id != original) {
                     return Ok(false);
-                };
-                register.give_member(
-                    &file.name,
-                    copy,
-                    member.mark,
-                    kept.labels.iter().cloned().collect(),
-                );
+                }
+                register.give_copy(&file.name, copy, kept.labels.iter().cloned().collect());
             }
             Ok(true)
         };

@@ -78,7 +78,13 @@ impl JobRecord {
 
     /// Whether the two give any one file the same labels.
     pub(super) fn names_like(&self, other: &JobRecord) -> bool {
+        // A file that a sheet leaves out has its recorded names, which a relabel changes.
+        let has_old_names = |record: &JobRecord| {
+            matches!(record.names(), NamedBy::Sheet(_)) && !record.reads.moved.is_empty()
+        };
         self.names() == other.names()
+            && !has_old_names(self)
+            && !has_old_names(other)
             && self.names() != NamedBy::Unrecorded
             && self.pools_like(other)
     }

@@ -216,17 +216,8 @@ impl Register {
         declared.retain(|name| {
             !labels.contains(name) && !self.persons.withdrawn_names().contains(name)
         });
-        let holders = Vec::from_iter(self.persons.holders_in(&file));
-        let made_of = postcard::to_stdvec(&(
-            name,
-            file.hash,
-            &file.labels.withdrawn,
-            &labels,
-            holders,
-            self.references,
-        ));
         let member = Member {
-            digest: ContentHash::of(&made_of.expect("a vector can grow")).id().0,
+            digest: self.digest_of(&file, &labels, self.references),
             file: name_hash(name),
             mark,
             lanes: self.persons.lanes_of_file(&file).difference(self.persons.withdrawn_lanes()),
@@ -240,6 +231,27 @@ impl Register {
         let entry = self.files.get_mut(name).expect("it was there just now");
         entry.member = Some((id, member));
         entry.columns = columns;
+    }
+
+    /// The same for a copy of the file's member. It has no reads on a contig that the reference has gained since the
+    /// original was made, so that is no change.
+    pub fn give_copy(&mut self, name: &str, id: MemberId, columns: Vec<String>) {
+        let (_, original) = self.files[name].member.clone().expect("a copy has an original");
+        let file = self.files[name].as_file(name);
+        let labels = Vec::from_iter(columns.iter().map(|column| name_hash(column)));
+        let is_unchanged = (0..self.references)
+            .any(|references| self.digest_of(&file, &labels, references) == original.digest);
+        self.give_member(name, id, original.mark, columns);
+        let copy = self.files.get_mut(name).and_then(|entry| entry.member.as_mut());
+        if let Some((_, copy)) = copy.filter(|_| is_unchanged) {
+            copy.digest = original.digest;
+        }
+    }
+
+    fn digest_of(&self, file: &DataFile, labels: &[NameHash], references: u32) -> u64 {
+        let holders = Vec::from_iter(self.persons.holders_in(file));
+        let made_of = (&file.name, file.hash, &file.labels.withdrawn, labels, holders, references);
+        ContentHash::of(&postcard::to_stdvec(&made_of).expect("a vector can grow")).id().0
     }
 
     /// Takes a file's member from it, if it has one.

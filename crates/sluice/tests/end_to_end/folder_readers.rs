@@ -56,3 +56,17 @@ fn a_sample_that_is_readmitted_without_its_sex_has_changed() {
     assert_eq!(changes(&sandbox, ""), "S1 changed");
     assert_eq!(changes(&sandbox, ""), "");
 }
+
+#[test]
+fn a_sample_has_not_changed_for_being_copied_after_the_reference_has_grown() {
+    let sandbox = study("");
+    sandbox.write("sheet", "file,sample\nS1.sam,S2\nS2.sam,S1\n");
+    sandbox.ok("cohort relabel study --sample-sheet sheet");
+    changes(&sandbox, "");
+    sandbox.shell(r"cp cohort/reference.fa longer.fa; printf '>extra\nACGT\n' >>longer.fa");
+    sandbox.ok("cohort init study --reference longer.fa");
+    assert_eq!(changes(&sandbox, ""), "");
+    // The other's header has her name, so his member is copied without it.
+    sandbox.ok("cohort withdraw study S1");
+    assert_eq!(changes(&sandbox, ""), "S1 withdrawn");
+}
