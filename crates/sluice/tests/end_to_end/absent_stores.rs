@@ -168,10 +168,9 @@ fn a_night_tells_its_changes_though_the_last_output_and_the_whole_store_are_lost
     sandbox.write("sheet", "file,sample\nAda.sam,Ann\nBea.sam,Bea\nCleo.sam,Cleo\n");
     let run = format!("run {VARIANTS} --sample-sheet sheet --deliver changes -o last data:cohort");
     sandbox.ok(&run);
-    // Under another sheet, nothing shows that the other two are unchanged.
     assert_eq!(
         sandbox.shell("xargs < last/changes.tsv"),
-        "#since job-1 sample change Ada withdrawn Ann added Bea changed Cleo changed\n"
+        "#since job-1 sample change Ada withdrawn Ann added\n"
     );
 }
 
