@@ -168,9 +168,21 @@ pub struct Unproved {
     /// copy that was not, since only that can tell what the file's content is.
     #[serde(default)]
     pub rewritten: Vec<(String, PlainFile, ContentHash)>,
-    /// What came late under the file's name, and has other content. These are no copies, and stop no job.
+    /// What came late under the file's name, and has other content. These are no copies, but each may be what
+    /// the file's owner means, and so [stops jobs](DataFile::has_rival).
     #[serde(default)]
     pub left_out: Vec<(String, PlainFile)>,
+    /// The workers of those of them that are known to be shorter, and on their way to a disk that was listed without them.
+    #[serde(default, with = "crate::encoding::since::Field::<9>")]
+    pub unfinished: Vec<String>,
+}
+
+impl Unproved {
+    /// Forgets what was left out on this worker.
+    pub fn forget_left_out(&mut self, worker: &str) {
+        self.left_out.retain(|(other, _)| other != worker);
+        self.unfinished.retain(|other| other != worker);
+    }
 }
 
 impl DataFile {
@@ -276,6 +288,12 @@ impl DataFile {
     /// Whether its copies differ, and nothing says which of them is meant.
     pub fn is_disputed(&self) -> bool {
         !self.unproved.differing.is_empty()
+    }
+
+    /// Whether some worker is known to have another version of it. No job may count it until its owner has chosen.
+    pub fn has_rival(&self) -> bool {
+        let Unproved { left_out, unfinished, .. } = &self.unproved;
+        self.is_disputed() || left_out.iter().any(|(worker, _)| !unfinished.contains(worker))
     }
 
     /// Says which copies differ, if any do, be they disputed or left out.

@@ -5,7 +5,7 @@
 //! | the copy | becomes |
 //! |---|---|
 //! | has that hash | a proved copy |
-//! | differs, and a job has committed on the file's content | left out. It is no copy, and stops no job. |
+//! | differs, and a job has committed on the file's content | left out. It is no copy, and stops jobs until it is mended or the file is adopted again. |
 //! | differs before that, or a job has counted it | disputed. Nothing says which content is meant, so no job may read the file. |
 
 use crate::bounds::limits::{MAX_NOTED_DIFFERENCES, MAX_REMEMBERED_READERS};
@@ -29,7 +29,7 @@ pub(crate) fn reject_copy(file: &mut DataFile, worker: String, copy: PlainFile, 
     let is_counted = file.unproved.readers.iter().any(|(_, read)| *read == worker);
     if is_late && !is_counted {
         file.ids.remove(&worker);
-        file.unproved.left_out.retain(|(other, _)| *other != worker);
+        file.unproved.forget_left_out(&worker);
         file.unproved.left_out.push((worker, copy));
     } else {
         file.unproved.differing.push(worker);

@@ -10,6 +10,7 @@
 //! but cannot commit before the seal says that no file is missing. Each copy is
 //! [unproved](Unproved) until it has been hashed.
 
+use crate::Rules;
 use crate::bounds::limits::{MAX_LAZY_FILES, MAX_NOTED_DIFFERENCES, MAX_REMEMBERED_READERS};
 use crate::files::copies::counts_as_copy;
 use crate::files::reject_copy;
@@ -160,7 +161,7 @@ impl Entry {
         Some(hash_of(&self.id()))
     }
 
-    fn take_listings(&mut self, listings: &Listings, are_whole: bool) {
+    fn take_listings(&mut self, listings: &Listings, are_whole: bool, rules: Rules) {
         let is_growing = self.is_growing();
         let is_counted = self.has_been_counted;
         let adopted = self.lazily_adopted();
@@ -184,7 +185,7 @@ impl Entry {
                 }
                 file.ids.extend(copy.id.clone().map(|id| (worker.clone(), id)));
                 if copy.bytes == file.bytes {
-                    file.unproved.left_out.retain(|(other, _)| other != worker);
+                    file.unproved.forget_left_out(worker);
                     file.unproved.copies.push((worker.clone(), copy.file.clone()));
                 } else {
                     // By now somebody may be copying the file there.
@@ -195,6 +196,9 @@ impl Entry {
                         copy.file.clone(),
                         is_counted || may_be_unfinished,
                     );
+                    if may_be_unfinished && rules == Rules::Present {
+                        file.unproved.unfinished.push(worker.clone());
+                    }
                 }
             }
         };
@@ -286,15 +290,16 @@ impl MetaState {
     }
 
     pub(crate) fn take_step(&mut self, step: &AdoptionStep) {
+        let rules = self.rules();
         match step {
             AdoptionStep::Begin { name, owner, token, adoption } => {
                 self.add(self.begun(name, owner, token, adoption))
             }
             AdoptionStep::Listed(dataset, listings) => {
-                self.with_adoption(dataset, |entry| entry.take_listings(listings, true))
+                self.with_adoption(dataset, |entry| entry.take_listings(listings, true, rules))
             }
             AdoptionStep::ListedInPart(dataset, listings) => {
-                self.with_adoption(dataset, |entry| entry.take_listings(listings, false))
+                self.with_adoption(dataset, |entry| entry.take_listings(listings, false, rules))
             }
             AdoptionStep::Seal(dataset) => {
                 self.with_adoption(dataset, |entry| entry.stop_growing(AdoptionState::Sealed))
@@ -423,15 +428,31 @@ impl MetaState {
             if Some(name) != growing {
                 entry.check_whole()?;
             }
-            if entry.unsettled_files().any(DataFile::is_disputed)
-                && let Some(file) = entry.files_for(job).into_iter().find(|file| file.is_disputed())
-                && let Some(difference) = file.difference()
-            {
-                return Err(Refusal::conflict(format!(
-                    "{difference}; mend or delete the wrong copy, and then adopt the file again \
-                     with `sluice data add {name} --replace --adopt FOLDER FILE`"
-                )));
-            }
+            self.check_copies_of(entry, job)?;
+        }
+        Ok(())
+    }
+
+    /// Refuses a job whose data sets have a file of which two versions are known.
+    pub fn check_copies_agree(&self, job: Option<JobId>, spec: &JobSpec) -> Result<(), Refusal> {
+        dataset_names(&spec.inputs)
+            .try_for_each(|name| self.check_copies_of(self.entry(name)?, job))
+    }
+
+    fn check_copies_of(&self, entry: &Entry, job: Option<JobId>) -> Result<(), Refusal> {
+        let stops_jobs = match self.rules() {
+            Rules::Version8 => DataFile::is_disputed,
+            Rules::Present => DataFile::has_rival,
+        };
+        if entry.unsettled_files().any(stops_jobs)
+            && let Some(file) = entry.files_for(job).into_iter().find(|file| stops_jobs(file))
+            && let Some(difference) = file.difference()
+        {
+            return Err(Refusal::conflict(format!(
+                "{difference}; mend or delete the wrong copy, and then adopt the file again \
+                 with `sluice data add {} --replace --adopt FOLDER FILE`",
+                entry.dataset.name
+            )));
         }
         Ok(())
     }

@@ -151,7 +151,7 @@ impl Entry {
                 let Location::Adopted(copies) = &mut file.location else { return };
                 copies.push((worker.into(), copy.file.clone()));
                 file.ids.extend(copy.id.clone().map(|id| (worker.into(), id)));
-                file.unproved.left_out.retain(|(other, _)| other != worker);
+                file.unproved.forget_left_out(worker);
             });
         }
     }

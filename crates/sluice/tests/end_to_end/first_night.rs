@@ -152,9 +152,7 @@ fn copies_that_turn_out_to_differ_are_reported_with_the_job_that_read_one() {
     assert!(sandbox.shell("sluice status 1").contains(warning));
     assert!(sandbox.shell("sluice data ls reads").contains("job 1 read the copy on worker-1"));
     sandbox.shell("grep -q 'the copies of a file differ' cluster/scheduler-*.log");
-    let told = sandbox.ok(COUNT)["report"]["differing_files"]["text"].to_string();
-    assert!(told.contains("text differs between worker-1 and worker-3"), "{told}");
-    assert_eq!(sandbox.parts("out"), b"a\t200000\nb\t1\n");
+    sandbox.fails(COUNT, "text differs between worker-1 and worker-3");
 
     lay(&sandbox, &[1], "text", text("c"));
     sandbox.ok("data add reads --replace --adopt reads text");

@@ -155,18 +155,8 @@ fn files_on_shared_storage_are_no_sign_of_pairs_and_need_no_stand_ins() {
     assert_eq!(sandbox.shell("grep -rls 'all see it' cluster/worker-?/ || true"), "");
 }
 
-/// The file `b` counts as it was adopted, and both the listing and a new job name the worker whose copy is left out.
-#[track_caller]
-fn leaves_out_the_first_workers_copy(sandbox: &Sandbox) {
-    until("it is reported", || summary(sandbox)["differing_files"] == 1);
-    assert!(sandbox.shell("sluice data ls reads").contains("worker-1 (differs, left out)"));
-    let told = sandbox.ok(COUNT)["report"]["differing_files"]["b"].to_string();
-    assert!(told.contains("b differs between worker-2 and worker-1"), "{told}");
-    assert_eq!(sandbox.parts("out"), b"whole\t1\n");
-}
-
 #[test]
-fn a_copy_on_a_late_disk_that_differs_is_left_out_and_reported() {
+fn a_copy_on_a_late_disk_that_differs_stops_jobs_until_the_owner_has_chosen() {
     for (lazy, late) in [
         ("--lazy", "who"),
         ("--lazy", "whale"),
@@ -180,12 +170,20 @@ fn a_copy_on_a_late_disk_that_differs_is_left_out_and_reported() {
         sandbox.shell(&format!("mv root-1 away && sluice data adopt reads reads b {lazy}"));
         sandbox.ok(COUNT);
         sandbox.shell("mv away root-1");
-        leaves_out_the_first_workers_copy(&sandbox);
+        until("it is reported", || summary(&sandbox)["differing_files"] == 1);
+        assert!(sandbox.shell("sluice data ls reads").contains("worker-1 (differs, left out)"));
+        // That one may still be being copied, and is not hashed.
+        if (lazy, late) != ("--lazy", "who") {
+            sandbox.fails(COUNT, "b differs between worker-2 and worker-1");
+            sandbox.shell("rm root-1/reads/b && sluice data add reads --replace --adopt reads b");
+        }
+        sandbox.ok(COUNT);
+        assert_eq!(sandbox.parts("out"), b"whole\t1\n");
     }
 }
 
 #[test]
-fn a_trusted_copy_that_differs_is_never_counted_and_is_replaced_by_a_stand_in() {
+fn a_trusted_copy_that_differs_is_never_counted_and_stops_jobs_once_it_is_found() {
     let sandbox = cluster_without(&[]);
     let text = |middle: &str| ["a ".repeat(100_000), middle.into(), " a".repeat(100_000)].concat();
     lay(&sandbox, &[1], "text", text("b"));
@@ -199,11 +197,15 @@ fn a_trusted_copy_that_differs_is_never_counted_and_is_replaced_by_a_stand_in() 
     };
     // Small splits give both holders some of the file.
     until("a job has turned to the other copy", || {
-        let report = sandbox.ok(&format!("{COUNT} --split-size 10kB"))["report"].take();
-        assert_eq!(sandbox.parts("out"), format!("a\t200000\n{middle}\t1\n").as_bytes());
-        report["differing_files"]["text"].is_string()
+        let said = sandbox
+            .shell(&format!("sluice {COUNT} --split-size 10kB 2>&1 && echo committed || true"));
+        if said.ends_with("committed\n") {
+            assert_eq!(sandbox.parts("out"), format!("a\t200000\n{middle}\t1\n").as_bytes());
+        }
+        said.contains("text differs between")
     });
     until("it is listed", || summary(&sandbox)["differing_files"] == 1);
+    sandbox.fails(COUNT, "text differs between");
     gets_two_copies(&sandbox, 1);
 }
 

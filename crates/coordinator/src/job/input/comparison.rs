@@ -24,6 +24,7 @@ pub(super) struct Comparison {
     awaited: Option<NodeId>,
     /// Since when it has waited only for a file that no holder gets on with hashing.
     unhashed_since: Option<Time>,
+    pub trusted: super::trusted::TrustedCopies,
 }
 
 #[derive(Default)]
@@ -96,11 +97,11 @@ impl MapStage {
 
     /// Orders the hashes that are missing. Returns whether there is none left to wait for.
     pub fn compare_copies(&mut self, cx: &mut Context) -> bool {
-        self.comparison.awaited = None;
+        self.comparison.awaited = self.judge_trusted_copies(cx);
         let (now, workers) = (cx.now(), cx.cluster.workers());
         self.comparison.look_at = now + JUDGE_ADOPTION_EVERY;
         if !self.comparison.is_in_doubt {
-            return true;
+            return self.comparison.awaited.is_none();
         }
         let mut unproved = BTreeMap::<NodeId, Vec<_>>::new();
         for file in 0..self.input.file_count() as u32 {
@@ -163,11 +164,12 @@ impl MapStage {
     /// Describes the first few copies that were taken on trust, and that the job could not use. The catalog
     /// hears of them only once their workers have looked again.
     pub fn differing_files(&self) -> BTreeMap<String, String> {
-        let describe = |(file, worker): (&String, &String)| {
+        let describe = |(file, _, (worker, _)): (u32, _, &(String, PlainFile))| {
+            let file = &self.locality.file(file).name;
             (
                 file.clone(),
                 format!(
-                    "{file} differs or is missing on {worker}, and this job has left that copy out"
+                    "{file} has changed or is missing on {worker}, and this job has left that copy out"
                 ),
             )
         };

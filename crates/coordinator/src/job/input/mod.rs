@@ -36,6 +36,7 @@ pub(super) mod shares;
 mod stalls;
 mod start;
 pub(super) mod strata;
+mod trusted;
 
 pub(super) use outputs::MapEvent;
 
