@@ -233,6 +233,8 @@ pub struct Entry {
     /// What an export or an import must not undo.
     #[serde(with = "sluice_protocol::encoding::since::Field::<9>")]
     events: BTreeSet<sluice_protocol::CohortEvent>,
+    #[serde(with = "sluice_protocol::encoding::since::Field::<9>")]
+    hidden_objects: datasets::unknowns::HiddenObjects,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -457,6 +459,7 @@ impl Entry {
             searches: Vec::new(),
             unknown_links: BTreeSet::new(),
             has_been_counted: false,
+            hidden_objects: Default::default(),
             links: BTreeMap::new(),
             events: BTreeSet::new(),
         }

@@ -87,27 +87,59 @@ pub struct ListUpdate {
 pub enum StampsChecked {
     /// The worker's list has this other digest, so nothing was looked at.
     OtherList(ListDigest),
-    /// All files were looked at, unless [`MAX_SUSPECTS`] have changed.
+    /// All files were looked at, unless [`MAX_SUSPECTS`] of them [end the check](Verdict::ends_checks).
     Looked {
-        /// The names of those that have, and how.
-        suspects: Vec<(String, Alteration)>,
-        /// Whether some could not be seen, and not because they were deleted from a folder that is in use.
+        /// The names of those that are neither unchanged nor gone, with their verdicts. Of each other kind there are at most as many.
+        suspects: Vec<(String, Verdict)>,
+        /// Whether some [showed no folder](Verdict::shows_no_folder), so that another worker may see more.
         has_blind_spots: bool,
     },
 }
 
-/// What has happened to a copy. The later one weighs more.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub enum Alteration {
+/// What a worker has found of an adopted copy, or of its link. The later one weighs more.
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum Verdict {
+    /// It has the adopted content.
+    Unchanged,
     /// It is gone from a folder that is still in use.
-    Deleted,
-    /// See [`Finding::CutShort`](crate::Finding::CutShort).
+    Gone,
+    /// Its folder is gone too, and the worker knows of no disk that it lacks.
+    FolderGone,
+    /// Its disk is not mounted, or it lies in an archive from which it cannot be read.
+    Away,
+    /// S3 accepts the worker's key, and will not say whether the object is there.
+    Hidden(String),
+    /// Its disk or its file server has given this error.
+    Faulty(String),
+    /// The worker could not look for this other reason.
+    Refused(String),
+    /// A shorter file lies there in its place, which is empty or lacks its end, and so could not be adopted.
     CutShort,
     /// Other content lies at its path, or behind its link.
     Rewritten,
 }
 
-/// A check ends once it has found so many files changed.
+impl Verdict {
+    /// The error that has kept the worker from looking, if one has.
+    pub fn error(&self) -> Option<&str> {
+        match self {
+            Verdict::Hidden(why) | Verdict::Faulty(why) | Verdict::Refused(why) => Some(why),
+            _ => None,
+        }
+    }
+
+    /// Whether a worker that lacks a mount would say the same.
+    pub fn shows_no_folder(&self) -> bool {
+        matches!(self, Verdict::FolderGone | Verdict::Away)
+    }
+
+    /// Whether it counts towards [`MAX_SUSPECTS`]. The others may be said of a whole cohort, night after night.
+    pub fn ends_checks(&self) -> bool {
+        !matches!(self, Verdict::Away | Verdict::Hidden(_))
+    }
+}
+
+/// A check ends once it has so many suspects.
 pub const MAX_SUSPECTS: usize = 1000;
 
 /// A list as its worker keeps it.

@@ -165,12 +165,8 @@ pub enum Finding {
     Soundness(CopyState),
     /// The copy has such records, or has none.
     Undeclared(crate::Shown),
-    /// Other content lies there, or the same. If no file does, the question has failed.
-    Rewritten(bool),
-    /// A shorter file lies there in its place, which is empty or lacks its end, and so could not be adopted.
-    CutShort,
-    /// The link leads to other content, or does not.
-    Relinked(bool),
+    /// This is so with the copy, or with its link.
+    Verdict(crate::Verdict),
     /// The blob is this one of a merged batch, or is something else.
     Batch(Option<Box<crate::LabelledBlob>>),
     /// The blob has this length and hash.

@@ -152,6 +152,9 @@ pub enum Settlement {
         /// The attachment's data set, if they are too large to be sent.
         attached: Option<String>,
     },
+    /// This data set's objects are archived if S3 [hides](crate::Verdict::Hidden) them.
+    #[serde(with = "crate::encoding::since::Variant::<9>")]
+    Archived(String),
 }
 
 /// See [`Request::Examine`].

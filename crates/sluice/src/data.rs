@@ -226,6 +226,13 @@ pub enum Command {
         #[command(flatten)]
         machine: crate::cohort::args::Machine,
     },
+    /// Say that a data set's objects are archived if S3 will not tell whether they are there
+    #[command(after_help = "Example:\n  sluice data confirm-archived cohort")]
+    ConfirmArchived {
+        /// The data set
+        #[arg(value_parser = bare_name)]
+        name: String,
+    },
     /// After an upgrade, say that no file whose link is unknown was adopted by a link that may move
     #[command(after_help = "Example:\n  sluice data confirm-links cohort")]
     ConfirmLinks {
@@ -483,6 +490,11 @@ pub async fn run(global: &Global, command: Command, registry: &Registry) -> Resu
         }
         Command::Import { name, url, machine } => {
             carry::import(client, name, &url, machine, registry).await?
+        }
+        Command::ConfirmArchived { name } => {
+            let text = format!("the objects of data:{name} that S3 hides count as archived");
+            client.change(Request::Settle(sluice_protocol::Settlement::Archived(name))).await?;
+            Outcome::done(text)
         }
         Command::ConfirmLinks { name } => {
             let text = format!("data:{name} has no unknown links");

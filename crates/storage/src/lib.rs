@@ -24,7 +24,10 @@ pub use outage::{trust_the_endpoint, wait_out_outages};
 pub use read_ahead::ReadAhead;
 pub use read_back::{Stretch, WrittenRange, crc_of, crc_of_joined};
 pub use renderings::{RenderingKey, Renderings};
-pub use s3::{ExpiringDeletion, Object, ObjectInfo, etag_of_chunks, is_s3, refuse_other_url};
+pub use s3::{
+    ExpiringDeletion, Object, ObjectInfo, Presence, etag_of_chunks, is_in_cold_storage, is_s3,
+    refuse_other_url,
+};
 pub use sink::{UploadPlan, open_to_workers, upload, write_start};
 pub use step::{Exporter, check, failure_of, rendered_differently};
 pub use threads::{REQUESTS_AT_ONCE, side_by_side};

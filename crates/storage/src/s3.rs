@@ -1,5 +1,9 @@
 //! Objects on S3, through calls that block and errors that hold no secrets.
 
+mod presence;
+
+pub use presence::{Presence, is_in_cold_storage};
+
 use crate::if_match::{CONDITION, Condition, SUBSTITUTE, Substitute};
 use crate::listing_pages::NO_LISTING;
 use crate::{Lease, aws_settings, outage};

@@ -11,7 +11,20 @@ use sluice_protocol::{
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
+/// What has become of a data set's objects that S3 [hides](sluice_protocol::Verdict::Hidden). Only its owner can tell.
+#[derive(Clone, Copy, Debug, Default, PartialEq, serde::Serialize, serde::Deserialize)]
+pub enum HiddenObjects {
+    #[default]
+    Unknown,
+    Archived,
+}
+
 impl Entry {
+    /// Whether its owner has said that the objects which S3 hides are archived.
+    pub fn has_archived_objects(&self) -> bool {
+        self.hidden_objects == HiddenObjects::Archived
+    }
+
     /// Refuses a job, which could not notice that such a link was pointed at other content.
     pub(crate) fn check_links_known(&self) -> Result<(), Refusal> {
         let Some(file) = self.unknown_links.first() else { return Ok(()) };
@@ -76,7 +89,7 @@ impl MetaState {
 
     pub(crate) fn check_settlement(&self, settlement: &Settlement) -> Result<(), Refusal> {
         match settlement {
-            Settlement::NoLinks(name) => self.entry(name).map(drop),
+            Settlement::NoLinks(name) | Settlement::Archived(name) => self.entry(name).map(drop),
             Settlement::SharedOptions { job, attached, .. } => {
                 let owner = &self.entry(&output_name(*job))?.owner;
                 let Some(dataset) = attached else { return Ok(()) };
@@ -97,6 +110,11 @@ impl MetaState {
         match settlement {
             Settlement::NoLinks(name) => {
                 self.datasets.entry(name.clone()).and_modify(|entry| entry.unknown_links.clear());
+            }
+            Settlement::Archived(name) => {
+                if let Some(entry) = self.datasets.get_mut(name) {
+                    entry.hidden_objects = HiddenObjects::Archived;
+                }
             }
             Settlement::SharedOptions { job, options, attached } => {
                 self.settle_shared_options(*job, options, attached.as_deref())

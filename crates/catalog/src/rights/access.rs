@@ -489,7 +489,7 @@ fn uses(facts: &Facts, request: &Request) -> Result<Vec<Use>, Refusal> {
             };
             vec![of_edit(name, what, &[])]
         }
-        Request::Settle(Settlement::NoLinks(name)) => {
+        Request::Settle(Settlement::NoLinks(name) | Settlement::Archived(name)) => {
             vec![of_edit(name, "confirmation of its links".into(), &[])]
         }
         Request::Settle(Settlement::SharedOptions { job, .. }) => {

@@ -5,8 +5,8 @@ use super::examinations::Examined;
 use crate::tuning::MAX_LOOK_BYTES;
 use sluice_catalog::ListName;
 use sluice_protocol::{
-    Alteration, Finding, ListDigest, ListUpdate, ListedCopy, LookFor, Question, StampCheck,
-    StampsChecked, encoded_size,
+    Finding, ListDigest, ListUpdate, ListedCopy, LookFor, Question, StampCheck, StampsChecked,
+    Verdict, encoded_size,
 };
 use sluice_slots::NodeId;
 use std::collections::VecDeque;
@@ -20,6 +20,8 @@ pub(crate) struct ListCheck {
     dataset: String,
     name: ListName,
     look_for: LookFor,
+    /// See [`sluice_protocol::Examination::folders`].
+    folders: Option<Vec<String>>,
     examination: u64,
     /// The digest that the worker's list is to get, and the entries that have yet to be sent for that.
     digest: ListDigest,
@@ -30,7 +32,7 @@ pub(crate) struct ListCheck {
 /// How such a check has ended.
 pub(crate) enum ListChecked {
     /// As in [`StampsChecked::Looked`].
-    Looked { suspects: Vec<(String, Alteration)>, has_blind_spots: bool },
+    Looked { suspects: Vec<(String, Verdict)>, has_blind_spots: bool },
     /// The worker has left, and may come back.
     Interrupted,
     /// It has long said nothing, and may answer yet.
@@ -48,12 +50,14 @@ impl ListCheck {
         (dataset, name): (&str, &ListName),
         worker: NodeId,
         look_for: LookFor,
+        folders: Option<Vec<String>>,
     ) -> ListCheck {
         let mut check = ListCheck {
             worker,
             dataset: dataset.into(),
             name: name.clone(),
             look_for,
+            folders,
             examination: 0,
             digest: ListDigest::default(),
             unsent: VecDeque::new(),
@@ -113,6 +117,7 @@ impl ListCheck {
         }
         let list = self.name.number(&self.dataset);
         let check = StampCheck { list, update, digest: self.digest, look_for: self.look_for };
-        self.examination = cluster.examine(self.worker, None, vec![Question::StampCheck(check)]);
+        self.examination =
+            cluster.examine(self.worker, self.folders.clone(), vec![Question::StampCheck(check)]);
     }
 }

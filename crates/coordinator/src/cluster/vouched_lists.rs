@@ -83,6 +83,7 @@ impl VouchedLists {
                         (&dataset, &name),
                         worker,
                         LookFor::Doubt,
+                        None,
                     )),
                     asked: cluster.now,
                     is_vouched: list.is_none_or(|list| list.is_vouched),

@@ -10,8 +10,8 @@ use rand::Rng;
 use rand::seq::IteratorRandom;
 use sluice_coordinator::{Change, Ending};
 use sluice_protocol::{
-    AdoptOptions, Alteration, ContentHash, Edit, Failure, FileId, FoundFile, JobId, LookFor,
-    MapTask, PlainFile, Request, RollCall, Source, StampCheck, StampsChecked, ToLeader,
+    AdoptOptions, ContentHash, Edit, Failure, FileId, FoundFile, JobId, LookFor, MapTask,
+    PlainFile, Request, RollCall, Source, StampCheck, StampsChecked, ToLeader, Verdict,
 };
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -30,6 +30,8 @@ pub(crate) struct SharedFolder {
     /// While the first file has other content, the jobs that have been accepted since.
     rewritten_for: Option<BTreeSet<JobId>>,
     was_rewritten: bool,
+    /// Whether the workers get an error for that file meanwhile.
+    hides_rewriting: bool,
     /// How much of each file each node has hashed by mapping it.
     hashed: BTreeMap<(usize, String), u64>,
     /// The bytes that have been read from the folder, and those of the leader's questions about files.
@@ -41,6 +43,14 @@ impl SharedFolder {
     /// Whether a job has failed for the rewritten file.
     pub fn explains(&self, reason: &str) -> bool {
         self.was_rewritten && reason.contains(FIRST_FILE) && reason.contains("has changed on")
+    }
+
+    /// What a worker that has the mount says of the file with other content.
+    fn verdict_on_rewritten(&self) -> Verdict {
+        match self.hides_rewriting {
+            true => Verdict::Refused("permission denied".into()),
+            false => Verdict::Rewritten,
+        }
     }
 
     /// Counts what a map has read. Says whether it has hashed that too.
@@ -104,8 +114,9 @@ impl World {
         }
         if self.rng.random_bool(0.3) {
             let (start, length) = (self.between(0, 60_000), self.between(1000, 30_000));
-            self.after(start, |world| {
+            self.after(start, move |world| {
                 let folder = &mut world.checker.stores.folder;
+                folder.hides_rewriting = length.as_millis().is_multiple_of(3);
                 (folder.rewritten_for, folder.was_rewritten) = (Some(BTreeSet::new()), true);
             });
             self.after(start + length, |world| world.checker.stores.folder.rewritten_for = None);
@@ -171,15 +182,21 @@ impl World {
             folder.rewritten_for.is_some() && !has_blind_spots && look_for == LookFor::Rewriting;
         let names = list.entries().iter().map(|entry| &entry.listed.name);
         let rewritten = names.filter(|name| shows && name.starts_with(FIRST_FILE));
-        let suspects = rewritten.map(|name| (name.clone(), Alteration::Rewritten)).collect();
+        let suspects =
+            rewritten.map(|name| (name.clone(), folder.verdict_on_rewritten())).collect();
         (list.entries().len(), StampsChecked::Looked { suspects, has_blind_spots })
     }
 
-    /// Whether a worker that is asked about this one file finds it rewritten. It may not find it at all.
-    pub(crate) fn finds_rewritten(&self, node: usize, copy: &PlainFile) -> Result<bool, Failure> {
+    /// What a worker finds that is asked about this one file.
+    pub(crate) fn verdict_on(&self, node: usize, copy: &PlainFile) -> Verdict {
         let folder = &self.checker.stores.folder;
-        folder.refusal(node, &Source::Unproved(copy.clone())).map_or(Ok(()), Err)?;
-        Ok(folder.rewritten_for.is_some() && copy.path.contains(FIRST_FILE))
+        if folder.refusal(node, &Source::Unproved(copy.clone())).is_some() {
+            Verdict::FolderGone
+        } else if folder.rewritten_for.is_some() && copy.path.contains(FIRST_FILE) {
+            folder.verdict_on_rewritten()
+        } else {
+            Verdict::Unchanged
+        }
     }
 
     /// Follows a change that the catalog has just made.

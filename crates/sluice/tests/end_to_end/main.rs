@@ -66,6 +66,7 @@ mod relinked;
 mod remembered;
 mod requests;
 mod restores;
+mod rewritten;
 mod s3;
 mod same_answer;
 mod samples;

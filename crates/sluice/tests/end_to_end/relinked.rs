@@ -88,16 +88,34 @@ fn a_job_names_the_file_whose_link_it_waits_for() {
 }
 
 #[test]
-fn a_night_on_a_store_names_a_file_whose_holders_are_away_and_fails_once_they_are_back() {
+fn a_night_on_a_store_notices_a_link_whose_holders_are_away() {
+    let night = format!("{VARIANTS} --deliver changes --since none data:reads");
+    let sandbox = with_two_versions();
+    sandbox.shell(&format!(
+        "ln -s v1 reads && sluice data adopt reads $PWD/reads && sluice run {night}"
+    ));
+    sandbox.signal("worker", sluice::local_cluster::Signal::KILL);
+    crate::sandbox::until("they have left", || sandbox.workers_up() == 0);
+    sandbox.shell("ln -sfn v2 reads");
+    sandbox.ok(&format!("submit {night}"));
+    // They are away for longer than any holder is awaited.
+    std::thread::sleep(std::time::Duration::from_secs(10));
+    sandbox.restart();
+    sandbox.fails("wait 2", "b.sam has changed");
+}
+
+#[test]
+fn a_night_that_has_done_without_a_links_only_holder_is_named_once_that_is_back() {
     let night = format!("{VARIANTS} --deliver changes --since none");
     let sandbox = without_the_links_holder(&format!("sluice run {night} data:reads"), &night);
     let said = sandbox.shell("sluice wait 2 2>&1");
     assert!(said.contains("no holder could be asked whether they have changed: b.sam"), "{said}");
-    assert_eq!(sandbox.status(2).report.unchecked_files, ["b.sam"]);
     assert!(sandbox.status(1).report.unchecked_files.is_empty());
     sandbox.restart();
     crate::sandbox::until("it is back", || sandbox.workers_up() == 3);
-    sandbox.fails(&format!("run {night} data:reads"), "b.sam has changed");
+    let next = format!("run {night} data:reads");
+    sandbox.fails(&next, "b.sam has changed");
+    sandbox.fails(&next, "these outputs have its old content: job-2");
 }
 
 #[test]

@@ -20,6 +20,7 @@ pub struct JobContext {
     pub inbox: Inbox,
     pub remote_ranges: RemoteRanges,
     pub held_chunks: HeldChunks,
+    pub seen_objects: crate::input::shared_input::SeenObjects,
     pub user: Arc<str>,
     program: Arc<Program>,
     store: Store,
@@ -29,9 +30,9 @@ pub struct JobContext {
 
 impl JobContext {
     pub fn new(program: Arc<Program>, store: Store, name: String) -> JobContext {
-        let (inbox, remote_ranges, held_chunks) = Default::default();
+        let (inbox, remote_ranges, held_chunks, seen_objects) = Default::default();
         let user = program.user.as_str().into();
-        JobContext { inbox, remote_ranges, held_chunks, user, program, store, name }
+        JobContext { inbox, remote_ranges, held_chunks, seen_objects, user, program, store, name }
     }
 
     /// The job's folder on the disk whose turn it is. This creates it if need be.

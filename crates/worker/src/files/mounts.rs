@@ -165,6 +165,11 @@ impl Mounts {
         }
     }
 
+    /// Whether a mount or a root that should have this file is not there.
+    pub fn lacks_storage_of(&self, host: &Host, file: &Path) -> bool {
+        self.absent_storage(host, &[&real_path(file)], &mounted()).is_some()
+    }
+
     /// Whether the very folder is there in which a file was listed. One that has taken its place is younger than
     /// that, and nothing has left a bare mount point since.
     pub fn has_folder_of(&self, host: &Host, listed: &PlainFile) -> bool {

@@ -2,17 +2,18 @@
 
 use crate::files::plain::open_regular;
 use crate::input::Input;
+use crate::input::verdicts::Judge;
 use crate::input::{look, objects, set_aside, stamps, undeclared, unproved, watch};
 use crate::worker::Worker;
 use sluice_mapreduce::{Host, Result, local_disk};
 use sluice_protocol::{
-    AdoptedCopy, ContentHash, CopyState, Examination, Failure, FileId, Finding, Inspection,
-    PlainFile, Question, Sighting, Stamp, ToLeader,
+    ContentHash, CopyState, Examination, Failure, FileId, Finding, PlainFile, Question, Sighting,
+    Stamp, ToLeader,
 };
 use sluice_storage::is_s3;
 use sluice_wire::Uplink;
 use std::cell::{Cell, RefCell};
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::io::ErrorKind;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
@@ -57,6 +58,12 @@ fn answer_now(worker: &Arc<Worker>, examination: &Examination, uplink: &Uplink) 
         }
     };
     let mut folders_in_use = BTreeMap::new();
+    let mut judge = Judge::new(worker, &examination.folders, &report_if_due);
+    let objects = examination.questions.iter().filter_map(|question| match question {
+        Question::Rewritten(copy) if is_s3(&copy.listed.path) => Some(copy),
+        _ => None,
+    });
+    let mut presences = objects::presences(worker, objects.collect(), &report_if_due).into_iter();
     for question in examination.questions.iter().cloned() {
         report_if_due();
         let finding = match question {
@@ -82,13 +89,10 @@ fn answer_now(worker: &Arc<Worker>, examination: &Examination, uplink: &Uplink) 
                         None => CopyState::Deleted,
                     })
                 }),
-            Question::Rewritten(copy) if is_s3(&copy.listed.path) => objects::find(worker, &copy)
-                .and_then(|now| {
-                    now.map_or(Ok(false), |now| {
-                        objects::is_rewritten(worker, &copy, &now, &report_if_due)
-                    })
-                })
-                .map(Finding::Rewritten),
+            Question::Rewritten(copy) if is_s3(&copy.listed.path) => {
+                let presence = presences.next().expect("each object has been asked about");
+                Ok(Finding::Verdict(judge.of_object(&copy, &presence)))
+            }
             Question::Soundness(copy) => {
                 let (mut state, needs_reading) = look::judge(worker, &copy);
                 if state.is_sound() {
@@ -102,20 +106,14 @@ fn answer_now(worker: &Arc<Worker>, examination: &Examination, uplink: &Uplink) 
                 Ok(Finding::Soundness(state))
             }
             Question::StampCheck(order) => {
-                Ok(Finding::StampCheck(stamps::check(worker, order, &report_if_due)))
+                Ok(Finding::StampCheck(stamps::check(worker, order, &mut judge, &report_if_due)))
             }
             Question::Batch(blob) => set_aside::label_of(&worker.store, blob).map(Finding::Batch),
             Question::Content(blob) => {
                 set_aside::content_of(&worker.store, blob).map(Finding::Content)
             }
-            Question::Rewritten(copy) if is_cut_short(worker, &copy) => Ok(Finding::CutShort),
-            Question::Rewritten(copy) => {
-                is_rewritten(worker, &copy, copy.listed.path.as_ref(), &report_if_due)
-                    .map(Finding::Rewritten)
-            }
-            Question::Relinked(copy, link) => {
-                Ok(Finding::Relinked(is_relinked(worker, &copy, &link, &report_if_due)))
-            }
+            Question::Rewritten(copy) => Ok(Finding::Verdict(judge.of_file(&copy))),
+            Question::Relinked(copy, link) => Ok(Finding::Verdict(judge.of_link(&copy, &link))),
             Question::Undeclared(name, copy, sought) => {
                 let beat = || uplink.send(ToLeader::Examined(examination.number, Vec::new()));
                 undeclared::search(worker, &name, &copy, sought, &beat).map(Finding::Undeclared)
@@ -153,68 +151,4 @@ pub(super) fn is_deleted(
         }) || worker.mounts.has_folder_of(&worker.host, listed)
     };
     is_missing && *folders_in_use.entry(path.with_file_name("")).or_insert_with(is_in_use)
-}
-
-pub(super) fn is_cut_short(
-    worker: &Worker,
-    AdoptedCopy { listed, bytes, .. }: &AdoptedCopy,
-) -> bool {
-    open_regular(&worker.host, listed.path.as_ref()).is_ok_and(|(file, now)| {
-        let lacks_end =
-            || worker.registry.inspect(&listed.path, &file, now.len()) == Inspection::Truncated;
-        now.len() < *bytes && (now.len() == 0 || lacks_end())
-    })
-}
-
-pub(super) fn is_relinked(
-    worker: &Worker,
-    copy: &AdoptedCopy,
-    link: &str,
-    beat: &dyn Fn(),
-) -> bool {
-    let paths = worker.host.roots.iter().map(|root| root.join(link));
-    let targets = BTreeSet::from_iter(paths.flat_map(std::fs::canonicalize));
-    // An empty file is what a fault leaves, and nobody's correction.
-    let has_bytes = |target: &&PathBuf| !target.metadata().is_ok_and(|now| now.len() == 0);
-    let mut verdicts = targets
-        .iter()
-        .filter(has_bytes)
-        .flat_map(|target| is_rewritten(worker, copy, target, beat))
-        .peekable();
-    !targets.contains(Path::new(&copy.listed.path))
-        && verdicts.peek().is_some()
-        && verdicts.all(|differs| differs)
-}
-
-pub(super) fn is_rewritten(
-    worker: &Worker,
-    copy: &AdoptedCopy,
-    path: &Path,
-    beat: &dyn Fn(),
-) -> Result<bool> {
-    // A link may have taken its place. Its length tells even if the worker may not read what is there now.
-    if std::fs::metadata(path).is_ok_and(|now| now.is_file() && now.len() != copy.bytes) {
-        return Ok(true);
-    }
-    let (file, metadata) = open_regular(&worker.host, path)?;
-    let stamp = Stamp::of(&metadata);
-    if copy.listed.stamp.stands(stamp) {
-        return Ok(false);
-    }
-    match worker.hashes.hash_while(&|| true, &file, path, &|_| beat()) {
-        Ok((_, hash)) => {
-            Ok(Some(hash) != copy.hash.or_else(|| hash_as_listed(worker, &copy.listed, beat)))
-        }
-        // It is being written.
-        Err(_) if file.metadata().is_ok_and(|now| !stamp.stands(Stamp::of(&now))) => Ok(true),
-        Err(failure) => Err(failure),
-    }
-}
-
-/// The hash of an unproved copy, unless it has been touched.
-fn hash_as_listed(worker: &Worker, listed: &PlainFile, beat: &dyn Fn()) -> Option<ContentHash> {
-    let path = Path::new(&listed.path);
-    let (file, _) = open_regular(&worker.host, path).ok()?;
-    let (state, hash) = worker.hashes.hash_while(&|| true, &file, path, &|_| beat()).ok()?;
-    listed.stamp.stands(state.stamp).then_some(hash)
 }

@@ -11,6 +11,7 @@ pub(crate) mod shared_input;
 mod stamps;
 mod undeclared;
 pub(crate) mod unproved;
+mod verdicts;
 pub(crate) mod watch;
 
 use crate::disk::remote_ranges::{FileContent, RemoteRange, RemoteRanges};
@@ -76,7 +77,8 @@ impl Input {
                     None => Plain::open(&host, listed, bytes),
                 };
                 let opened = if sluice_storage::is_s3(&listed.path) || slots.is_behind_switch() {
-                    SharedInput::open(&host, slots.clone(), listed, bytes, open_file)
+                    let seen = &worker.context(job)?.seen_objects;
+                    SharedInput::open(&host, slots.clone(), seen, listed, bytes, open_file)
                         .map(Backing::Shared)
                 } else {
                     open_file().map(Backing::Plain)
@@ -84,7 +86,15 @@ impl Input {
                 opened.map_err(|failure| excuse(listed, failure))?
             }
             Source::Adopted(listed, _) if sluice_storage::is_s3(&listed.path) => {
-                Backing::Shared(objects::open(worker, listed, bytes)?)
+                let (context, slots) = (worker.context(job)?, worker.storage_slots.clone());
+                let seen = &context.seen_objects;
+                Backing::Shared(SharedInput::of_adopted_object(
+                    &worker.host,
+                    slots,
+                    seen,
+                    listed,
+                    bytes,
+                )?)
             }
             Source::Adopted(listed, hash) => Backing::Plain(
                 Plain::open_adopted(&host_with(listed)?, &worker.hashes, listed, bytes, *hash)

@@ -2,7 +2,7 @@
 //!
 //! An object is hashed once, under its ETag. Every later read names that ETag, which so stands for the hash.
 
-use super::shared_input::SharedInput;
+use super::shared_input::{SeenObjects, SharedInput};
 use crate::lock;
 use crate::worker::Worker;
 use sluice_mapreduce::folder::{HEAD_BYTES, is_input};
@@ -11,9 +11,12 @@ use sluice_protocol::{
     AdoptOptions, AdoptedCopy, ContentHash, Failure, FileKind, FoundFile, Inspection, PlainFile,
     StorageAccess, Subfolders,
 };
-use sluice_storage::{Object, ObjectInfo, REQUESTS_AT_ONCE, side_by_side};
+use sluice_storage::{Object, ObjectInfo, Presence, REQUESTS_AT_ONCE, side_by_side};
 use std::collections::BTreeMap;
-use std::sync::Mutex;
+use std::sync::{Mutex, mpsc};
+
+/// An outage is not learned anew from every object.
+const MAX_FAILURES: usize = 16;
 
 /// These take about 50 MB.
 const MAX_REMEMBERED: usize = 200_000;
@@ -86,9 +89,10 @@ fn input_among(
     Ok(side_by_side(REQUESTS_AT_ONCE, objects, keep)?.into_iter().flatten().collect())
 }
 
-/// Opens an object that was listed for its data set's owner.
+/// Opens an object that was listed for its data set's owner, outside any job.
 pub fn open(worker: &Worker, listed: &PlainFile, bytes: u64) -> Result<SharedInput> {
-    SharedInput::of_adopted_object(&worker.host, worker.storage_slots.clone(), listed, bytes)
+    let slots = worker.storage_slots.clone();
+    SharedInput::of_adopted_object(&worker.host, slots, &SeenObjects::default(), listed, bytes)
 }
 
 /// Fills in a listed object's hash and what it declares. `read` is told of each piece, and can stop the reading.
@@ -131,20 +135,51 @@ pub fn find(worker: &Worker, copy: &AdoptedCopy) -> Result<Option<ObjectInfo>> {
     Object::admit(&copy.listed.path, Some(&host), StorageAccess::Read)?.find()
 }
 
-/// Whether what is there `now` has other content. A copy into another class of storage may only have another ETag.
-pub fn is_rewritten(
+/// What S3 says of each of these objects. Once it has failed [`MAX_FAILURES`] times, the others get the last failure too.
+pub fn presences(
     worker: &Worker,
-    copy: &AdoptedCopy,
-    now: &ObjectInfo,
+    copies: Vec<&AdoptedCopy>,
     beat: &dyn Fn(),
-) -> Result<bool> {
+) -> Vec<Result<Presence>> {
+    if copies.is_empty() {
+        return Vec::new();
+    }
+    let host = worker.host.confined_to(&None);
+    let failures = Mutex::new(Vec::<Failure>::new());
+    let ask = |copy: &AdoptedCopy| {
+        let object = Object::admit(&copy.listed.path, Some(&host), StorageAccess::Read)?;
+        if let Some(failure) = lock(&failures).get(MAX_FAILURES - 1) {
+            return Err(failure.clone());
+        }
+        object.presence().inspect_err(|failure| lock(&failures).push(failure.clone()))
+    };
+    let ask_all = || side_by_side(REQUESTS_AT_ONCE, copies.iter(), |copy| Ok(ask(copy)));
+    beating(beat, ask_all).expect("each keeps its own failure")
+}
+
+/// Gives signs of life while it waits for S3, whose requests all end. Silence would pass for a worker that hangs, and so excuse its files.
+pub fn beating<T: Send>(beat: &dyn Fn(), work: impl Fn() -> T + Sync) -> T {
+    std::thread::scope(|scope| {
+        let (sender, done) = mpsc::channel();
+        let work = &work;
+        let answer = move || sender.send(work()).is_ok();
+        if std::thread::Builder::new().spawn_scoped(scope, answer).is_err() {
+            return work();
+        }
+        loop {
+            match done.recv_timeout(super::examination::ANSWER_EVERY) {
+                Err(mpsc::RecvTimeoutError::Timeout) => beat(),
+                outcome => return outcome.expect("the work has not panicked"),
+            }
+        }
+    })
+}
+
+/// Whether what is there `now` has other content. A copy into another class of storage may only have another ETag.
+pub fn is_rewritten(worker: &Worker, copy: &AdoptedCopy, now: &ObjectInfo) -> Result<bool> {
     if now.bytes != copy.bytes || now.stamp() == copy.listed.stamp {
         return Ok(now.bytes != copy.bytes);
     }
     let input = open(worker, &PlainFile { path: now.url.clone(), stamp: now.stamp() }, now.bytes)?;
-    let read = |_| {
-        beat();
-        Ok(())
-    };
-    Ok(Some(hash_whole(&input, now.bytes, &read)?) != copy.hash)
+    Ok(Some(hash_whole(&input, now.bytes, &|_| Ok(()))?) != copy.hash)
 }

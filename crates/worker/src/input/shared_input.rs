@@ -21,9 +21,10 @@ const HEAD_BYTES: u64 = FIRST_STEP_BYTES;
 const MAX_KNOWN_ETAGS: usize = 4096;
 const MAX_KNOWN_HEADS: usize = 64;
 
-/// The ETags behind the stamps of some objects, by their URLs. Each spares a request for every split.
-static ETAGS: Mutex<BTreeMap<String, (sluice_protocol::Stamp, Option<String>)>> =
-    Mutex::new(BTreeMap::new());
+/// The ETags of the objects that one job has found to be as they were listed. Each spares a request for every split.
+/// No other job may rely on them, since it may read nothing of an object, or only what is cached.
+#[derive(Default)]
+pub struct SeenObjects(Mutex<BTreeMap<PlainFile, Option<String>>>);
 
 /// The starts of the objects that were read last. Each split needs its file's header.
 static HEADS: Mutex<VecDeque<(PlainFile, Arc<Vec<u8>>)>> = Mutex::new(VecDeque::new());
@@ -50,17 +51,17 @@ impl SharedInput {
     pub fn open(
         host: &Host,
         slots: Arc<StorageSlots>,
+        seen: &SeenObjects,
         listed: &PlainFile,
         bytes: u64,
         open_file: impl FnOnce() -> Result<Plain>,
     ) -> Result<SharedInput> {
         let origin = if is_s3(&listed.path) {
             let object = Object::admit(&listed.path, Some(host), StorageAccess::Read)?.for_input();
-            let known =
-                lock(&ETAGS).get(&listed.path).cloned().filter(|(stamp, _)| *stamp == listed.stamp);
+            let known = lock(&seen.0).get(listed).cloned();
             let etag = match known {
-                Some((_, etag @ Some(_))) => etag,
-                _ => look_at(&object, listed, bytes)?,
+                Some(etag @ Some(_)) => etag,
+                _ => look_at(&object, seen, listed, bytes)?,
             };
             Origin::Object(object, etag)
         } else {
@@ -82,11 +83,13 @@ impl SharedInput {
     pub fn of_adopted_object(
         host: &Host,
         slots: Arc<StorageSlots>,
+        seen: &SeenObjects,
         listed: &PlainFile,
         bytes: u64,
     ) -> Result<SharedInput> {
         let no_file = || unreachable!("it is an object");
-        let opened = SharedInput::open(&host.confined_to(&None), slots, listed, bytes, no_file)?;
+        let opened =
+            SharedInput::open(&host.confined_to(&None), slots, seen, listed, bytes, no_file)?;
         Ok(SharedInput { is_adopted: true, ..opened })
     }
 
@@ -196,16 +199,21 @@ impl Origin {
 }
 
 /// Returns the ETag of an object that is as it was listed.
-fn look_at(object: &Object, listed: &PlainFile, bytes: u64) -> Result<Option<String>> {
+fn look_at(
+    object: &Object,
+    seen: &SeenObjects,
+    listed: &PlainFile,
+    bytes: u64,
+) -> Result<Option<String>> {
     let found = object.info()?;
     if (found.bytes, found.stamp()) != (bytes, listed.stamp) {
         return Err(changed(object));
     }
-    let mut known = lock(&ETAGS);
+    let mut known = lock(&seen.0);
     if known.len() >= MAX_KNOWN_ETAGS {
         known.clear();
     }
-    known.insert(listed.path.clone(), (listed.stamp, found.etag.clone()));
+    known.insert(listed.clone(), found.etag.clone());
     Ok(found.etag)
 }
 

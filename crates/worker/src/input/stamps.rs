@@ -1,19 +1,20 @@
 //! Looking at all files of a [list of copies](sluice_protocol::ListedCopy), for a night that reads none of them.
 //!
-//! An untouched copy costs one `statx`, and its link another. A copy with another stamp is hashed. If it has its
-//! old content, the new stamp is remembered. The lists are only in memory, since the leader can send them again.
+//! An untouched copy costs one `statx`, and its link another. Any other gets a [verdict](super::verdicts). If it has
+//! its old content, the new stamp is remembered. The lists are only in memory, since the leader can send them again.
 
-use super::examination::{is_cut_short, is_deleted, is_relinked, is_rewritten};
+use super::examination::is_deleted;
 use super::objects;
+use super::verdicts::{Judge, places_of_link};
 use crate::lock;
 use crate::worker::Worker;
 use rustix::fs::{AtFlags, CWD, Mode, OFlags, StatxFlags, StatxTimestamp, statx};
 use rustix::io::Errno;
 use sluice_protocol::{
-    Alteration, KeptCopy, KeptList, ListedCopy, LookFor, MAX_SUSPECTS, Stamp, StampCheck,
-    StampsChecked,
+    AdoptedCopy, KeptCopy, KeptList, ListedCopy, LookFor, MAX_SUSPECTS, Stamp, StampCheck,
+    StampsChecked, Verdict,
 };
-use sluice_storage::{ObjectInfo, REQUESTS_AT_ONCE, is_s3, side_by_side};
+use sluice_storage::{Presence, is_s3};
 use std::collections::{BTreeMap, BTreeSet};
 use std::os::fd::{AsFd, BorrowedFd, OwnedFd};
 use std::path::{Path, PathBuf};
@@ -22,9 +23,6 @@ use std::time::{Duration, Instant};
 
 /// A list that no night has asked for in so long is dropped.
 const KEEP_UNUSED_FOR: Duration = Duration::from_secs(8 * 24 * 3600);
-
-/// So many objects are asked about between two signs of life.
-const OBJECTS_PER_STEP: usize = 256;
 
 type SharedList = Arc<Mutex<KeptList>>;
 
@@ -50,15 +48,10 @@ impl Drop for Search {
     }
 }
 
-enum Sight {
-    Unchanged,
-    Changed(Alteration),
-    Unseen,
-}
-
 pub fn check(
     worker: &Worker,
     StampCheck { list, update, digest, look_for }: StampCheck,
+    judge: &mut Judge,
     beat: &dyn Fn(),
 ) -> StampsChecked {
     // No lock is held while files are looked at, since a mount may hang.
@@ -82,32 +75,38 @@ pub fn check(
     if let Some(None) = search {
         return StampsChecked::Looked { suspects, has_blind_spots: true };
     }
-    let mut has_blind_spots = false;
-    let mut folders_in_use = BTreeMap::new();
     let (on_s3, files): (Vec<&Arc<KeptCopy>>, Vec<_>) =
         entries.iter().partition(|entry| is_s3(&entry.listed.copy.listed.path));
-    let mut folder = OpenFolder::default();
-    let sights = files.into_iter().map(|entry| match seeks_deleted {
-        true => (entry, seek(entry, worker, &mut folders_in_use)),
-        false => (entry, look(entry, worker, (&mut folder, &mut folders_in_use), beat)),
-    });
     // Each look at an object is a request that costs money, so only a night makes it.
     let on_s3 = if seeks_deleted { Vec::new() } else { on_s3 };
-    let of_objects = on_s3.chunks(OBJECTS_PER_STEP).flat_map(|step| {
-        let find = |entry: &&Arc<KeptCopy>| Ok(objects::find(worker, &entry.listed.copy));
-        let found = side_by_side(REQUESTS_AT_ONCE, step, find).expect("each keeps its own failure");
-        step.iter()
-            .zip(found)
-            .map(|(entry, now)| (*entry, look_at_object(entry, worker, now, beat)))
-    });
-    for (entry, sight) in sights.chain(of_objects) {
+    let copies = on_s3.iter().map(|entry| &entry.listed.copy);
+    let presences = objects::presences(worker, copies.collect(), beat);
+    let objects = on_s3.into_iter().zip(presences.into_iter().map(Some));
+
+    let mut has_blind_spots = false;
+    let mut folders_in_use = BTreeMap::new();
+    let mut folder = OpenFolder::default();
+    let (mut ending, mut away, mut hidden) = (0, 0, 0);
+    for (entry, presence) in files.into_iter().map(|entry| (entry, None)).chain(objects) {
         beat();
-        match sight {
-            Sight::Unchanged => {}
-            Sight::Changed(how) => suspects.push((entry.listed.name.clone(), how)),
-            Sight::Unseen => has_blind_spots = true,
+        let verdict = match presence {
+            Some(presence) => look_at_object(entry, judge, &presence),
+            None if seeks_deleted => seek(entry, worker, &mut folders_in_use),
+            None => look(entry, worker, judge, &mut folder),
+        };
+        has_blind_spots |= verdict.shows_no_folder();
+        let count = match verdict {
+            Verdict::Unchanged | Verdict::FolderGone => continue,
+            Verdict::Gone if !seeks_deleted => continue,
+            _ if verdict.ends_checks() => &mut ending,
+            Verdict::Away => &mut away,
+            _ => &mut hidden,
+        };
+        if *count < MAX_SUSPECTS {
+            *count += 1;
+            suspects.push((entry.listed.name.clone(), verdict));
         }
-        if suspects.len() == MAX_SUSPECTS {
+        if ending == MAX_SUSPECTS {
             break;
         }
     }
@@ -122,86 +121,78 @@ fn find(number: u64) -> SharedList {
     list.clone()
 }
 
-fn seek(entry: &KeptCopy, worker: &Worker, folders_in_use: &mut BTreeMap<PathBuf, bool>) -> Sight {
+fn seek(
+    entry: &KeptCopy,
+    worker: &Worker,
+    folders_in_use: &mut BTreeMap<PathBuf, bool>,
+) -> Verdict {
     let listed = &entry.listed.copy.listed;
     // It needs no times, and so a trace tells this call from a night's.
     let found = match statx(CWD, &listed.path, AtFlags::STATX_FORCE_SYNC, StatxFlags::TYPE) {
         Err(Errno::NOSYS) => std::fs::metadata(&listed.path).map(drop),
         found => found.map(drop).map_err(std::io::Error::from),
     };
+    // What a link that has taken its place leads to is nobody's business.
+    let is_missing_itself = || {
+        worker.host.confined_to(&Some(vec![listed.path.clone()])).is_missing(listed.path.as_ref())
+    };
     match found {
-        Ok(()) => Sight::Unchanged,
-        Err(why) if is_deleted(worker, listed, &why, folders_in_use) => {
-            Sight::Changed(Alteration::Deleted)
+        Ok(()) => Verdict::Unchanged,
+        Err(why) if is_deleted(worker, listed, &why, folders_in_use) && is_missing_itself() => {
+            Verdict::Gone
         }
-        Err(_) => Sight::Unseen,
+        Err(_) => Verdict::FolderGone,
     }
 }
 
 fn look<'a>(
     entry: &'a KeptCopy,
     worker: &Worker,
-    (folder, folders_in_use): (&mut OpenFolder<'a>, &mut BTreeMap<PathBuf, bool>),
-    beat: &dyn Fn(),
-) -> Sight {
+    judge: &mut Judge,
+    folder: &mut OpenFolder<'a>,
+) -> Verdict {
     let ListedCopy { copy, link, .. } = &entry.listed;
-    if let Some(link) = link
-        && !is_all_that_link_leads_to(entry, worker, link)
-        && is_relinked(worker, copy, link, beat)
-    {
-        return Sight::Changed(Alteration::Rewritten);
-    }
-    if folder.state_of(&copy.listed.path).is_some_and(|now| is_untouched(entry, &now)) {
-        return Sight::Unchanged;
-    }
-    let path = Path::new(&copy.listed.path);
-    let now = match State::at(path) {
-        Ok(now) if is_untouched(entry, &now) => return Sight::Unchanged,
-        Ok(now) => now,
-        Err(why) if is_deleted(worker, &copy.listed, &why, folders_in_use) => {
-            return Sight::Unchanged;
-        }
-        Err(_) => return Sight::Unseen,
+    let leads_to_copy =
+        |place: PathBuf| State::at(&place).is_ok_and(|now| is_untouched(entry, &now));
+    let of_link = match link {
+        Some(link) if !places_of_link(worker, link).any(leads_to_copy) => judge.of_link(copy, link),
+        _ => Verdict::Unchanged,
     };
-    if is_cut_short(worker, copy) {
-        return Sight::Changed(Alteration::CutShort);
+    let by_path = || State::at(copy.listed.path.as_ref()).ok();
+    let now = folder.state_of(&copy.listed.path).filter(|now| is_untouched(entry, now));
+    let now = now.or_else(by_path);
+    if now.as_ref().is_some_and(|now| is_untouched(entry, now)) {
+        return of_link;
     }
-    match is_rewritten(worker, copy, path, beat) {
-        Ok(true) => Sight::Changed(Alteration::Rewritten),
-        Ok(false) => {
-            // Had it been touched during the hashing, it would never have this stamp again.
-            *lock(&entry.later_stamp) = Some(now.stamp);
-            Sight::Unchanged
-        }
-        Err(_) => Sight::Unseen,
+    let of_file = judge.of_file(copy);
+    if of_file == Verdict::Unchanged {
+        // Had it been touched during the hashing, it would never have this stamp again.
+        *lock(&entry.later_stamp) = now.map(|now| now.stamp);
     }
+    of_file.max(of_link)
 }
 
 fn look_at_object(
     entry: &KeptCopy,
-    worker: &Worker,
-    now: sluice_mapreduce::Result<Option<ObjectInfo>>,
-    beat: &dyn Fn(),
-) -> Sight {
-    let now = match now {
-        Ok(Some(now)) if !is_untouched(entry, &State { bytes: now.bytes, stamp: now.stamp() }) => {
-            now
-        }
-        Ok(_) => return Sight::Unchanged,
-        Err(_) => return Sight::Unseen,
+    judge: &Judge,
+    presence: &sluice_mapreduce::Result<Presence>,
+) -> Verdict {
+    let Ok(Presence::There(now)) = presence else {
+        return judge.of_object(&entry.listed.copy, presence);
     };
-    match objects::is_rewritten(worker, &entry.listed.copy, &now, beat) {
-        Ok(true) => Sight::Changed(Alteration::Rewritten),
-        Ok(false) => {
-            *lock(&entry.later_stamp) = Some(now.stamp());
-            Sight::Unchanged
-        }
-        Err(_) => Sight::Unseen,
+    if is_untouched(entry, &State { bytes: now.bytes, stamp: now.stamp() }) {
+        return Verdict::Unchanged;
     }
+    let verdict = judge.of_object(&entry.listed.copy, presence);
+    if verdict == Verdict::Unchanged {
+        *lock(&entry.later_stamp) = Some(now.stamp());
+    }
+    verdict
 }
 
-struct State {
-    bytes: u64,
+/// A file's length and stamp, as its storage has them.
+pub(super) struct State {
+    pub bytes: u64,
     stamp: Stamp,
 }
 
@@ -234,7 +225,11 @@ impl<'a> OpenFolder<'a> {
 }
 
 impl State {
-    fn at(path: &Path) -> std::io::Result<State> {
+    pub fn is_as_listed(&self, copy: &AdoptedCopy) -> bool {
+        self.bytes == copy.bytes && copy.listed.stamp.stands(self.stamp)
+    }
+
+    pub fn at(path: &Path) -> std::io::Result<State> {
         match State::below(CWD, path) {
             Err(Errno::NOSYS) => {
                 let metadata = path.metadata()?;
@@ -261,11 +256,4 @@ fn is_untouched(entry: &KeptCopy, now: &State) -> bool {
     let copy = &entry.listed.copy;
     now.bytes == copy.bytes
         && (copy.listed.stamp.stands(now.stamp) || *lock(&entry.later_stamp) == Some(now.stamp))
-}
-
-/// A relative link may lie below any root.
-fn is_all_that_link_leads_to(entry: &KeptCopy, worker: &Worker, link: &str) -> bool {
-    let roots = if Path::new(link).is_absolute() { 1 } else { usize::MAX };
-    let paths = worker.host.roots.iter().take(roots).map(|root| root.join(link));
-    paths.flat_map(|path| State::at(&path)).all(|target| is_untouched(entry, &target))
 }

@@ -12,6 +12,8 @@
 //! | [`stamps`] | which of the files that it does not read have been touched |
 //! | [`deletions`] | which files have been deleted from shared storage |
 //! | [`rewritten`] | whether the files that it does not read are still those that the store has |
+//! | [`inquiry`] | who is asked about each of those, and when |
+//! | [`verdicts`] | what their answers mean |
 //! | [`staying`] | whether it can leave a store that has failed it |
 //! | [`ahead`] | how long an adoption's files are mapped before their night, and whether that takes them over |
 //! | [`upkeep`] | the next step that nobody waits for: filling, moving the head, merging and erasing |
@@ -31,6 +33,7 @@ mod ahead;
 pub(super) mod choice;
 mod deletions;
 mod indexing;
+mod inquiry;
 mod night;
 mod old_versions;
 mod rewritten;
@@ -40,6 +43,7 @@ mod stamps;
 mod staying;
 mod steps;
 mod upkeep;
+mod verdicts;
 
 pub(super) use deletions::Deletions;
 pub(super) use night::complete_report;
@@ -186,7 +190,11 @@ impl Cohorts {
             (Phase::Concluded(Conclusion::Commit(output)), night) => {
                 return match (step.commit(output, &job.stages.map), night) {
                     (StoreChange::Head(version), Some(night)) => {
-                        night.commit(cluster, job, step.store, version)
+                        // A holder may have come since the step began. The night then takes its answer first.
+                        match night.check_files(cluster, step.store, &version.members) {
+                            Ok(true) => night.commit(cluster, job, step.store, version),
+                            Ok(false) | Err(_) => self.close(cluster, running, id),
+                        }
                     }
                     (change, _) => {
                         let change = Arc::new(change);

@@ -179,7 +179,7 @@ impl Night {
     }
 
     /// Whether the files of these members have been looked at. Fails if one has been rewritten.
-    fn check_files(
+    pub fn check_files(
         &mut self,
         cluster: &mut Cluster,
         store: StoreId,
@@ -188,6 +188,7 @@ impl Night {
         if !self.check_stamps(cluster) {
             return Ok(false);
         }
+        cluster.meta().check_copies_agree(Some(self.job), &self.spec)?;
         let stamps = self.stamps.as_ref().expect("they begin before any step");
         let stored = &cluster.meta().stores[&store];
         stamps.refuse_rewritten(cluster, self.job, stored, members)?;
@@ -349,7 +350,8 @@ impl Night {
 
         let id = store.id;
         self.has_more_rounds = false;
-        self.stamps.get_or_insert_with(|| StampChecks::new(entry));
+        self.stamps
+            .get_or_insert_with(|| StampChecks::new(entry, super::rewritten::folders(meta, job)));
         let mut step = if coverage.lacking.is_empty() {
             let is_edited = entry.retired_files().next().is_some();
             if spec.refuses_equal_inputs && (entry.may_have_duplicates() || is_edited) {
@@ -765,7 +767,7 @@ impl Night {
             (_, State::AwaitingDisks) => {
                 Some("waiting for a disk that a worker has lost, which may have a batch of the cohort store".into())
             }
-            (_, State::Leaving(_)) => self.rewritten.waiting_for(),
+            (_, State::Leaving(_)) => None,
             (_, State::Behind(_)) => {
                 Some("waiting for another job to add its files to the cohort store".into())
             }
@@ -776,7 +778,7 @@ impl Night {
             }
             _ => None,
         };
-        (waiting_for.or(filling), report)
+        (waiting_for.or(filling).or_else(|| self.rewritten.waiting_for()), report)
     }
 }
 

@@ -1,167 +1,131 @@
 //! Whether an adopted file that a night takes from the store, or may read from a stand-in, has been rewritten under its name.
 //!
-//! The store has the file's records as they were when it was hashed. Those still count if the file is gone,
-//! since it may be archived. But if it has other content now, its owner would expect that to be counted. So
-//! every holder that is up is [asked](Question::Rewritten), and the night fails if any has found such a file.
-//! Any job, with a store or without, also fails if the link by which a copy was adopted [leads to other content](Question::Relinked).
-//! A copy that is cut short is nobody's correction, so it fails the night only if the file has no sound copy and no stand-in.
-//! A holder that is down, or whose disk does not answer, is not waited for, unless it may have the file of a carved member.
-//! But a job that cannot read a linked file without one of its holders does not begin before one has been asked.
-//! The job's report names the files of which no holder has answered.
+//! The store has the file's records as they were when it was hashed. Those still count if the file is gone, since it may
+//! be archived. But if it has other content now, its owner would expect that to be counted. So its holders are
+//! [asked](super::inquiry), also about the links by which any job's files were adopted, and each file gets one
+//! [verdict](super::verdicts). The job fails if a file has changed, or has been in doubt for `--input-timeout`.
+//!
+//! A holder that is down is awaited only while it [may rejoin](Cluster::may_rejoin), and somewhat longer if it may have
+//! the file of a carved member. But a job that cannot read a linked file without one of its holders does not begin before
+//! one has been asked. The job's report names the files that stay unchecked.
 //!
 //! Asking about each file is for jobs that may read them all. A night on its store [narrows](RewriteCheck::narrow_to) the check
-//! to the files that its [checks of stamps](super::stamps) have found changed, and to the few that those do not cover.
+//! to the suspects of its [checks of stamps](super::stamps), and to the few files that those do not cover.
 
+use super::inquiry::{Inquiry, Look};
 use super::stamps::{StampChecks, Suspects};
+use super::verdicts::{self, Answer, Aspect, Circumstances, FileVerdict, Origin};
 use crate::cluster::Cluster;
-use crate::cluster::examinations::Examined;
-use crate::tuning::{MAX_LOOK_BYTES, MAX_PATIENCE};
+use crate::tuning::MAX_PATIENCE;
+use sluice_catalog::access::Caller;
 use sluice_catalog::cohort::{Store, StoreId};
-use sluice_catalog::{Change, ListName, MetaState};
+use sluice_catalog::{Change, Entry, ListName, MetaState};
 use sluice_protocol::{
-    AdoptedCopy, DataFile, Finding, Input, JobId, MemberId, Members, PlainFile, Question, Refusal,
-    Reuse, Time, encoded_size,
+    AdoptedCopy, DataFile, JobId, Location, MemberId, Members, PlainFile, Question, Refusal, Reuse,
+    Time, Verdict,
 };
 use sluice_slots::NodeId;
 use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Range;
 use std::time::Duration;
 
 /// A report names at most so many files whose holders could not be asked, and counts the others.
 const MAX_REPORTED: usize = 100;
+/// A refusal names at most so many outputs.
+const MAX_NAMED_OUTPUTS: usize = 10;
+/// While it waits, the files are judged anew so often.
+const REVIEW_EVERY: Duration = Duration::from_millis(500);
 
 #[derive(Default)]
 pub(super) struct RewriteCheck {
     /// What it is narrowed to.
     suspects: Option<Suspects>,
-    /// The workers whose copies have been listed.
-    met: BTreeSet<NodeId>,
-    /// Those of them that have more to say.
-    holders: BTreeMap<NodeId, Holder>,
-    /// Those of them that have given no answer in time.
-    stuck: BTreeSet<NodeId>,
-    is_reported: bool,
-    /// The names of the adopted files that no holder has said to have.
-    unfound: BTreeSet<String>,
-    rewritten: Vec<(NodeId, String)>,
-    /// The names of the files that have stand-ins, or holders that are down.
-    with_unasked_copies: BTreeSet<String>,
-    /// Those of them that have a stand-in on a worker that is up.
-    with_stand_ins: BTreeSet<String>,
-    /// The members that are carved or to be renewed, by their files' names, and those whose files are there.
-    carved: BTreeMap<String, MemberId>,
-    carved_with_files: Vec<MemberId>,
-    /// The holders of those files, and until when each is waited for.
-    awaited: BTreeMap<NodeId, Time>,
-    /// Whether those include the holders of a linked file that the job could not read without them.
-    awaits_links: bool,
-    /// The names of the files whose links some holder has looked at.
-    with_seen_links: BTreeSet<String>,
-    unseen_link: Option<UnseenLink>,
+    table: Option<Table>,
 }
 
-/// A linked file that the job needs, and whose holders are all away.
-struct UnseenLink {
-    /// Names the file and its holders.
-    what: String,
-    since: Time,
+struct Table {
+    origin: Origin,
+    files: Vec<CheckedFile>,
+    inquiry: Inquiry,
+    began: Time,
+    progress: Progress,
+    /// The workers that were up at the last review, and when the next is due.
+    up: Vec<NodeId>,
     review_at: Time,
+    /// When it first had nothing to wait for but an error or a needed link.
+    held_up_since: Option<Time>,
+    carved_with_files: Vec<MemberId>,
 }
 
-#[derive(Default)]
-struct Holder {
-    /// Each with its file's name.
-    unasked: Vec<(String, Question)>,
-    /// The examination that it is at, and the names of the files in it.
-    asked: Option<(u64, Vec<String>)>,
+enum Progress {
+    /// Answers are awaited, or holders that may rejoin.
+    Asking,
+    /// It cannot go on without this, and fails after `--input-timeout`.
+    HeldUp(String),
+    Done,
+    Failed(Refusal),
+}
+
+struct CheckedFile {
+    data: DataFile,
+    /// Its places among the inquiry's looks.
+    looks: Range<usize>,
+    /// Whether the job wants to know that it is there, and not only where its links lead.
+    is_sought: bool,
+    /// Its member, if that is carved or to be renewed, until the file is found.
+    to_remake: Option<MemberId>,
+    /// Whether its holders are awaited for [`MAX_PATIENCE`], while none has answered.
+    is_needed: bool,
+    /// These are as of the last review.
+    has_stand_in_up: bool,
+    is_in_doubt: bool,
+    is_unchecked: bool,
 }
 
 impl RewriteCheck {
     /// Has it ask about only these files, or about all. It begins again if that is news.
     pub fn narrow_to(&mut self, suspects: Option<&Suspects>) {
         if self.suspects.as_ref() != suspects {
-            *self = RewriteCheck { suspects: suspects.cloned(), ..RewriteCheck::default() };
+            *self = RewriteCheck { suspects: suspects.cloned(), table: None };
         }
     }
 
-    /// Goes on asking about the files of these members, or without a store about those that have stand-ins. Says whether all answers are in.
+    /// Goes on asking about the files of these members, or without a store about those that have stand-ins. Says whether the job may go on.
     pub fn advance(
         &mut self,
         cluster: &mut Cluster,
         job: JobId,
         stored: Option<(StoreId, &Members)>,
     ) -> Result<bool, Refusal> {
-        self.meet_holders(cluster, job, stored)?;
-        for (worker, mut holder) in std::mem::take(&mut self.holders) {
-            let examined = holder.asked.as_ref().map(|(number, _)| cluster.take_examined(*number));
-            match examined {
-                None => holder.ask(cluster, worker),
-                Some(None) => {}
-                Some(Some(Examined::Done(findings))) => {
-                    let names = holder.asked.take().into_iter().flat_map(|(_, names)| names);
-                    for (file, finding) in names.zip(findings) {
-                        match finding {
-                            // A job that reads the file may take any copy that is unchanged.
-                            Finding::Rewritten(true) if stored.is_none() => {
-                                self.rewritten.push((worker, file))
-                            }
-                            Finding::Rewritten(true) | Finding::Relinked(true) => {
-                                return Err(refusal(cluster, job, worker, &file));
-                            }
-                            Finding::Relinked(false) => _ = self.with_seen_links.insert(file),
-                            Finding::Rewritten(false) => {
-                                self.unfound.remove(&file);
-                                self.carved_with_files.extend(self.carved.remove(&file))
-                            }
-                            Finding::CutShort if !self.with_unasked_copies.contains(&file) => {
-                                self.rewritten.push((worker, file))
-                            }
-                            _ => {}
-                        }
-                    }
-                    holder.ask(cluster, worker);
-                }
-                Some(Some(Examined::Stuck)) => {
-                    self.stuck.insert(worker);
-                    continue;
-                }
-                Some(Some(Examined::Interrupted)) => {
-                    self.met.remove(&worker);
-                    continue;
-                }
-            }
-            self.holders.extend(holder.asked.is_some().then_some((worker, holder)));
-        }
-        let may_answer = |(worker, until): (&NodeId, &Time)| {
-            !self.met.contains(worker) && cluster.now() < *until
+        let table = match &mut self.table {
+            Some(table) => table,
+            empty => empty.insert(Table::new(cluster, job, stored, self.suspects.as_ref())?),
         };
-        let must_wait =
-            (!self.carved.is_empty() || self.awaits_links) && self.awaited.iter().any(may_answer);
-        let is_done = self.holders.is_empty() && self.unmet(cluster).next().is_none() && !must_wait;
-        self.is_reported &= is_done;
-        match self.rewritten.iter().find(|(_, file)| is_done && self.unfound.contains(file)) {
-            Some((worker, file)) => Err(refusal(cluster, job, *worker, file)),
-            None if is_done && stored.is_none() => self.has_seen_needed_links(cluster, job),
-            None => Ok(is_done),
+        if !matches!(table.progress, Progress::Failed(_)) {
+            table.advance(cluster, job);
+        }
+        match &table.progress {
+            Progress::Asking | Progress::HeldUp(_) => Ok(false),
+            Progress::Done => Ok(true),
+            Progress::Failed(refusal) => Err(refusal.clone()),
         }
     }
 
     /// Has the catalog note the job's files of which no holder has answered. That costs nothing if all workers have.
     pub fn report_unchecked(
-        &mut self,
+        &self,
         cluster: &mut Cluster,
         job: JobId,
         stamps: Option<&StampChecks>,
     ) {
-        if std::mem::replace(&mut self.is_reported, true) {
-            return;
-        }
+        let Some(table) = &self.table else { return };
         let (meta, workers) = (cluster.meta(), cluster.workers());
         let record = &meta.jobs[&job];
         let has_answered = |name: &String, is_shared: bool| {
             let list = ListName { worker: name.clone(), is_shared };
             stamps.and_then(|stamps| stamps.has_answer_for(&list)).unwrap_or_else(|| {
                 let asked = workers.answering_for(name, is_shared);
-                asked.is_some_and(|id| self.met.contains(&id) && !self.stuck.contains(&id))
+                asked.is_some_and(|id| workers[id].up && !table.inquiry.stuck.contains(&id))
             })
         };
         let is_unchecked = |file: &&DataFile| {
@@ -169,7 +133,8 @@ impl RewriteCheck {
             !file.proved_copies().is_empty()
                 && !holders.any(|holder| has_answered(holder, file.on_shared_storage))
         };
-        let mut names = BTreeSet::new();
+        let unchecked = table.files.iter().filter(|file| file.is_unchecked);
+        let mut names = BTreeSet::from_iter(unchecked.map(|file| &file.data.name));
         for entry in
             sluice_catalog::dataset_names(&record.spec.inputs).flat_map(|name| meta.entry(name))
         {
@@ -205,64 +170,107 @@ impl RewriteCheck {
         }
     }
 
-    /// Fails once the job has waited for a holder for as long as it would wait for any input.
-    fn has_seen_needed_links(&mut self, cluster: &Cluster, job: JobId) -> Result<bool, Refusal> {
-        let (now, timeout) = (cluster.now(), cluster.settings().input_timeout);
-        if self.unseen_link.as_ref().is_some_and(|link| now < link.review_at) {
-            return Ok(false);
-        }
-        let since = self.unseen_link.take().map_or(now, |link| link.since);
-        let Some(what) = self.find_unseen_link(cluster, job) else { return Ok(true) };
-        if now - since > timeout {
-            return Err(Refusal::failed(format!(
-                "no copy of {what} could be read within --input-timeout; start a worker that has it, and submit the job again"
-            )));
-        }
-        self.unseen_link =
-            Some(UnseenLink { what, since, review_at: now + Duration::from_secs(1) });
-        Ok(false)
-    }
-
-    /// A file does not count if a stand-in, kept runs or a base may serve in its place, since its holders may be gone for good.
-    fn find_unseen_link(&self, cluster: &Cluster, job: JobId) -> Option<String> {
-        let (meta, workers) = (cluster.meta(), cluster.workers());
-        let is_out_of_reach = |file: &&DataFile| {
-            let mut holders = workers.holders_of(file).map(|(holder, _)| holder);
-            !self.with_seen_links.contains(&file.name)
-                && !holders.any(|holder| workers[holder].up)
-                && !cluster.stand_in_holders(file).iter().any(|holder| workers[*holder].up)
-        };
-        let linked = linked_copies(adopted_input(meta, job)).map(|(file, ..)| file);
-        let unseen = BTreeSet::from_iter(linked.filter(is_out_of_reach).map(|file| &file.name));
-        unseen.first()?;
-        let is_unseen = |file: &DataFile| unseen.contains(&file.name) && is_out_of_reach(&file);
-        let file = files_to_read(cluster, job, is_unseen).next()?;
-        let holders = crate::data::list(file.adopted_copies().map(|(holder, _)| holder));
-        Some(format!("{} on {holders}", file.name))
-    }
-
     pub fn waiting_for(&self) -> Option<String> {
-        self.unseen_link.as_ref().map(|link| format!("waiting for {}", link.what))
+        match &self.table.as_ref()?.progress {
+            Progress::HeldUp(what) => Some(format!("waiting for {what}")),
+            _ => None,
+        }
     }
 
     /// Whether some holder that is up has each of the files.
     pub fn has_found_all(&self) -> bool {
-        self.suspects.is_none() && self.unfound.is_empty() && !self.met.is_empty()
+        self.suspects.is_none() && self.has_all_but(|_| false)
     }
 
     /// The same, where a stand-in will do.
     pub fn can_read_all(&self) -> bool {
-        self.unfound.is_subset(&self.with_stand_ins) && !self.met.is_empty()
+        self.has_all_but(|file| file.has_stand_in_up)
+    }
+
+    fn has_all_but(&self, is_excused: impl Fn(&CheckedFile) -> bool) -> bool {
+        self.table.as_ref().is_some_and(|table| {
+            let mut sought = table.files.iter().filter(|file| file.is_sought);
+            !table.up.is_empty() && sought.all(|file| table.has_found(file) || is_excused(file))
+        })
     }
 
     /// The carved members whose files a holder still has. Each is told once.
     pub fn take_carved_with_files(&mut self) -> Members {
-        self.carved_with_files.drain(..).collect()
+        self.table.iter_mut().flat_map(|table| table.carved_with_files.drain(..)).collect()
     }
+}
 
-    fn unmet(&self, cluster: &Cluster) -> impl Iterator<Item = NodeId> {
-        let workers = cluster.workers().iter();
-        workers.filter(|(id, worker)| worker.up && !self.met.contains(id)).map(|(id, _)| id)
+impl Table {
+    fn new(
+        cluster: &Cluster,
+        job: JobId,
+        stored: Option<(StoreId, &Members)>,
+        suspects: Option<&Suspects>,
+    ) -> Result<Table, Refusal> {
+        let meta = cluster.meta();
+        let stored = stored.map(|(store, members)| (&meta.stores[&store], members));
+        let sought = match (stored, suspects) {
+            (Some((store, members)), Some(suspects)) => {
+                Self::narrowed(cluster, job, store, members, suspects)?
+            }
+            (Some((store, members)), None) => meta.files_of_members(store, Some(job), members),
+            (None, _) => {
+                let all = meta.input_of(job, &meta.jobs[&job].spec).into_iter().flatten();
+                all.filter(|file| meta.stand_ins.of(file).is_some()).collect()
+            }
+        };
+        let mut only_linked =
+            if suspects.is_some() { Vec::new() } else { adopted_input(meta, job) };
+        only_linked.retain(|file| linked_copies(vec![file]).next().is_some());
+        if !only_linked.is_empty() {
+            let sought = BTreeMap::from_iter(sought.iter().map(|file| (&file.name, *file)));
+            only_linked.retain(|file| sought.get(&file.name) != Some(file));
+        }
+        let all = sought.iter().map(|file| (*file, true));
+        let all = all.chain(only_linked.into_iter().map(|file| (file, false)));
+
+        let (mut files, mut looks) = (Vec::new(), Vec::new());
+        for (file, is_sought) in all {
+            let first = looks.len();
+            for (holder, listed) in file.distinct_copies() {
+                let copy = AdoptedCopy::of(file, listed);
+                let of_link =
+                    file.link_to(holder).map(|link| Question::Relinked(copy.clone(), link));
+                let questions =
+                    of_link.into_iter().chain(is_sought.then_some(Question::Rewritten(copy)));
+                let look =
+                    |question| Look::new(files.len(), holder, file.on_shared_storage, question);
+                looks.extend(questions.map(look));
+            }
+            let member = stored
+                .filter(|_| is_sought)
+                .and_then(|(store, _)| Some((store, store.member_of(file)?)));
+            let carved = member.filter(|(store, member)| store.carved().contains(*member));
+            let to_renew = member.filter(|(store, member)| store.to_renew.contains(*member));
+            files.push(CheckedFile {
+                data: file.clone(),
+                looks: first..looks.len(),
+                is_sought,
+                to_remake: carved.or(to_renew).map(|(_, member)| member),
+                is_needed: carved.is_some()
+                    || stored.is_none() && cluster.stand_in_holders(file).is_empty(),
+                has_stand_in_up: false,
+                is_in_doubt: false,
+                is_unchecked: false,
+            });
+        }
+        let now = cluster.now();
+        Ok(Table {
+            origin: if stored.is_some() { Origin::Store } else { Origin::Copies },
+            files,
+            inquiry: Inquiry::new(looks, folders(meta, job), now),
+            began: now,
+            progress: Progress::Asking,
+            up: Vec::new(),
+            review_at: now,
+            held_up_since: None,
+            carved_with_files: Vec::new(),
+        })
     }
 
     /// Those files of these members that the checks of stamps do not settle.
@@ -290,87 +298,185 @@ impl RewriteCheck {
         Ok(files.into_values().collect())
     }
 
-    fn meet_holders(
-        &mut self,
+    fn advance(&mut self, cluster: &mut Cluster, job: JobId) {
+        let was_asking = self.inquiry.is_asking();
+        let amend = |cluster: &Cluster, verdict| match verdict {
+            Verdict::Hidden(_) if entries(cluster.meta(), job).all(Entry::has_archived_objects) => {
+                Verdict::Gone
+            }
+            verdict => verdict,
+        };
+        for at in self.inquiry.advance(cluster, amend) {
+            let look = &self.inquiry.looks[at];
+            if let Some((verdict, worker)) = &look.answer
+                && verdicts::is_decisive(self.origin, look.aspect, verdict)
+            {
+                let file = &self.files[look.file].data;
+                self.progress = Progress::Failed(refusal(cluster, job, *worker, file));
+                return;
+            }
+        }
+        let up = cluster.workers().iter().filter(|(_, worker)| worker.up).map(|(id, _)| id);
+        let up = Vec::from_iter(up);
+        let has_last_answer = was_asking && !self.inquiry.is_asking();
+        if has_last_answer || up != self.up || cluster.now() >= self.review_at {
+            self.up = up;
+            self.review_at = cluster.now() + REVIEW_EVERY;
+            self.note_sources(cluster);
+            self.progress = self.review(cluster, job);
+        }
+    }
+
+    /// Notes which files can be read.
+    fn note_sources(&mut self, cluster: &Cluster) {
+        for at in 0..self.files.len() {
+            let is_found = self.has_found(&self.files[at]);
+            let file = &mut self.files[at];
+            let mut holders = cluster.stand_in_holders(&file.data).iter();
+            file.has_stand_in_up = holders.any(|holder| cluster.workers()[*holder].up);
+            if is_found || file.has_stand_in_up {
+                self.carved_with_files.extend(file.to_remake.take());
+            }
+        }
+    }
+
+    fn review(&mut self, cluster: &mut Cluster, job: JobId) -> Progress {
+        // Its time is up between two tries, so that a slow answer cannot put that off for ever.
+        let timeout = cluster.settings().input_timeout;
+        let is_overdue = self.held_up_since.is_some_and(|since| cluster.now() - since > timeout);
+        let files = &self.files;
+        self.inquiry.review_parked(cluster, |look| files[look.file].is_in_doubt && !is_overdue);
+        if self.inquiry.is_asking() || self.awaits_holder(cluster) {
+            return match std::mem::replace(&mut self.progress, Progress::Asking) {
+                held_up @ Progress::HeldUp(_) => held_up,
+                _ => Progress::Asking,
+            };
+        }
+        let obstacle = match self.judge_files(cluster, job) {
+            Ok(doubt) => doubt.or_else(|| self.find_unseen_link(cluster, job)),
+            Err(refusal) => return Progress::Failed(refusal),
+        };
+        match obstacle {
+            Some(obstacle) if is_overdue => Progress::Failed(obstacle.refusal),
+            Some(obstacle) => {
+                self.held_up_since.get_or_insert(cluster.now());
+                Progress::HeldUp(obstacle.what)
+            }
+            None => {
+                self.held_up_since = None;
+                Progress::Done
+            }
+        }
+    }
+
+    fn answers(
+        &self,
+        file: &CheckedFile,
+    ) -> impl Iterator<Item = (Aspect, &Answer)> + Clone + use<'_> {
+        self.inquiry.looks[file.looks.clone()].iter().map(|look| (look.aspect, &look.answer))
+    }
+
+    fn has_found(&self, file: &CheckedFile) -> bool {
+        matches!(file.data.location, Location::Blocks(_)) || verdicts::is_found(self.answers(file))
+    }
+
+    fn is_unanswered(&self, file: &CheckedFile) -> bool {
+        self.answers(file).all(|(_, answer)| answer.is_none())
+    }
+
+    fn awaits_holder(&self, cluster: &Cluster) -> bool {
+        let is_patient = cluster.now() < self.began + MAX_PATIENCE;
+        self.inquiry.unanswered().any(|look| {
+            let file = &self.files[look.file];
+            let is_missed = match self.origin {
+                Origin::Store => file.to_remake.is_some(),
+                Origin::Copies => self.is_unanswered(file),
+            };
+            cluster.may_rejoin(&look.holder) || is_patient && file.is_needed && is_missed
+        })
+    }
+
+    /// Gives each file its verdict. Fails if one has changed, and returns the first that is in doubt.
+    fn judge_files(&mut self, cluster: &Cluster, job: JobId) -> Result<Option<Obstacle>, Refusal> {
+        let mut first_doubt = None;
+        for file in &mut self.files {
+            let looks = &self.inquiry.looks[file.looks.clone()];
+            let circumstances = Circumstances {
+                origin: self.origin,
+                has_stand_in: !cluster.stand_in_holders(&file.data).is_empty(),
+                is_shared: file.data.on_shared_storage,
+            };
+            let answers = looks.iter().map(|look| (look.aspect, &look.answer));
+            let verdict = verdicts::judge(answers, circumstances);
+            file.is_in_doubt = matches!(verdict, FileVerdict::InDoubt(..));
+            file.is_unchecked =
+                verdict == FileVerdict::Unchecked && !file.data.proved_copies().is_empty();
+            match verdict {
+                FileVerdict::Changed(worker) => {
+                    return Err(refusal(cluster, job, worker, &file.data));
+                }
+                FileVerdict::InDoubt(worker, error) if first_doubt.is_none() => {
+                    first_doubt = Some(Obstacle::of_error(cluster, job, &file.data, worker, error));
+                }
+                _ => {}
+            }
+        }
+        Ok(first_doubt)
+    }
+
+    /// A linked file that the job needs, and whose holders are all away. A file does not count if a stand-in, kept runs or a
+    /// base may serve in its place, since its holders may be gone for good.
+    fn find_unseen_link(&self, cluster: &Cluster, job: JobId) -> Option<Obstacle> {
+        let is_unseen = |file: &&CheckedFile| {
+            self.origin == Origin::Copies
+                && !file.has_stand_in_up
+                && self.is_unanswered(file)
+                && self.answers(file).any(|(aspect, _)| aspect == Aspect::Link)
+        };
+        let unseen = self.files.iter().filter(is_unseen);
+        let unseen = BTreeMap::from_iter(unseen.map(|file| (&file.data.name, file.data.hash)));
+        unseen.first_key_value()?;
+        let is_sought = |file: &DataFile| unseen.get(&file.name) == Some(&file.hash);
+        let file = files_to_read(cluster, job, is_sought).next()?;
+        let holders = crate::data::list(file.adopted_copies().map(|(holder, _)| holder));
+        let what = format!("{} on {holders}", file.name);
+        let refusal = Refusal::failed(format!(
+            "no copy of {what} could be read within --input-timeout; start a worker that has it, and submit the job again"
+        ));
+        Some(Obstacle { what, refusal })
+    }
+}
+
+/// What a job waits for, and how it fails if that is in vain.
+struct Obstacle {
+    what: String,
+    refusal: Refusal,
+}
+
+impl Obstacle {
+    fn of_error(
         cluster: &Cluster,
         job: JobId,
-        stored: Option<(StoreId, &Members)>,
-    ) -> Result<(), Refusal> {
-        let (meta, workers) = (cluster.meta(), cluster.workers());
-        let new = BTreeSet::from_iter(self.unmet(cluster));
-        let is_first = self.met.is_empty();
-        let stored = stored.map(|(store, members)| (&meta.stores[&store], members));
-        if new.is_empty() && (!is_first || stored.is_some() || self.awaits_links) {
-            return Ok(());
-        }
-        let files = match (stored, &self.suspects) {
-            (Some((store, members)), Some(suspects)) => {
-                Self::narrowed(cluster, job, store, members, suspects)?
-            }
-            (Some((store, members)), None) => meta.files_of_members(store, Some(job), members),
-            (None, _) => {
-                let all = meta.input_of(job, &meta.jobs[&job].spec).into_iter().flatten();
-                all.filter(|file| meta.stand_ins.of(file).is_some()).collect()
-            }
+        file: &DataFile,
+        worker: NodeId,
+        verdict: &Verdict,
+    ) -> Obstacle {
+        let (name, worker) = (&file.name, &cluster.workers()[worker].name);
+        let error = verdict.error().expect("only an error leaves a file in doubt");
+        let advice = match verdict {
+            Verdict::Hidden(_) => format!(
+                "if it is archived, let the workers' key list its prefix, or run `sluice data confirm-archived {}`",
+                dataset_of(cluster.meta(), job, file).map_or("NAME", |entry| &entry.dataset.name)
+            ),
+            Verdict::Faulty(_) => "mend or unmount that disk, and submit the job again".into(),
+            _ => "let the worker read it or delete that copy, and submit the job again".into(),
         };
-        self.met.extend(&new);
-        let maybe_linked =
-            if self.suspects.is_some() { files.clone() } else { adopted_input(meta, job) };
-        for (file, (worker, listed), link) in linked_copies(maybe_linked) {
-            let Some(worker) = workers.answering_for(worker, file.on_shared_storage) else {
-                continue;
-            };
-            if is_first
-                && stored.is_none()
-                && cluster.stand_in_holders(file).is_empty()
-                && workers.holders_of(file).all(|(holder, _)| !new.contains(&holder))
-            {
-                self.awaits_links = true;
-                self.awaited.insert(worker, cluster.now() + MAX_PATIENCE);
-            }
-            if new.contains(&worker) {
-                let question = Question::Relinked(AdoptedCopy::of(file, listed), link);
-                self.holders.entry(worker).or_default().unasked.push((file.name.clone(), question));
-            }
+        Obstacle {
+            what: format!("{worker} to tell whether {name} has changed ({error})"),
+            refusal: Refusal::failed(format!(
+                "{worker} could not tell within --input-timeout whether {name} has changed ({error}); {advice}"
+            )),
         }
-        for file in files {
-            let is_uploaded = matches!(file.location, sluice_protocol::Location::Blocks(_));
-            let is_sought = is_first && !is_uploaded;
-            self.unfound.extend(is_sought.then(|| file.name.clone()));
-            let up = workers.holders_of(file).filter(|(holder, _)| workers[*holder].up);
-            if !cluster.stand_in_holders(file).is_empty()
-                || up.count() < file.distinct_copies().count()
-            {
-                self.with_unasked_copies.insert(file.name.clone());
-            }
-            let carved = stored.and_then(|(store, _)| {
-                store.member_of(file).filter(|member| {
-                    store.carved().contains(*member) || store.to_renew.contains(*member)
-                })
-            });
-            if is_uploaded
-                || cluster.stand_in_holders(file).iter().any(|holder| cluster.workers()[*holder].up)
-            {
-                self.carved_with_files.extend(carved);
-                self.with_stand_ins.insert(file.name.clone());
-            } else {
-                self.carved.extend(carved.map(|member| (file.name.clone(), member)));
-            }
-            let is_awaited = stored
-                .zip(carved)
-                .is_some_and(|((store, _), member)| store.carved().contains(member));
-            for (worker, (_, listed)) in workers.holders_of(file) {
-                if is_awaited {
-                    self.awaited.entry(worker).or_insert(cluster.now() + MAX_PATIENCE);
-                }
-                if new.contains(&worker) {
-                    let question = Question::Rewritten(AdoptedCopy::of(file, listed));
-                    let holder = self.holders.entry(worker).or_default();
-                    holder.unasked.push((file.name.clone(), question));
-                }
-            }
-        }
-        Ok(())
     }
 }
 
@@ -408,9 +514,7 @@ fn files_to_read(
 
 /// The files of a job's data sets.
 fn adopted_input(meta: &MetaState, job: JobId) -> Vec<&DataFile> {
-    let names = sluice_catalog::dataset_names(&meta.jobs[&job].spec.inputs);
-    let entries = names.filter_map(|name| meta.datasets.get(name));
-    entries.flat_map(|entry| entry.files_for(Some(job))).collect()
+    entries(meta, job).flat_map(|entry| entry.files_for(Some(job))).collect()
 }
 
 /// The copies of these files that were adopted by links, each with its link.
@@ -422,29 +526,64 @@ fn linked_copies(
     copies.filter_map(|(file, copy @ (worker, _))| Some((file, copy, file.link_to(worker)?)))
 }
 
-impl Holder {
-    /// Asks about as many of the copies that are left as fit a message.
-    fn ask(&mut self, cluster: &mut Cluster, worker: NodeId) {
-        let (mut names, mut questions, mut size) = (Vec::new(), Vec::new(), 0);
-        while size < MAX_LOOK_BYTES
-            && let Some((name, question)) = self.unasked.pop()
-        {
-            size += encoded_size(&question) as usize;
-            names.push(name);
-            questions.push(question);
-        }
-        self.asked = (size > 0).then(|| (cluster.examine(worker, None, questions), names));
-    }
+fn entries(meta: &MetaState, job: JobId) -> impl Iterator<Item = &Entry> {
+    let names = sluice_catalog::dataset_names(&meta.jobs[&job].spec.inputs);
+    names.filter_map(|name| meta.datasets.get(name))
 }
 
-pub(super) fn refusal(cluster: &Cluster, job: JobId, worker: NodeId, file: &str) -> Refusal {
+/// The one of a job's data sets that has this file.
+fn dataset_of<'a>(meta: &'a MetaState, job: JobId, file: &DataFile) -> Option<&'a Entry> {
+    let has_it =
+        |entry: &&Entry| entry.files_named([&file.name]).values().any(|own| own.hash == file.hash);
+    entries(meta, job).find(has_it).or_else(|| entries(meta, job).next())
+}
+
+/// The folders within which workers follow links for an analyst's job: hers, and those of the owners of its data sets.
+pub(super) fn folders(meta: &MetaState, job: JobId) -> Option<Vec<String>> {
+    let mut folders = meta.jobs[&job].spec.program.folders.clone()?;
+    for entry in entries(meta, job) {
+        let owner = Caller { user: entry.owner.clone(), is_operator: false };
+        folders.extend(owner.folders(meta).into_iter().flatten());
+    }
+    Some(folders)
+}
+
+pub(super) fn refusal(cluster: &Cluster, job: JobId, worker: NodeId, file: &DataFile) -> Refusal {
+    let (meta, name) = (cluster.meta(), &file.name);
     let worker = &cluster.workers()[worker].name;
-    let dataset = match &cluster.meta().jobs[&job].spec.inputs[..] {
-        [Input::Dataset(name)] => name,
-        _ => "NAME",
+    let entry = dataset_of(meta, job, file);
+    let dataset = entry.map_or("NAME", |entry| &entry.dataset.name);
+    let outputs =
+        Vec::from_iter(entry.into_iter().flat_map(|entry| outputs_with(meta, entry, file)));
+    let mut named = Vec::from_iter(outputs.iter().take(MAX_NAMED_OUTPUTS).cloned());
+    if outputs.len() > named.len() {
+        named.push(format!("{} more", outputs.len() - named.len()));
+    }
+    let affected = match named.is_empty() {
+        true => String::new(),
+        false => format!("; these outputs have its old content: {}", named.join(", ")),
     };
     Refusal::conflict(format!(
-        "{file} has changed on {worker} since it was adopted; to count what it has now, run `sluice data \
-         add {dataset} --replace --adopt FOLDER {file}`, or else put the old content back or delete that copy"
+        "{name} has changed on {worker} since it was adopted; to count what it has now, run `sluice data \
+         add {dataset} --replace --adopt FOLDER {name}`, or else put the old content back or delete that copy{affected}"
     ))
+}
+
+/// The outputs that are known to count a file's adopted content, the newest first.
+fn outputs_with(meta: &MetaState, entry: &Entry, file: &DataFile) -> Vec<String> {
+    let has_it = |job: &JobId| match meta.version_of(*job) {
+        Some((store, version)) => {
+            store.dataset == entry.dataset.name
+                && store.member_of(file).is_some_and(|member| version.members.contains(member))
+        }
+        None => {
+            let report = meta.jobs[job].end.as_ref().map(|(.., report)| report);
+            let counted = meta.dataset_counted_by(*job);
+            counted.is_some_and(|counted| counted.dataset.name == entry.dataset.name)
+                && report.is_some_and(|report| report.unchecked_files.contains(&file.name))
+        }
+    };
+    let jobs = meta.jobs.keys().rev().copied().filter(has_it);
+    let names = jobs.map(sluice_catalog::output_name);
+    names.filter(|name| meta.datasets.contains_key(name)).collect()
 }

@@ -5,18 +5,19 @@
 //!
 //! A worker's own copies are looked at by that worker, if it is up or comes up in time. A list of files on shared
 //! storage is looked at by [one worker](crate::cluster::shared_storage), or by the next if that cannot see them all.
+//! The lists only sort out the files that are unchanged or gone. All others are [judged one by one](super::rewritten).
 
 use crate::cluster::Cluster;
 use crate::cluster::list_checks::{ListCheck, ListChecked};
 use crate::tuning::MAX_SHARED_READERS;
 use sluice_catalog::cohort::Store;
 use sluice_catalog::{Entry, ListName};
-use sluice_protocol::{Alteration, JobId, LookFor, MAX_SUSPECTS, Members, Refusal};
+use sluice_protocol::{JobId, LookFor, MAX_SUSPECTS, Members, Refusal, Verdict};
 use sluice_slots::NodeId;
 use std::collections::{BTreeMap, BTreeSet};
 
-/// The names of the files that have changed, each with how, and with a worker that says so.
-pub(super) type Suspects = BTreeMap<String, (Alteration, NodeId)>;
+/// The names of the files that are not known to be unchanged or gone, each with the worst verdict and the worker that gave it.
+pub(super) type Suspects = BTreeMap<String, (Verdict, NodeId)>;
 
 pub(super) struct StampChecks {
     dataset: String,
@@ -27,6 +28,8 @@ pub(super) struct StampChecks {
     /// Whether there may be more than those.
     is_inconclusive: bool,
     look_for: LookFor,
+    /// See [`sluice_protocol::Examination::folders`].
+    folders: Option<Vec<String>>,
 }
 
 #[derive(Default)]
@@ -38,7 +41,7 @@ struct Progress {
 }
 
 impl StampChecks {
-    pub fn new(entry: &Entry) -> StampChecks {
+    pub fn new(entry: &Entry, folders: Option<Vec<String>>) -> StampChecks {
         StampChecks {
             dataset: entry.dataset.name.clone(),
             lists: BTreeMap::new(),
@@ -46,12 +49,13 @@ impl StampChecks {
             suspects: Suspects::new(),
             is_inconclusive: false,
             look_for: LookFor::Rewriting,
+            folders,
         }
     }
 
     /// Checks whose suspects are the files that have been deleted from shared storage.
     pub fn for_deleted(entry: &Entry) -> StampChecks {
-        StampChecks { look_for: LookFor::Deletion, ..StampChecks::new(entry) }
+        StampChecks { look_for: LookFor::Deletion, ..StampChecks::new(entry, None) }
     }
 
     /// Takes the answers in, and asks whoever is next. Says whether no answer is awaited.
@@ -74,14 +78,36 @@ impl StampChecks {
                 && let Some(worker) = self.next_to_ask(cluster, name, &progress.tried)
             {
                 let list = (self.dataset.as_str(), name);
-                progress.asking = Some(ListCheck::begin(cluster, list, worker, self.look_for));
+                progress.asking = Some(ListCheck::begin(
+                    cluster,
+                    list,
+                    worker,
+                    self.look_for,
+                    self.folders.clone(),
+                ));
             }
         }
         self.lists = lists;
         self.lists.values().all(|progress| progress.asking.is_none())
+            && !self.awaits_holder(cluster)
     }
 
-    /// The files that are known to have changed.
+    /// Whether a list lacks an answer that a worker may give once it has rejoined.
+    fn awaits_holder(&self, cluster: &Cluster) -> bool {
+        let unanswered = self.lists.iter().filter(|(_, progress)| !progress.is_answered);
+        let mut unanswered = unanswered.map(|(name, _)| name);
+        let may_any_rejoin = || {
+            cluster
+                .workers()
+                .iter()
+                .any(|(_, worker)| !worker.up && cluster.may_rejoin(&worker.name))
+        };
+        self.look_for == LookFor::Rewriting
+            && (unanswered.clone().any(|name| cluster.may_rejoin(&name.worker))
+                || unanswered.any(|name| name.is_shared) && may_any_rejoin())
+    }
+
+    /// The files that need a closer look.
     pub fn suspects(&self) -> &Suspects {
         &self.suspects
     }
@@ -108,10 +134,10 @@ impl StampChecks {
         members: &Members,
     ) -> Result<(), Refusal> {
         for (name, file) in cluster.meta().entry(&self.dataset)?.files_named(self.suspects.keys()) {
-            if let (Alteration::Rewritten, worker) = self.suspects[name]
+            if let (Verdict::Rewritten, worker) = self.suspects[name]
                 && store.member_of(file).is_some_and(|member| members.contains(member))
             {
-                return Err(super::rewritten::refusal(cluster, job, worker, name));
+                return Err(super::rewritten::refusal(cluster, job, worker, file));
             }
         }
         Ok(())
@@ -124,16 +150,26 @@ impl StampChecks {
         progress.asking = None;
         match checked {
             ListChecked::Interrupted => return,
-            ListChecked::Stuck | ListChecked::Failed => {}
-            ListChecked::OutOfDate => self.is_inconclusive = true,
-            ListChecked::Looked { suspects, has_blind_spots } => {
-                self.is_inconclusive |= suspects.len() >= MAX_SUSPECTS;
-                for (file, how) in suspects {
-                    let worst = self.suspects.entry(file).or_insert((how, worker));
-                    *worst = (how, worker).max(*worst);
+            ListChecked::Stuck => {}
+            ListChecked::OutOfDate | ListChecked::Failed => self.is_inconclusive = true,
+            ListChecked::Looked { mut suspects, has_blind_spots } => {
+                let entry = cluster.meta().datasets.get(&self.dataset);
+                if entry.is_some_and(Entry::has_archived_objects) {
+                    suspects.retain(|(_, verdict)| !matches!(verdict, Verdict::Hidden(_)));
                 }
-                progress.is_answered = !(name.is_shared && has_blind_spots);
-                self.mounted.extend((name.is_shared && !has_blind_spots).then_some(worker));
+                // Where a whole disk is away, its files are not asked about one by one.
+                let away = suspects.iter().filter(|(_, verdict)| *verdict == Verdict::Away).count();
+                let is_blind = name.is_shared && has_blind_spots || away >= MAX_SUSPECTS;
+                self.is_inconclusive |= suspects.len() - away >= MAX_SUSPECTS;
+                suspects.retain(|(_, verdict)| !is_blind || *verdict != Verdict::Away);
+                for (file, verdict) in suspects {
+                    let said = (verdict, worker);
+                    if self.suspects.get(&file).is_none_or(|earlier| *earlier < said) {
+                        self.suspects.insert(file, said);
+                    }
+                }
+                progress.is_answered = !is_blind;
+                self.mounted.extend((name.is_shared && !is_blind).then_some(worker));
             }
         }
         progress.tried.insert(worker);
@@ -150,6 +186,10 @@ impl StampChecks {
         let workers = cluster.workers();
         if !name.is_shared {
             return workers.find(&name.worker).filter(|id| workers[*id].up && !tried.contains(id));
+        }
+        let hasher = workers.find(&name.worker);
+        if let Some(hasher) = hasher.filter(|id| workers[*id].up && !tried.contains(id)) {
+            return Some(hasher);
         }
         let is_worth_it = |id: NodeId| match tried.len() < MAX_SHARED_READERS {
             true => !tried.contains(&id),

@@ -1,0 +1,110 @@
+//! A night commits only when every live holder has called its files unchanged or gone.
+
+mod objects;
+
+use crate::first_night::cluster_without;
+use crate::kept::write_reads;
+use crate::sandbox::{Sandbox, VARIANTS, until};
+use sluice::local_cluster::Signal;
+
+fn night() -> String {
+    format!("{VARIANTS} --deliver changes --since none data:reads")
+}
+
+/// Any two such files of one sample have the same length.
+fn write_sample(sandbox: &Sandbox, folder: &str, name: &str, place: u32) {
+    let group = format!("@RG\tID:{name}\tSM:{name}\n");
+    let tag = format!("\tRG:Z:{name}");
+    write_reads(sandbox, &format!("{folder}/{name}.sam"), &group, &[(place, "C", &tag)]);
+}
+
+fn shorten_the_input_timeout(sandbox: &Sandbox) {
+    sandbox.signal("scheduler", Signal::KILL);
+    sandbox.shell("sed -i '1i input-timeout = \"8s\"' cluster/scheduler-*.toml");
+    sandbox.restart();
+    until("the workers are back", || sandbox.workers_up() == 3);
+}
+
+#[test]
+fn a_night_that_a_new_leader_takes_before_any_worker_has_rejoined_notices_a_rewritten_file() {
+    let sandbox = cluster_without(&[]);
+    let folders = ["root-1/reads", "root-2/reads", "root-3/reads"];
+    folders.iter().for_each(|folder| write_sample(&sandbox, folder, "ann", 1000));
+    sandbox.ok("data adopt reads reads");
+    sandbox.ok(&format!("run {}", night()));
+    folders.iter().for_each(|folder| write_sample(&sandbox, folder, "ann", 2000));
+
+    sandbox.signal("worker", Signal::STOP);
+    sandbox.signal(&sandbox.leader(), Signal::KILL);
+    sandbox.ok(&format!("submit {}", night()));
+    sandbox.signal("worker", Signal::CONT);
+    sandbox.fails("wait 2", "ann.sam has changed");
+}
+
+#[test]
+fn a_night_waits_for_a_file_that_its_holder_cannot_look_at_and_then_fails() {
+    let sandbox = cluster_without(&[]);
+    shorten_the_input_timeout(&sandbox);
+    write_sample(&sandbox, "root-1/reads/ann", "ann", 1000);
+    write_sample(&sandbox, "root-1/reads", "bob", 3000);
+    sandbox.ok("data adopt reads reads ann/ann.sam bob.sam");
+    sandbox.ok(&format!("run {}", night()));
+
+    // A loop of links gives an error to any user.
+    sandbox.shell("mv root-1/reads/ann away && ln -s ann root-1/reads/ann");
+    sandbox.fails(&format!("run {}", night()), "whether ann/ann.sam has changed");
+
+    let job = sandbox.ok(&format!("submit {}", night()))["job"].take();
+    until("it waits or has ended", || {
+        let status = sandbox.shell(&format!("sluice status {job} 2>&1 || true"));
+        status.contains("whether ann/ann.sam has changed")
+    });
+    sandbox.shell("rm root-1/reads/ann");
+    // The whole folder is now archived.
+    let report = sandbox.ok(&format!("run {}", night()))["report"].take();
+    assert_eq!(report["unchecked_files"], serde_json::json!([]));
+}
+
+#[test]
+fn a_holder_that_is_dead_for_good_stops_no_night_and_its_return_names_the_outputs() {
+    let sandbox = cluster_without(&[]);
+    write_sample(&sandbox, "root-1/reads", "ann", 1000);
+    write_sample(&sandbox, "root-2/reads", "bob", 3000);
+    sandbox.ok("data adopt reads reads ann.sam bob.sam");
+    sandbox.ok(&format!("run {}", night()));
+    sandbox.signal("worker-1", Signal::KILL);
+    for _ in 0..2 {
+        let report = sandbox.ok(&format!("run {}", night()))["report"].take();
+        assert_eq!(report["unchecked_files"], serde_json::json!(["ann.sam"]));
+    }
+    write_sample(&sandbox, "root-1/reads", "ann", 2000);
+    sandbox.restart();
+    until("it is back", || sandbox.workers_up() == 3);
+    sandbox.fails(&format!("run {}", night()), "have its old content: job-3, job-2, job-1");
+}
+
+#[test]
+fn a_night_does_not_tell_an_analyst_whether_a_closed_file_exists() {
+    let sandbox = Sandbox::with_cluster("--threads 1");
+    write_sample(&sandbox, "closed", "jane", 5000);
+    write_sample(&sandbox, "cohort/own", "ann", 1000);
+    write_sample(&sandbox, "cohort/targets", "bob", 3000);
+    sandbox.shell(
+        "ln -s ../targets/bob.sam cohort/own && sluice credentials issue cluster/credentials --user ada &&
+         sluice share $PWD/cohort ada",
+    );
+    let as_ada = "--credential cluster/credentials/client-ada.pem";
+    sandbox.shell(&format!("sluice {as_ada} data adopt reads $PWD/cohort/own"));
+    let run = format!("{as_ada} run {}", night());
+    sandbox.ok(&run);
+    for file in ["ann.sam", "bob.sam"] {
+        sandbox.shell(&format!("mv cohort/own/{file} saved"));
+        for target in ["jane.sam", "john.sam", "nobody/john.sam"] {
+            sandbox.shell(&format!("ln -sf $PWD/closed/{target} cohort/own/{file}"));
+            sandbox.fails(&run, &format!("{file} has changed"));
+        }
+        sandbox.shell(&format!("mv saved cohort/own/{file}"));
+    }
+    sandbox.shell("rm -r cohort/targets cohort/own");
+    sandbox.ok(&run);
+}
