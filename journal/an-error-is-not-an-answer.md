@@ -12,7 +12,7 @@ The leader asks about the others by name (`inquiry.rs`), and one table turns the
 
 | Question | Options | Choice |
 |---|---|---|
-| How long is a holder awaited that is down? | Not at all; until `--input-timeout`; while it may rejoin. | The last, which is 6 s. The second would let one dead machine stop every night. |
+| How long is a holder awaited that is down? | Not at all; until `--input-timeout`; while it may rejoin. | The last, which is 6 s. The second would let one dead machine stop every night. At first every job waited so after a holder's death. One that reads its files now does only after a failover. |
 | What does a disk's error mean? | A dead disk; a doubt. | A doubt, unless another copy is unchanged or there is a stand-in. Always doubting would let one bad disk stop a cohort that has two copies. A refusal, such as `EACCES`, is always a doubt. |
 | What does silence mean? | A hang counts as dead after 30 s. | So a worker gives signs of life while it waits for S3. Otherwise S3's outage would pass for the worker's hang. |
 | What does a 403 mean? | Try another object; read the error's code and list the name. | The second. That another object can be read proves nothing about one that another account has uploaded. |

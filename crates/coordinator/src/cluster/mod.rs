@@ -384,19 +384,6 @@ impl Cluster {
         self.now - self.term.began() < 2 * SESSION_TIMEOUT
     }
 
-    /// Whether a worker is down, and has not yet had the time to rejoin. That begins when it leaves, when the term
-    /// begins, and when the first worker is back after all were away.
-    pub fn may_rejoin(&self, name: &str) -> bool {
-        let is_recent = |since: Option<Time>| {
-            self.now - since.unwrap_or(self.term.began()) < 2 * SESSION_TIMEOUT
-        };
-        let worker = self.workers.find(name).map(|id| &self.workers[id]);
-        let mut up = self.workers.iter().filter(|(_, other)| other.up).peekable();
-        !worker.is_some_and(|worker| worker.up)
-            && (is_recent(worker.and_then(|worker| worker.since))
-                || up.peek().is_some() && up.all(|(_, other)| is_recent(other.since)))
-    }
-
     /// What a job will make of its input: as the last of its kind did, or else as it says itself.
     pub fn selectivity_of(&self, spec: &JobSpec) -> Selectivity {
         self.selectivity_by(spec, |_| true)

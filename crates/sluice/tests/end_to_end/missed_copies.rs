@@ -223,12 +223,19 @@ fn trusting_the_same_copies_again_keeps_each_files_content() {
     sandbox.ok("data adopt once reads --trust-copies");
     sandbox.ok("data add reads --adopt reads --trust-copies");
     sandbox.ok("data add reads --adopt reads --trust-copies --replace");
-    sandbox.ok(COUNT);
-    sandbox.ok("run wordcount -o once data:once");
-    let counted = String::from_utf8(sandbox.parts("out")).unwrap();
-    assert_eq!(counted.as_bytes(), sandbox.parts("once"));
-    let either = ["a\t40000\nx1\t1\ny2\t1\n", "a\t40000\nx2\t1\ny1\t1\n"];
-    assert!(either.contains(&counted.as_str()), "{counted}");
+    // A job could meet the other copies, and would then fail.
+    sandbox.ok("admin backup backup");
+    crate::backup::alter(&sandbox, "backup", |meta| {
+        let hashes = |name: &str| {
+            let mut files = meta.datasets[name].dataset.files.clone();
+            files.sort_by_key(|file| file.name.clone());
+            Vec::from_iter(files.iter().map(|file| file.hash.unwrap()))
+        };
+        assert_eq!(hashes("reads"), hashes("once"));
+        let hash = |middle| sluice_protocol::ContentHash::of(text(middle).as_bytes());
+        let either = [["x1", "y2"], ["x2", "y1"]].map(|middles| middles.map(hash).to_vec());
+        assert!(either.contains(&hashes("reads")));
+    });
 }
 
 #[test]

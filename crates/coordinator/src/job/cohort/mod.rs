@@ -13,6 +13,7 @@
 //! | [`deletions`] | which files have been deleted from shared storage |
 //! | [`rewritten`] | whether the files that it does not read are still those that the store has |
 //! | [`inquiry`] | who is asked about each of those, and when |
+//! | [`grace`] | how long a holder is awaited that is down |
 //! | [`verdicts`] | what their answers mean |
 //! | [`staying`] | whether it can leave a store that has failed it |
 //! | [`ahead`] | how long an adoption's files are mapped before their night, and whether that takes them over |
@@ -32,6 +33,7 @@
 mod ahead;
 pub(super) mod choice;
 mod deletions;
+mod grace;
 mod indexing;
 mod inquiry;
 mod night;

@@ -9,6 +9,7 @@
 //! Each step is chosen from the catalog as it then is, so it does not matter which job or which leader has
 //! done the ones before. A round may begin [beside](Night::next_round) earlier ones. The user sees one job, whose report adds the steps up.
 
+use super::grace::Grace;
 use super::rewritten::RewriteCheck;
 use super::set_aside::SetAside;
 use super::stamps::StampChecks;
@@ -350,8 +351,9 @@ impl Night {
 
         let id = store.id;
         self.has_more_rounds = false;
-        self.stamps
-            .get_or_insert_with(|| StampChecks::new(entry, super::rewritten::folders(meta, job)));
+        self.stamps.get_or_insert_with(|| {
+            StampChecks::new(entry, super::rewritten::folders(meta, job), Grace::on_store(spec))
+        });
         let mut step = if coverage.lacking.is_empty() {
             let is_edited = entry.retired_files().next().is_some();
             if spec.refuses_equal_inputs && (entry.may_have_duplicates() || is_edited) {

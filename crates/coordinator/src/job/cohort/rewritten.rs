@@ -5,13 +5,14 @@
 //! [asked](super::inquiry), also about the links by which any job's files were adopted, and each file gets one
 //! [verdict](super::verdicts). The job fails if a file has changed, or has been in doubt for `--input-timeout`.
 //!
-//! A holder that is down is awaited only while it [may rejoin](Cluster::may_rejoin), and somewhat longer if it may have
+//! A holder that is down is awaited only while it [may rejoin](Grace), and somewhat longer if it may have
 //! the file of a carved member. But a job that cannot read a linked file without one of its holders does not begin before
 //! one has been asked. The job's report names the files that stay unchecked.
 //!
 //! Asking about each file is for jobs that may read them all. A night on its store [narrows](RewriteCheck::narrow_to) the check
 //! to the suspects of its [checks of stamps](super::stamps), and to the few files that those do not cover.
 
+use super::grace::Grace;
 use super::inquiry::{Inquiry, Look};
 use super::stamps::{StampChecks, Suspects};
 use super::verdicts::{self, Answer, Aspect, Circumstances, FileVerdict, Origin};
@@ -45,6 +46,7 @@ pub(super) struct RewriteCheck {
 
 struct Table {
     origin: Origin,
+    grace: Grace,
     files: Vec<CheckedFile>,
     inquiry: Inquiry,
     began: Time,
@@ -262,6 +264,7 @@ impl Table {
         let now = cluster.now();
         Ok(Table {
             origin: if stored.is_some() { Origin::Store } else { Origin::Copies },
+            grace: stored.map_or(Grace::AfterFailover, |_| Grace::on_store(&meta.jobs[&job].spec)),
             files,
             inquiry: Inquiry::new(looks, folders(meta, job), now),
             began: now,
@@ -386,13 +389,15 @@ impl Table {
 
     fn awaits_holder(&self, cluster: &Cluster) -> bool {
         let is_patient = cluster.now() < self.began + MAX_PATIENCE;
+        let mut absent = BTreeSet::new();
         self.inquiry.unanswered().any(|look| {
             let file = &self.files[look.file];
             let is_missed = match self.origin {
                 Origin::Store => file.to_remake.is_some(),
                 Origin::Copies => self.is_unanswered(file),
             };
-            cluster.may_rejoin(&look.holder) || is_patient && file.is_needed && is_missed
+            absent.insert(&look.holder) && self.grace.awaits(cluster, &look.holder)
+                || is_patient && file.is_needed && is_missed
         })
     }
 

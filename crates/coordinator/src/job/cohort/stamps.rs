@@ -7,6 +7,7 @@
 //! storage is looked at by [one worker](crate::cluster::shared_storage), or by the next if that cannot see them all.
 //! The lists only sort out the files that are unchanged or gone. All others are [judged one by one](super::rewritten).
 
+use super::grace::Grace;
 use crate::cluster::Cluster;
 use crate::cluster::list_checks::{ListCheck, ListChecked};
 use crate::tuning::MAX_SHARED_READERS;
@@ -30,6 +31,7 @@ pub(super) struct StampChecks {
     look_for: LookFor,
     /// See [`sluice_protocol::Examination::folders`].
     folders: Option<Vec<String>>,
+    grace: Grace,
 }
 
 #[derive(Default)]
@@ -41,7 +43,7 @@ struct Progress {
 }
 
 impl StampChecks {
-    pub fn new(entry: &Entry, folders: Option<Vec<String>>) -> StampChecks {
+    pub fn new(entry: &Entry, folders: Option<Vec<String>>, grace: Grace) -> StampChecks {
         StampChecks {
             dataset: entry.dataset.name.clone(),
             lists: BTreeMap::new(),
@@ -50,12 +52,16 @@ impl StampChecks {
             is_inconclusive: false,
             look_for: LookFor::Rewriting,
             folders,
+            grace,
         }
     }
 
     /// Checks whose suspects are the files that have been deleted from shared storage.
     pub fn for_deleted(entry: &Entry) -> StampChecks {
-        StampChecks { look_for: LookFor::Deletion, ..StampChecks::new(entry, None) }
+        StampChecks {
+            look_for: LookFor::Deletion,
+            ..StampChecks::new(entry, None, Grace::AfterFailover)
+        }
     }
 
     /// Takes the answers in, and asks whoever is next. Says whether no answer is awaited.
@@ -100,10 +106,10 @@ impl StampChecks {
             cluster
                 .workers()
                 .iter()
-                .any(|(_, worker)| !worker.up && cluster.may_rejoin(&worker.name))
+                .any(|(_, worker)| !worker.up && self.grace.awaits(cluster, &worker.name))
         };
         self.look_for == LookFor::Rewriting
-            && (unanswered.clone().any(|name| cluster.may_rejoin(&name.worker))
+            && (unanswered.clone().any(|name| self.grace.awaits(cluster, &name.worker))
                 || unanswered.any(|name| name.is_shared) && may_any_rejoin())
     }
 
