@@ -196,7 +196,7 @@ fn one_worker_hashes_each_file_of_shared_storage_and_another_reads_it_if_that_is
 }
 
 #[test]
-fn a_job_over_some_sites_reads_the_store_of_the_whole_genome_and_adds_nothing() {
+fn a_job_over_some_sites_reads_the_store_of_the_whole_genome_and_adds_whole_files() {
     let sandbox = cluster_and_cohort();
     changes(&sandbox, "", "");
     sandbox.shell(
@@ -206,8 +206,8 @@ fn a_job_over_some_sites_reads_the_store_of_the_whole_genome_and_adds_nothing() 
     let (_, report) = run(&sandbox, "", sites);
     assert!(new_files(&report) == 0 && report.counters.is_empty(), "{report:?}");
     add(&sandbox, "g", "g", 7000);
-    assert_unused(run(&sandbox, "", sites).1, "lacks 1 of 7");
-    assert_eq!(changes(&sandbox, "", ""), ("g added".into(), 1));
+    assert_eq!(new_files(&run(&sandbox, "", sites).1), 1);
+    assert_eq!(changes(&sandbox, "", ""), ("g added".into(), 0));
 }
 
 #[test]
