@@ -141,7 +141,7 @@ mod tests {
             token: "once".into(),
             absences: Default::default(),
         });
-        let new = crate::conversion::catalog(&old).unwrap();
+        let new = crate::converting(|| crate::conversion::catalog(&old)).unwrap();
         new.check_invariants().unwrap();
         new.datasets["reads"].dataset.files.clone()
     }

@@ -53,7 +53,7 @@ fn a_dropped_file_stays_out_when_its_folder_is_adopted_again() {
     let withdrawals = &mut old.datasets.get_mut("reads").unwrap().withdrawals;
     std::sync::Arc::make_mut(withdrawals).current.insert(name_hash("Zoe"), withdrawal);
 
-    let new = catalog(&old).unwrap();
+    let new = crate::converting(|| catalog(&old)).unwrap();
     new.check_invariants().unwrap();
     let persons = new.datasets["reads"].persons();
     assert_eq!(persons.admit(&adopted_again("gone")), None);
@@ -93,7 +93,7 @@ fn recall_withdrawal(meta: &mut MetaState) {
 #[test]
 fn an_older_backup_loses_the_file_whether_it_is_hashed_before_the_recall_or_after() {
     for steps in [[hash_all, recall_withdrawal], [recall_withdrawal, hash_all]] {
-        let mut meta = catalog(&old_catalog(&["gone", "kept"])).unwrap();
+        let mut meta = crate::converting(|| catalog(&old_catalog(&["gone", "kept"]))).unwrap();
         steps.iter().for_each(|step| step(&mut meta));
         meta.check_invariants().unwrap();
         let files = &meta.datasets["reads"].dataset.files;

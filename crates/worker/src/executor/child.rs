@@ -267,7 +267,7 @@ impl OpenJob {
                     let blobs = PartBytes { file: &file, bytes: file.bytes };
                     let about = &about(input.partition, &input.keys, &no_labels);
                     let part = PartFile::make(part, input.partition, worker, |out| {
-                        match &step {
+                        match &*step {
                             CohortStep::Append(members, label) => {
                                 return cohort::append(
                                     code,

@@ -146,7 +146,7 @@ pub enum Call {
     JoinStrips { strips: Vec<(PathBuf, u64)>, part: PartPaths },
     /// `(Part, Option<Review>)`. A review, for which all else waits, may use so many threads.
     ReduceRange {
-        step: CohortStep,
+        step: Box<CohortStep>,
         input: StageInput,
         blobs: InputFile,
         part: PartPaths,

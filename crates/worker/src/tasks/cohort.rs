@@ -79,6 +79,7 @@ impl Runner<'_> {
         };
         let (blob, blobs) = (part.blob, [earlier, &batches].concat());
         let threads = self.worker.budget.threads;
+        let step = Box::new(step);
         let call = |blobs: InputFile| Call::ReduceRange { step, input, blobs, part, threads };
         let (part, review): (Part, Option<Review>) =
             self.call_with_blobs(&blobs, Some(&self.worker.store), call)?;
