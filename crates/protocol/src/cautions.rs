@@ -133,7 +133,14 @@ impl Cautions {
         }
     }
 
-    /// The same for a job that has set some files aside, in which any of the marks may be.
+    /// The warning for a job that has taken only a share of the records to which these counters belong.
+    pub fn warn_of_skips(&self, counters: &BTreeMap<String, u64>) -> Option<String> {
+        let Skips { skipped, what, .. } = self.skips.as_ref()?;
+        let has_skipped = counters.get(skipped).is_some_and(|sum| *sum > 0);
+        has_skipped.then(|| format!("passed over the {}, which its files have", quoted(what)))
+    }
+
+    /// Those of a job that has set some files aside, in which any of the marks may be.
     pub fn without_marks(&self) -> Cautions {
         Cautions { marks: BTreeMap::new(), ..self.clone() }
     }

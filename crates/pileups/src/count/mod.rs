@@ -102,6 +102,8 @@ pub struct Counter<'a> {
     reference: &'a Reference,
     header: &'a Header,
     file: &'a str,
+    /// Whether its split is the file's first.
+    is_first: bool,
     kernel: Kernel<'a>,
     backlog: Backlog<'a>,
     mates: Meeting<'a>,
@@ -147,6 +149,7 @@ impl<'a> Counter<'a> {
             reference,
             header,
             file: split.name,
+            is_first: split.range.start == 0,
             kernel,
             backlog: Backlog::new(reference, options.pileup.min_baseq, memory_bytes / 3),
             mates: Meeting::new(&options.pileup, reference, &header.samples.units, split),
@@ -416,6 +419,9 @@ impl<'a> Counter<'a> {
 
     /// Emits what is still held.
     pub fn finish(mut self) -> Result<()> {
+        if self.is_first && !self.header.samples.left_out.is_everything() {
+            self.header.check_assembly(self.options, self.reference, self.file)?;
+        }
         self.backlog.drain(&mut self.kernel)?;
         self.kernel.builders.flush()?;
         let out = self.kernel.builders.out;

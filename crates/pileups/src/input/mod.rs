@@ -1,6 +1,7 @@
 //! Readers of BAM, CRAM and SAM. Each format can be split at any byte without an index, unless it is SAM in gzip, and no
 //! input, however corrupt, makes a reader panic.
 
+mod assembly;
 mod bam;
 mod bam_record;
 #[cfg(test)]

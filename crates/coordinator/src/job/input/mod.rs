@@ -190,7 +190,11 @@ impl MapStage {
         let cautions = lenient.as_ref().unwrap_or(cautions);
         let mut warnings =
             cautions.judge(&self.labels.to_set(), &marks.copied().collect(), files, dropped)?;
-        warnings.extend(cautions.judge_skips(&self.counters())?);
+        let all = self.all_counters();
+        warnings.extend(match all.has_foreign_counters {
+            true => cautions.warn_of_skips(&all.counters),
+            false => cautions.judge_skips(&all.counters)?,
+        });
         warnings.extend(self.bad_files().warnings());
         Ok(warnings)
     }
@@ -218,9 +222,14 @@ impl MapStage {
 
     /// The counters of all map outputs, unless they are not exact.
     pub fn counters(&self) -> BTreeMap<String, u64> {
+        let all = self.all_counters();
+        if all.has_foreign_counters { BTreeMap::new() } else { all.counters }
+    }
+
+    fn all_counters(&self) -> Accumulators {
         let mut all = Accumulators::default();
         self.outputs.values().for_each(|output| all.add_counters(&output.accumulators));
-        if all.has_foreign_counters { BTreeMap::new() } else { all.counters }
+        all
     }
 
     pub fn threads_on(&self, worker: NodeId) -> u32 {

@@ -165,3 +165,50 @@ fn a_job_on_listed_sites_still_needs_no_file_once_the_reference_has_grown() {
     sandbox.shell("rm reads/*");
     assert_eq!(run("grown.fa", "--sites sites --only-sites"), "Ann@c:100 Bea@virus:7");
 }
+
+#[test]
+fn a_foreign_file_does_not_become_an_empty_sample() {
+    let sandbox = Sandbox::new();
+    write_reference(&sandbox, "reference.fa", &["chr1", "chr2", "phage"]);
+    let aligned_to = |[one, two, three]: [&str; 3], sample: &str, at: u32| {
+        let text = sam(sample, &[(one, at), (three, 9)]).replace("SN:c\t", &format!("SN:{one}\t"));
+        text.replace("SN:virus", &format!("SN:{two}")).replace("SN:decoy", &format!("SN:{three}"))
+    };
+    sandbox.write("ann.sam", aligned_to(["chr1", "2", "decoy"], "Ann", 100));
+    sandbox.write("spelt.sam", aligned_to(["1", "2", "decoy"], "Bea", 100));
+    sandbox.write("mostly.sam", aligned_to(["1", "2", "phage"], "Bea", 100));
+    let older = aligned_to(["chr1", "chr2", "phage"], "Bea", 7100);
+    sandbox.write("older.sam", older.replacen("LN:10000", "LN:17000", 1));
+    sandbox.shell("samtools view -o older.bam older.sam; samtools index older.bam");
+    for (place, (options, file, reason)) in [
+        ("--skip-unknown", "spelt.sam", "such as 1"),
+        ("--skip-unknown", "mostly.sam", "such as 1"),
+        ("--skip-unknown --regions chr1:50-150", "spelt.sam", "such as 1"),
+        ("--regions chr1:50-150", "older.sam", "whose length is 17000"),
+        ("--regions chr1:50-150", "older.bam", "whose length is 17000"),
+    ]
+    .into_iter()
+    .enumerate()
+    {
+        let run = format!("run variants {REFERENCE} {options} --overwrite -o out ann.sam");
+        sandbox.ok(&run);
+        assert!(sandbox.fails(&format!("{run} {file}"), reason).to_string().contains(file));
+        sandbox.ok(&format!("cohort init study-{place} {REFERENCE} {options}"));
+        sandbox.ok(&format!("cohort add study-{place} ann.sam"));
+        sandbox.fails(&format!("cohort add study-{place} {file}"), reason);
+    }
+}
+
+#[test]
+fn a_job_that_takes_a_share_of_kept_pileups_warns_too() {
+    let sandbox = Sandbox::with_cluster("--threads 1 --schedulers 1");
+    write_files(&sandbox);
+    sandbox.shell("sluice data put cohort reads/*.sam");
+    let run = format!("run variants {REFERENCE} --skip-unknown data:cohort");
+    sandbox.ok(&run);
+    for share in ["--regions c:50-350", "--samples Bea"] {
+        let job = sandbox.ok(&format!("{run} {share}"));
+        assert!(job["report"]["reused_files"].as_u64() > Some(0), "{job}");
+        assert_warns(&job["report"]["warnings"], PASSED_OVER);
+    }
+}

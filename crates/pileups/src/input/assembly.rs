@@ -1,0 +1,68 @@
+//! Checks a header's contigs where no read would.
+//!
+//! A contig is compared with the reference when the first read on it counts. Regions and `--skip-unknown` can keep every read
+//! of a foreign file from that, and its sample would then have a depth of 0 everywhere.
+
+use super::header::{Header, HeaderContig};
+use crate::options::MapOptions;
+use crate::reference::Reference;
+use crate::selection::plain_name;
+use rustc_hash::FxHashSet;
+use sluice_mapreduce::{Failure, Result};
+
+impl Header {
+    /// Fails if the file was aligned to another assembly, or spells the contigs otherwise.
+    pub fn check_assembly(
+        &self,
+        options: &MapOptions<'_>,
+        reference: &Reference,
+        file: &str,
+    ) -> Result<()> {
+        let bad = |problem: String| Failure::Input(format!("{file}: header: {problem}"));
+        if let Some(regions) = options.regions {
+            let has_regions = |listed: &&HeaderContig| {
+                let first = |number| {
+                    regions.first_from((number, 0)).filter(|region| region.contig == number)
+                };
+                listed.namesake(reference).and_then(first).is_some()
+            };
+            for listed in self.contigs.iter().filter(has_regions) {
+                listed
+                    .in_reference(reference)?
+                    .map_err(|why| bad(format!("a region is asked for, and {why}")))?;
+            }
+        }
+        match self.foreign_contig(reference).filter(|_| options.skips_unknown) {
+            None => Ok(()),
+            Some(listed) => Err(bad(format!(
+                "little or nothing is left to count without its contigs that {} lacks, such as {}; spell them as \
+                 that does with samtools reheader, or give the --reference that the reads were aligned to",
+                reference.path().display(),
+                listed.name.escape_ascii()
+            ))),
+        }
+    }
+
+    /// One of its unknown contigs, unless those can be decoys: it shares some contigs with the reference, and more of
+    /// them than it spells otherwise.
+    fn foreign_contig(&self, reference: &Reference) -> Option<&HeaderContig> {
+        let (shared, unknown): (Vec<_>, Vec<_>) =
+            self.contigs.iter().partition(|listed| listed.namesake(reference).is_some());
+        if shared.is_empty() || unknown.is_empty() {
+            return unknown.first().copied();
+        }
+        let missing = reference
+            .contigs()
+            .iter()
+            .filter(|contig| self.contig_id(contig.name.as_bytes()).is_none());
+        let missing = FxHashSet::from_iter(missing.map(|contig| plain_name(&contig.name)));
+        let is_misspelt = |listed: &&HeaderContig| {
+            missing.contains(&plain_name(&String::from_utf8_lossy(&listed.name)))
+        };
+        let misspelt = Vec::from_iter(unknown.into_iter().filter(is_misspelt));
+        let length_of = |contigs: &[&HeaderContig]| {
+            contigs.iter().map(|listed| u128::from(listed.length)).sum::<u128>()
+        };
+        misspelt.first().copied().filter(|_| length_of(&misspelt) > length_of(&shared))
+    }
+}
