@@ -1,8 +1,8 @@
 //! A value that describes itself, by which an old type becomes a live one.
 //!
 //! Any old value can be turned into a [`Value`], edited by the names of its fields, and read as a live type. Reading
-//! is strict. It fails if the live type has a field that the value lacks, even one with a default, and also if the
-//! value has a field that the live type lacks. So nothing is made up or dropped unless the conversion says so.
+//! is strict. It fails if the live type has a field of version 8 that the value lacks, even one with a default, and also
+//! if the value has a field that the live type lacks. So nothing is made up or dropped unless the conversion says so.
 
 mod read;
 mod write;
@@ -193,10 +193,10 @@ mod tests {
     fn a_field_is_neither_made_up_nor_dropped_in_silence() {
         let kind = || Some(Kind::Sized { bytes: vec![1, 300] });
         let mut value = Value::of(&Old { hash: [7, 8], gone: 1, kind: kind() }).unwrap();
-        assert!(value.read::<Live>().unwrap_err().to_string().contains("added: nothing sets"));
-        value.set("added", &Some(5)).unwrap();
         assert!(value.read::<Live>().unwrap_err().to_string().contains("`gone`"));
         value.remove("gone").unwrap();
+        assert!(value.read::<Live>().unwrap_err().to_string().contains("added: nothing sets"));
+        value.set("added", &Some(5)).unwrap();
         let live = Live { kind: kind(), added: Some(5), hash: [7, 8] };
         assert_eq!(value.read::<Live>().unwrap(), live);
         let packed = Value::List(vec![value.pack::<Live>().unwrap()]);
