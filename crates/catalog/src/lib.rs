@@ -157,6 +157,9 @@ pub struct JobRecord {
     pub reads: Arc<Reads>,
     /// Its [`JobReport::unchecked_files`], until it ends. A later leader may not ask about its files again.
     pub unchecked_files: Vec<String>,
+    /// The members that it has made with `--reuse none`, until it ends. A later leader does not make them again.
+    #[serde(with = "sluice_protocol::encoding::since::Field::<9>")]
+    pub appended: sluice_protocol::Members,
 }
 
 impl JobRecord {
@@ -1027,6 +1030,7 @@ impl MetaState {
             is_delivered: false,
             handover: self.new_handover(spec),
             unchecked_files: Vec::new(),
+            appended: Default::default(),
             reads: Arc::new(reads),
         };
         self.jobs.insert(JobId(self.last_job), record);
@@ -1087,6 +1091,7 @@ impl MetaState {
         let unchecked_files = std::mem::take(&mut record.unchecked_files);
         record.end = Some((state, message, JobReport { unchecked_files, ..report.clone() }));
         record.checkpoint = Default::default();
+        record.appended = Default::default();
         let names = record.spec.legend.names_for(record.plan.take().as_deref());
         // The large fields are no longer needed, and dropping the inputs lets them be removed.
         let spec = Arc::make_mut(&mut record.spec);

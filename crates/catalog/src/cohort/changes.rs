@@ -34,6 +34,9 @@ pub enum StoreChange {
         /// What they were counted with, if that is recorded.
         #[serde(with = "since::Field::<9>")]
         reference: Option<Reference>,
+        /// The night that has made them, if that takes no members but its own.
+        #[serde(with = "since::Field::<9>")]
+        night: Option<sluice_protocol::JobId>,
     },
     /// Replaces some batches by one, or by none if no member is left. Their other members leave the store.
     /// A batch that is replaced alone may keep some of its blobs, which then still have those members' records.
@@ -381,6 +384,11 @@ impl MetaState {
         match change {
             StoreChange::Head(head) => self.follow_head(id, head),
             StoreChange::Remove => self.end_fills(id),
+            StoreChange::Append { first, files, night: Some(night), .. } => {
+                if let Some(record) = self.unfinished(*night) {
+                    record.appended = record.appended.union(&numbered(*first, files));
+                }
+            }
             _ => {}
         }
         let Some(store) = self.stores.get_mut(&id) else {

@@ -75,6 +75,7 @@ pub(super) fn as_append(
     reference: Option<Reference>,
 ) -> StoreChange {
     StoreChange::Append {
+        night: None,
         first: batch.first,
         files: keys_of(batch),
         blank: batch.blank.clone(),

@@ -134,6 +134,7 @@ impl World {
                 let files = lacking.filter_map(MemberKey::of).collect();
                 let (blank, blobs) = (Members::default(), self.blobs());
                 StoreChange::Append {
+                    night: None,
                     reference: None,
                     first: number,
                     files,
@@ -393,6 +394,7 @@ fn a_job_over_a_million_files_learns_which_are_new() {
         let (files, blobs) = (files.to_vec(), vec![part(first), part(first + 1)]);
         meta.apply(
             &StoreChange::Append {
+                night: None,
                 reference: None,
                 first,
                 files,
@@ -555,8 +557,16 @@ fn an_upgrade_keeps_the_member_of_a_file_that_version_6_has_marked() {
     let part = |id| BasePart { blob: BlobId(id), bytes: 1, hash: ContentHash::default() };
     let (blobs, blank) = (vec![part(1), part(2)], Default::default());
     meta.apply(
-        &StoreChange::Append { reference: None, first: 0, files, units: Vec::new(), blank, blobs }
-            .of(store),
+        &StoreChange::Append {
+            night: None,
+            reference: None,
+            first: 0,
+            files,
+            units: Vec::new(),
+            blank,
+            blobs,
+        }
+        .of(store),
     );
     let entry = meta.datasets.get_mut(NAME).unwrap();
     Arc::make_mut(&mut entry.dataset).files[0].labels.withdrawn = [7].into();

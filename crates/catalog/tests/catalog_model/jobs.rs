@@ -276,6 +276,7 @@ impl Cluster {
             Pileups { by_member, label: None },
         );
         let append = StoreChange::Append {
+            night: None,
             reference: None,
             first,
             files,

@@ -414,6 +414,7 @@ fn the_layers_of_sums_and_of_the_index_count_against_their_owners_quota() {
         StoreChange::Open(JobSpec { cohort: CohortUse::Fit(cohort.into()), ..spec }.into()),
     );
     let append = StoreChange::Append {
+        night: None,
         reference: None,
         first: 0,
         files,

@@ -13,7 +13,7 @@ use sluice_catalog::{MetaState, hash_of};
 use sluice_protocol::{
     BasePart, Baseline, BatchLabel, BlobId, CohortSpec, CohortStep, CohortTask, CopyOrder,
     Findings, IndexOrder, JobId, JobReport, LEDGER, Labelling, Member, MemberId, Members,
-    Partition, RecallOrder, Review, ReviewOrder, StoreReport, Subset, SummaryOrder,
+    Partition, RecallOrder, Reuse, Review, ReviewOrder, StoreReport, Subset, SummaryOrder,
 };
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -370,7 +370,7 @@ impl Step {
     }
 
     /// What its parts do to the store. A user's version enters the catalog with her job's end instead.
-    pub fn commit(&self, output: VerifiedOutput, input: &MapStage) -> StoreChange {
+    pub fn commit(&self, output: VerifiedOutput, input: &MapStage, reuse: Reuse) -> StoreChange {
         let blobs = output.into_blobs();
         match &self.work {
             Work::MapAhead { .. } => unreachable!("it has no parts"),
@@ -387,6 +387,10 @@ impl Step {
                     blobs,
                     units,
                     reference: Some(*reference),
+                    night: match self.sponsor {
+                        Sponsor::Night { job, .. } if reuse == Reuse::None => Some(job),
+                        _ => None,
+                    },
                 }
             }
             Work::Carve(Copying { order, purpose, .. }) => {

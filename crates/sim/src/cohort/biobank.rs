@@ -339,6 +339,7 @@ impl World {
                 lay(Held::Batch(records.into()), count * LEDGER_BYTES, count * PILEUP_BYTES);
             let files = batch.iter().filter_map(MemberKey::of).collect();
             changes.push(StoreChange::Append {
+                night: None,
                 reference: None,
                 first,
                 files,

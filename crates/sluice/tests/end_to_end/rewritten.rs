@@ -108,3 +108,37 @@ fn a_night_does_not_tell_an_analyst_whether_a_closed_file_exists() {
     sandbox.shell("rm -r cohort/targets cohort/own");
     sandbox.ok(&run);
 }
+
+#[test]
+fn a_night_without_reuse_keeps_its_own_batches_under_a_new_leader() {
+    let sandbox = cluster_without(&[]);
+    for folder in ["root-1/reads", "root-2/reads", "outside"] {
+        write_sample(&sandbox, folder, "ann", 1000);
+    }
+    sandbox.ok("data adopt reads reads ann.sam --copies 1");
+    // The first worker may not read this, which holds the night up between its batch and its version.
+    sandbox.shell("ln -sf $PWD/outside/ann.sam root-1/reads/ann.sam");
+    sandbox.ok(&format!("submit {} --reuse none", night()));
+    until("it waits", || sandbox.shell("sluice status 1 2>&1").contains("whether ann.sam has"));
+    sandbox.shell("rm root-2/reads/ann.sam");
+    sandbox.signal(&sandbox.leader(), Signal::KILL);
+    sandbox.shell("rm root-1/reads/ann.sam");
+    sandbox.ok("wait 1");
+}
+
+#[test]
+fn a_new_file_that_is_cut_short_behind_a_link_is_set_aside() {
+    let sandbox = Sandbox::with_cluster("--threads 1");
+    let run = format!("run {} --set-aside-bad-files", night());
+    write_sample(&sandbox, "reads", "ann", 1000);
+    sandbox.shell("sluice data adopt reads $PWD/reads");
+    sandbox.ok(&run);
+    write_sample(&sandbox, "reads", "bob", 3000);
+    write_sample(&sandbox, "runs", "lane7", 5000);
+    sandbox.shell(
+        "ln -s ../runs/lane7.sam reads/cy.sam && sluice data add reads --adopt $PWD/reads bob.sam cy.sam &&
+         truncate -s -9 runs/lane7.sam",
+    );
+    sandbox.ok(&format!("{run} -o out"));
+    assert_eq!(sandbox.shell("tail -n +2 out/set-aside.tsv | cut -f1"), "cy.sam\n");
+}

@@ -190,7 +190,9 @@ impl Cohorts {
         }
         match (phase, night) {
             (Phase::Concluded(Conclusion::Commit(output)), night) => {
-                return match (step.commit(output, &job.stages.map), night) {
+                let reuse =
+                    night.as_ref().map_or(sluice_protocol::Reuse::All, |night| night.reuse());
+                return match (step.commit(output, &job.stages.map, reuse), night) {
                     (StoreChange::Head(version), Some(night)) => {
                         // A holder may have come since the step began. The night then takes its answer first.
                         match night.check_files(cluster, step.store, &version.members) {
@@ -269,10 +271,7 @@ impl Cohorts {
             tracing::warn!(%refusal, "a step on the cohort store came too late");
         }
         match (verdict, job.core.goal.night()) {
-            (Ok(()), Some(night)) => {
-                self.goes_first = Some(night);
-                self.nights.entry(night).and_modify(|night| night.note_commit(change));
-            }
+            (Ok(()), Some(night)) => self.goes_first = Some(night),
             (Err(_), Some(night)) => {
                 self.nights.get_mut(&night).into_iter().for_each(Night::note_setback)
             }

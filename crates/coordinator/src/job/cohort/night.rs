@@ -47,8 +47,6 @@ pub(super) struct Night {
     queued_for: Duration,
     state: State,
     is_optional: bool,
-    /// The members that its own appends have made. With `--reuse none` it takes no others.
-    appended: Members,
     /// The members that it replaces. Each serves other jobs until then, since its file may be gone.
     stale: Members,
     /// Those of them that need only other labels, and so are copied.
@@ -127,7 +125,6 @@ impl Night {
             ),
             state: if is_inherited && has_store { State::Recovering } else { State::Ready },
             is_optional: !needs_store(cluster.meta(), &record.spec),
-            appended: Members::default(),
             stale: Members::default(),
             renamed: Members::default(),
             unfit: Members::default(),
@@ -285,7 +282,7 @@ impl Night {
         if let Some(store) = meta.store_for(spec)
             && spec.reuse == Reuse::None
         {
-            self.stale = self.stale.union(&store.held().difference(&self.appended));
+            self.stale = self.stale.union(&store.held().difference(&meta.jobs[&job].appended));
         }
         if let Some(store) = meta.store_for(spec).filter(|_| spec.reuse != Reuse::None)
             && let Some(change) = steps::reinstatement(cluster, store, spec, &self.unfit)
@@ -608,11 +605,8 @@ impl Night {
         }
     }
 
-    /// The catalog has taken one of its steps.
-    pub fn note_commit(&mut self, change: &StoreChange) {
-        if let StoreChange::Append { first, files, .. } = change {
-            self.appended = self.appended.union(&(*first..first + files.len() as u32).into());
-        }
+    pub fn reuse(&self) -> Reuse {
+        self.spec.reuse
     }
 
     /// Whether a step has failed only for files that it can leave to the end.

@@ -33,6 +33,13 @@ impl MapStage {
         !self.bad_files().is_empty() && self.input.is_verified()
     }
 
+    /// Whether a failure of the input is this file's own. Its worker knows an adopted copy by the path to which its links lead.
+    pub(super) fn is_fault_of(&self, file: u32, reason: &str) -> bool {
+        let file = self.locality.file(file);
+        let paths = file.adopted_copies().map(|(_, copy)| &copy.path);
+        paths.chain([&file.name]).any(|name| BadFiles::is_fault_of(name, reason))
+    }
+
     pub(super) fn condemn(&mut self, cx: &mut Context, file: u32, reason: &str) {
         let (spec, name) = (cx.job.spec.clone(), &self.locality.file(file).name);
         let (reads_on, may_commit) = match &cx.job.goal {
@@ -43,7 +50,7 @@ impl MapStage {
             // The night goes on with another step.
             goal => (goal.night().is_some(), false),
         };
-        if !reads_on || !BadFiles::is_fault_of(name, reason) {
+        if !reads_on || !self.is_fault_of(file, reason) {
             return cx.job.fail(reason.to_owned());
         }
         tracing::warn!(reason, "the job reads on without a bad file");

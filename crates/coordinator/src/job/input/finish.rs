@@ -247,7 +247,7 @@ impl MapStage {
         };
         // Two mounts may well be stale alike, but hardly damage a file alike.
         let may_be_mounts = !self.locality.complainers_of_shared(file).is_empty()
-            && !BadFiles::is_fault_of(&self.locality.file(file).name, reason);
+            && !self.is_fault_of(file, reason);
         self.readers.complaints_by_file.get(&file).is_some_and(|earlier| earlier == reason)
             && bad_copies >= 2
             && untried.iter().all(is_failing)
@@ -257,17 +257,15 @@ impl MapStage {
     /// What a final complaint about shared storage condemns. If it is of no file, and the other workers' are of
     /// files, then those are bad and so is its own mount, as if they had come in the other order.
     fn complaints_to_uphold(&self, file: u32, worker: NodeId, reason: &str) -> Vec<(u32, String)> {
-        let is_of_file =
-            |file: u32, reason: &str| BadFiles::is_fault_of(&self.locality.file(file).name, reason);
         let earlier = self.readers.complaints_by_file.iter().map(|(it, why)| (*it, why.clone()));
         let earlier = earlier.filter(|(it, _)| {
             self.locality.complainers_of_shared(*it).iter().any(|id| *id != worker)
         });
         let earlier = Vec::from_iter(earlier);
         let is_its_mount = matches!(self.locality.file(file).location, Location::Shared(_))
-            && !is_of_file(file, reason)
+            && !self.is_fault_of(file, reason)
             && !earlier.is_empty()
-            && earlier.iter().all(|(it, why)| is_of_file(*it, why));
+            && earlier.iter().all(|(it, why)| self.is_fault_of(*it, why));
         if is_its_mount { earlier } else { vec![(file, reason.to_owned())] }
     }
 

@@ -19,6 +19,7 @@ use std::sync::Arc;
 pub(crate) fn forecast(cluster: &mut Cluster, spec: JobSpec) -> Result<Forecast, Refusal> {
     let record = JobRecord {
         unchecked_files: Vec::new(),
+        appended: Default::default(),
         spec: Arc::new(spec),
         fingerprint: Default::default(),
         lineage: None,

@@ -352,8 +352,16 @@ fn the_blobs_of_a_job_that_is_stopped_wait_for_its_commit() {
     );
     let (files, blank) = (vec![MemberKey([0; 16])], Default::default());
     rig.cluster.propose(
-        StoreChange::Append { reference: None, first, files, units: Vec::new(), blank, blobs }
-            .of(STORE),
+        StoreChange::Append {
+            night: None,
+            reference: None,
+            first,
+            files,
+            units: Vec::new(),
+            blank,
+            blobs,
+        }
+        .of(STORE),
         None,
     );
     rig.cluster.close_flow(flow);

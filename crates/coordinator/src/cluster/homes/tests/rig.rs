@@ -251,6 +251,7 @@ impl Rig {
         );
         self.change(
             StoreChange::Append {
+                night: None,
                 reference: None,
                 first,
                 files,
