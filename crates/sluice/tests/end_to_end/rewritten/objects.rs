@@ -51,10 +51,11 @@ fn a_night_fails_while_s3_rejects_the_key_or_is_overloaded() {
     shorten_the_input_timeout(&sandbox);
     let run = format!("run {}", night());
     sandbox.ok(&run);
-    sandbox.ok("data confirm-archived reads");
-    for mode in ["expired", "overloaded"] {
+    for mode in ["overloaded", "expired"] {
         sandbox.write("mode", mode);
         sandbox.fails(&run, "could not tell within --input-timeout whether ann.sam has changed");
+        // That excuses no key that S3 rejects.
+        sandbox.ok("data confirm-archived reads");
     }
     sandbox.write("mode", "sound");
     sandbox.ok(&run);
