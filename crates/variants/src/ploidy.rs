@@ -423,6 +423,14 @@ impl Ploidy {
         digit(sex).or_else(|| by_rules(contig)).or_else(|| by_rules(ANY)).unwrap_or(2)
     }
 
+    /// Where the longest of a contig's rules begins by which males are haploid. One for all contigs begins at 0.
+    pub fn start_of_haploid_males(&self, contig: &str) -> Option<u64> {
+        let rules = [contig, ANY].into_iter().filter_map(|name| self.rules.get(name)).flatten();
+        let haploid = rules.filter(|rule| rule.ploidy == 1 && matches!(&*rule.sex, "M" | ANY));
+        let longest = haploid.max_by_key(|rule| rule.positions.end() - rule.positions.start())?;
+        Some(*longest.positions.start())
+    }
+
     /// The ploidy of all these sexes, if they have one.
     pub fn shared_at(&self, contig: &str, position: u64, sexes: &[&str]) -> Option<u8> {
         let mut all = sexes.iter().map(|sex| self.at(contig, position, sex));

@@ -57,6 +57,10 @@ impl<'a> Cells<'a> {
         self.style.genotypes.is_some()
     }
 
+    pub fn ploidy(&self) -> Option<&Ploidy> {
+        self.style.genotypes.as_ref()
+    }
+
     /// A sample's ploidy at a place, if genotypes are called.
     pub fn ploidy_of(&self, (contig, position): (&str, u64), sample: usize) -> Option<u8> {
         let ploidy = self.style.genotypes.as_ref()?;

@@ -5,6 +5,7 @@
 //! A `.pgen` begins with the length of every record, so it is the client that puts the files together.
 
 mod record;
+mod x_parts;
 
 use super::client::no_first_part;
 use super::mistake;
@@ -20,6 +21,7 @@ use sluice_pileups::selection::checksum;
 use std::fs::File;
 use std::io::{self, BufWriter, Write};
 use std::path::{Path, PathBuf};
+use x_parts::XPart;
 
 const NAMES: [&str; 3] = ["variants.pgen", "variants.pvar", "variants.psam"];
 /// The form whose records have any length.
@@ -38,6 +40,8 @@ const ROWS_PER_STRETCH: usize = 128;
 /// A stretch of each file.
 #[derive(Default, Serialize, Deserialize)]
 struct Stretch {
+    /// That of all its rows.
+    part: XPart,
     /// Each record's type and length.
     index: Vec<(u8, u32)>,
     #[serde(with = "super::series::bytes")]
@@ -61,14 +65,13 @@ pub fn answer(piece: &Piece<'_>, out: &mut dyn Write) -> io::Result<()> {
                 picks.as_ref().map(|picks| picks.iter().map(|place| of_all.get(*place).copied()));
             let picked = picked
                 .map(|codes| Option::<Vec<u8>>::from_iter(codes).ok_or_else(not_the_jobs_samples));
-            let mut stretch = Stretch::default();
+            let mut stretch = Stretch { part: XPart::of(&row), ..Stretch::default() };
             stretch
                 .push(plan, row, picked.transpose()?.as_deref().unwrap_or(of_all))
                 .map(|()| stretch)
         };
         return view.for_dosages(&plan.places, of_row, |rows| {
-            let written =
-                rows.par_chunks(ROWS_PER_STRETCH).map(|rows| Stretch::join(rows).written());
+            let written = rows.par_chunks(ROWS_PER_STRETCH).map(Stretch::all_written);
             written
                 .collect::<io::Result<Vec<_>>>()?
                 .iter()
@@ -77,13 +80,18 @@ pub fn answer(piece: &Piece<'_>, out: &mut dyn Write) -> io::Result<()> {
     }
     piece.fold(
         |run| {
-            let (mut stretch, mut codes) = (Stretch::default(), Vec::new());
+            let (mut stretches, mut codes) = (Vec::<Stretch>::new(), Vec::new());
             run.for_each_row(&mut |row| {
                 codes.clear();
                 codes.extend(row.called().map(AlleleCount::dosage));
-                stretch.push(plan, row, &codes)
+                let part = XPart::of(&row);
+                let same = stretches.pop_if(|last| last.part == part);
+                let mut stretch = same.unwrap_or_else(|| Stretch { part, ..Stretch::default() });
+                stretch.push(plan, row, &codes)?;
+                stretches.push(stretch);
+                Ok(())
             })?;
-            stretch.written()
+            Stretch::all_written(&stretches)
         },
         |written| out.write_all(&written),
     )
@@ -100,12 +108,13 @@ impl Stretch {
         self.index.push((kind, (self.records.len() - before) as u32));
         let suffixes = plan.frequencies.as_ref().map_or(&[][..], |groups| &groups.suffixes);
         let (id, counts) = (&id_of(&row)?, &plan.frequencies_of(&row));
-        let row = Row { id, frequencies: Frequencies { suffixes, counts }, ..row };
+        let contig = self.part.name().unwrap_or(row.contig);
+        let row = Row { contig, id, frequencies: Frequencies { suffixes, counts }, ..row };
         row.without_samples().append(&mut self.variants, |text| text, |_| Ok(()))
     }
 
     fn join(all: &[Stretch]) -> Stretch {
-        let mut joined = Stretch::default();
+        let mut joined = Stretch { part: all[0].part, ..Stretch::default() };
         for Stretch { index, records, variants, .. } in all {
             joined.index.extend(index);
             joined.records.extend(records);
@@ -114,11 +123,14 @@ impl Stretch {
         joined
     }
 
-    /// It as it is sent, which is nothing if it has no row.
-    fn written(&self) -> io::Result<Vec<u8>> {
+    /// Some stretches as they are sent.
+    fn all_written(all: &[Stretch]) -> io::Result<Vec<u8>> {
         let mut written = Vec::new();
-        if !self.index.is_empty() {
-            write_item(self, &mut written)?;
+        for alike in all.chunk_by(|one, next| one.part == next.part) {
+            match alike {
+                [one] => write_item(one, &mut written)?,
+                several => write_item(&Stretch::join(several), &mut written)?,
+            }
         }
         Ok(written)
     }
@@ -176,13 +188,25 @@ pub fn assemble(holders: &dyn Holders, answers: &[PathBuf]) -> Result<Answer> {
     let create = |path: &Path| File::create(path).map(BufWriter::new).map_err(disk(path));
     let (mut record_file, mut variant_file) = (create(&records)?, create(&variants)?);
     let (mut types, mut lengths, mut samples) = (Vec::new(), Vec::new(), Vec::new());
-    for_each_in(answers, |stretch: Stretch| {
+    let mut write = |stretch: Stretch| {
         types.extend(stretch.index.iter().map(|(kind, _)| *kind));
         lengths.extend(stretch.index.iter().map(|(_, length)| *length));
         samples.extend(stretch.samples);
         record_file.write_all(&stretch.records).map_err(disk(&records))?;
         variant_file.write_all(&stretch.variants).map_err(disk(&variants))
+    };
+    let mut waiting = Vec::<Stretch>::new();
+    for_each_in(answers, |stretch: Stretch| {
+        waiting
+            .extract_if(.., |held| !held.part.waits_for(stretch.part))
+            .try_for_each(&mut write)?;
+        if !stretch.part.waits_for(stretch.part) {
+            return write(stretch);
+        }
+        waiting.push(stretch);
+        Ok(())
     })?;
+    waiting.into_iter().try_for_each(write)?;
     record_file.flush().map_err(disk(&records))?;
     variant_file.flush().map_err(disk(&variants))?;
     if samples.is_empty() {
