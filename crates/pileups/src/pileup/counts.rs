@@ -36,6 +36,15 @@ impl Elsewhere {
         }
     }
 
+    /// Takes what another record shows. A cell that either leaves uncalled stays so.
+    pub fn join(&mut self, other: Elsewhere) {
+        let sum = self.reads().saturating_add(other.reads());
+        *self = match (*self, other) {
+            (Elsewhere::Uncalled(_), _) | (_, Elsewhere::Uncalled(_)) => Elsewhere::Uncalled(sum),
+            _ => Elsewhere::Reads(sum),
+        };
+    }
+
     /// Takes some more reads.
     #[inline]
     pub fn add(&mut self, more: u64) {

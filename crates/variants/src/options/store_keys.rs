@@ -112,7 +112,9 @@ impl Variants {
             terse,
         ));
         // Only these jobs' rows say how they are called, so all others keep the sums of earlier releases.
-        choice.qualify(if self.takes_spellings() { hash(&(key, "spellings")) } else { key })
+        let calling =
+            if self.pileup.count_mates_once { "spellings of halves" } else { "spellings" };
+        choice.qualify(if self.takes_spellings() { hash(&(key, calling)) } else { key })
     }
 
     /// Stands for all by which a job [accepts](sluice_mapreduce::Reusable::accepts) a file's pileups,

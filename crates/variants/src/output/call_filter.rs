@@ -33,9 +33,9 @@ impl CallFilter {
         counts.site.depth >= self.min_depth && quality.unwrap_or(0) >= self.min_gq
     }
 
-    /// Whether its reads for the allele are enough of its depth.
+    /// Whether its reads for the allele are enough of its depth. They are those that its genotype takes.
     pub fn has_fraction(&self, counts: &Counts) -> bool {
-        is_at_least(self.min_fraction, counts.allele_reads(), counts.site.depth)
+        is_at_least(self.min_fraction, counts.reads_in_any_spelling(), counts.site.depth)
     }
 
     /// A cell's genotype, which is missing if it fails.

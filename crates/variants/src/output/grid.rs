@@ -6,14 +6,14 @@
 //! and need no index in memory.
 
 use sluice_mapreduce::{Result, Workspace, disk};
-use sluice_pileups::pileup::Counts;
+use sluice_pileups::pileup::{Counts, Elsewhere};
 use sluice_pileups::window::undecodable;
 use std::fs::File;
 use std::os::unix::fs::FileExt;
 
 /// A cell of its band, and what to add to its depth and to the strands of the reference and of the
 /// allele, and to the reads that show that elsewhere.
-type Entry = (usize, u64, [u64; 2], [u64; 2], u32);
+type Entry = (usize, u64, [u64; 2], [u64; 2], Elsewhere);
 
 /// An offset in the file, and a length.
 type Extent = (u64, usize);
@@ -76,9 +76,8 @@ impl<'a> Grid<'a> {
     #[inline]
     fn add(&mut self, row: usize, sample: usize, counts: Counts) -> Result<()> {
         let Counts { site, allele, elsewhere } = counts;
-        let entry = |row| {
-            (row * self.samples + sample, site.depth, site.reference, allele, elsewhere.reads())
-        };
+        let entry =
+            |row| (row * self.samples + sample, site.depth, site.reference, allele, elsewhere);
         if row < self.band_rows {
             let entry = entry(row);
             apply(&mut self.band, entry)
@@ -164,7 +163,9 @@ fn replay(bytes: &[u8], band: &mut [Counts]) -> Result<Option<Extent>> {
 fn apply(band: &mut [Counts], (cell, depth, reference, allele, elsewhere): Entry) -> Result<()> {
     let counts = band.get_mut(cell).ok_or_else(undecodable)?;
     counts.site.depth += depth;
-    counts.elsewhere.add(elsewhere.into());
+    if elsewhere != Elsewhere::NotSought {
+        counts.elsewhere.join(elsewhere);
+    }
     for strand in 0..2 {
         counts.site.reference[strand] += reference[strand];
         counts.allele[strand] += allele[strand];

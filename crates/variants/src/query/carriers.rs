@@ -20,6 +20,8 @@ use std::io::{self, Write};
 
 /// One thread makes a frame of about so many lines.
 const LINES_PER_FRAME: usize = 4 << 10;
+/// So many of a line's last columns are of the background, if there is one.
+pub const BACKGROUND_COLUMNS: usize = 4;
 
 /// The samples that carriers are set beside, in the user's words.
 #[derive(Clone, Default, Serialize, Deserialize)]
@@ -146,18 +148,27 @@ impl Compared {
                     && plan.filters.calls.trusts(&row.counts[*parent], genotype.quality)
             })
         };
+        let ploidies = trios[place].map(|one| row.cells.ploidy_of((row.contig, row.position), one));
+        let [_, father, mother] = trios[place];
+        // A son has his X from his mother alone, and his Y from his father.
+        let sources: &[usize] = match ploidies.map(|ploidy| ploidy.unwrap_or(2)) {
+            [1, 0 | 1, 2] => &[mother],
+            [1, 1 | 2, 0] => &[father],
+            _ => &[father, mother],
+        };
         row.genotype_of(sample).is_some_and(|genotype| genotype.count().copies > 0)
-            && trios[place][1..].iter().all(lacks_it)
+            && sources.iter().all(lacks_it)
     }
 
     /// The background's samples with any depth, their reads for the allele, their depth, and its highest fraction.
     fn background_of<'v>(&self, row: &Row<'_>) -> impl Iterator<Item = Value<'v>> {
         let cells = self.background.iter().map(|column| &row.counts[*column]);
         let cells = cells.filter(|cell| cell.site.depth > 0);
-        let fraction = |cell: &Counts| cell.allele_reads() as f64 / cell.site.depth as f64;
-        let values = [
+        let reads = |cell: &Counts| cell.reads_in_any_spelling().min(cell.site.depth);
+        let fraction = |cell: &Counts| reads(cell) as f64 / cell.site.depth as f64;
+        let values: [_; BACKGROUND_COLUMNS] = [
             Value::Integer(cells.clone().count() as u64),
-            Value::Integer(cells.clone().map(Counts::allele_reads).sum()),
+            Value::Integer(cells.clone().map(reads).sum()),
             Value::Integer(cells.clone().map(|cell| cell.site.depth).sum()),
             cells.map(fraction).reduce(f64::max).map_or(Value::Missing, Value::Float),
         ];

@@ -10,7 +10,7 @@ use super::pages::{Page, Pages};
 use super::partial::IfPartial;
 use super::pedigree::Pedigree;
 use super::spellings::{self, Amendment, with_reads};
-use super::{MAX_PLANNED_REGIONS, Query, Question, kinship, pgen, quality};
+use super::{MAX_PLANNED_REGIONS, Query, Question, kinship, pgen, quality, split_indels};
 use crate::Variants;
 use crate::options::Format;
 use crate::output::{AsOneFile, Header, Part, Places, Rendering, Row, Table};
@@ -108,7 +108,11 @@ impl LookUp for Asked {
             Question::Letters(_) => unreachable!("no option asks for those"),
             Question::Carriers => {
                 let file = self.table_file("carriers.tsv", "carriers.parquet")?;
-                file.answer(&self.ask(holders)?, holders.scratch())
+                let answers = self.ask(holders)?;
+                file.answer(
+                    &split_indels::recheck(holders, &self.query, answers)?,
+                    holders.scratch(),
+                )
             }
         }
     }

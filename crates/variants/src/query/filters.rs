@@ -44,6 +44,10 @@ impl Bounds {
         *self != Bounds::default()
     }
 
+    pub fn has_upper(&self) -> bool {
+        self.max_af.is_some() || self.max_ac.is_some()
+    }
+
     /// Refuses those that no allele could meet.
     pub fn check(&self) -> Result<()> {
         let refuse = |key| Err(Failure::Input(format!("--min-{key} is above --max-{key}")));

@@ -202,6 +202,17 @@ impl Frame {
         Some(text)
     }
 
+    /// An empty one with the same columns.
+    pub fn without_lines(&self) -> Frame {
+        Frame::new(self.columns.iter().cloned())
+    }
+
+    /// Each row's values.
+    pub fn lines(&self) -> io::Result<Vec<Vec<Value<'_>>>> {
+        let values = self.values().ok_or_else(damaged)?;
+        Ok(values.chunks(self.columns.len().max(1)).map(Vec::from).collect())
+    }
+
     fn values(&self) -> Option<Vec<Value<'_>>> {
         let (mut rest, mut values) = (&self.values[..], Vec::new());
         while !rest.is_empty() {

@@ -19,6 +19,7 @@
 //! | [`carriers`], [`region_names`], [`pedigree`] | the carriers, their genes, and the samples that they are set beside |
 //! | [`alleles`] | alleles that are asked for by name, and may have no row |
 //! | [`spellings`] | the reads that show such an indel at other positions |
+//! | [`split_indels`] | the same for the indels among the carriers of a region |
 //! | [`coverage`], [`quality`] | the questions whose answers have a line for each sample |
 //! | [`kinship`] | the pairs of relatives |
 //! | [`pgen`] | the genotypes for PLINK 2 |
@@ -51,6 +52,7 @@ mod region_names;
 mod series;
 mod site_table;
 mod spellings;
+mod split_indels;
 
 pub use args::FetchOptions;
 pub use holder::answer;
@@ -137,6 +139,16 @@ impl Query {
     /// Whether its [`Query::amendments`] have a cell for every sample of the cohort, and not only for the chosen.
     fn amends_cohort(&self) -> bool {
         self.filters.bounds.are_given() || self.comparison.is_given()
+    }
+
+    /// Some of `all` samples, for a question that is put about the whole cohort. An earlier round has warned of
+    /// unknown names.
+    fn chosen_among<'n>(
+        &self,
+        samples: &'n SampleNames,
+        all: &[&'n str],
+    ) -> sluice_mapreduce::Result<Vec<&'n str>> {
+        samples.among(all, self.skips_unknown.then_some(&mut Vec::new()))
     }
 
     fn selection(&self) -> Selection {

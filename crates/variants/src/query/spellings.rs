@@ -6,6 +6,7 @@
 //!
 //! Only a cohort store has every read. A spelling without a row may hide as many as stay under the thresholds, and
 //! one that the job has not counted may hide any number. A sample whose genotype those could change gets none.
+//! Any number may also be unseen if mates are counted once, and are not known to be [cut](are_cut_between) elsewhere.
 
 use super::alleles::{AlleleKey, Findings, NamedAllele};
 use super::client::{for_each_row, options_of};
@@ -14,11 +15,11 @@ use super::partial::IfPartial;
 use super::{Query, Question};
 use crate::Variants;
 use crate::output::{CallFilter, Caller, Info, Row};
-use crate::repeats::Shifter;
+use crate::repeats::{Shifter, are_cut_between};
 use rustc_hash::{FxHashMap, FxHashSet};
 use serde::{Deserialize, Serialize};
 use sluice_mapreduce::{Holders, Reach, Result, StoredRecords};
-use sluice_pileups::pileup::{Allele, Change, Counts, Elsewhere};
+use sluice_pileups::pileup::{Allele, Change, Counts, Elsewhere, Site};
 use sluice_pileups::reference::Reference;
 use sluice_pileups::window::{WIDTH, Window};
 
@@ -55,6 +56,14 @@ struct Indel<'a> {
 }
 
 impl Indel<'_> {
+    /// Its first and its last spelling, if it has several.
+    fn ends(&self) -> Option<[&NamedAllele; 2]> {
+        let all = || self.others.iter().map(|other| &other.allele).chain([self.asked]);
+        let first = all().min_by_key(|allele| allele.position)?;
+        let last = all().max_by_key(|allele| allele.position)?;
+        (!self.others.is_empty()).then_some([first, last])
+    }
+
     /// Whether a job that lists it has given it no genotypes, though it may have counted all of its repeat.
     fn leaves_its_window(&self) -> bool {
         let window = |allele: &NamedAllele| (allele.position - 1) / u64::from(WIDTH);
@@ -68,6 +77,19 @@ struct Spelling {
     is_mapped: bool,
     /// Whether enough reads would have given it a row.
     can_earn_a_row: bool,
+}
+
+/// How far a sample's known reads for an indel may be from the truth.
+#[derive(Clone, Copy)]
+struct Unseen {
+    /// It may have so many more.
+    reads: u64,
+    /// Whether both mates of a fragment may have been counted.
+    may_be_doubled: bool,
+}
+
+impl Unseen {
+    const ANY: Unseen = Unseen { reads: u64::MAX, may_be_doubled: true };
 }
 
 /// What has been found for some indels.
@@ -140,11 +162,15 @@ pub(super) fn find(
         found = exact;
         reach = Reach::Records;
     }
+    let or_mates = match options.pileup.count_mates_once {
+        true => ", and without --count-mates-once if amplicons have their middle there",
+        false => "",
+    };
     if found.has_doubts && has_calls {
-        holders.warn(
+        holders.warn(&format!(
             "--alleles: some genotypes are missing, since reads may show those indels at positions that have no row; \
-             ask a job that has counted their repeats on a cohort store",
-        );
+             ask a job that has counted their repeats on a cohort store{or_mates}"
+        ));
     }
     if !options.genotypes || query.question == Question::Carriers {
         found.shares.clear();
@@ -157,7 +183,7 @@ pub(super) fn find(
     if let Some(indel) = found.lacks_carriers.filter(|_| query.question == Question::Carriers) {
         let lack = format!(
             "--alleles {indel}: a carrier's reads may show this indel at other positions, which have no row; \
-             ask a job that has counted all of its repeat on a cohort store"
+             ask a job that has counted all of its repeat on a cohort store{or_mates}"
         );
         if_partial.apply(holders, &lack)?;
     }
@@ -166,6 +192,32 @@ pub(super) fn find(
         share: found.shares.get(&allele.key()).copied(),
     };
     Ok(alleles.iter().map(amendment).collect())
+}
+
+/// All spellings of an indel, from left to right.
+fn spellings_of(
+    shifter: &mut Shifter<'_>,
+    reference: &Reference,
+    indel: &NamedAllele,
+) -> Result<Vec<NamedAllele>> {
+    let contig = indel.contig_in(reference)?;
+    let anchor = indel.position as u32 - 1;
+    let allele = Allele { offset: (anchor % WIDTH) as u16, change: indel.change.clone() };
+    let (home, Allele { offset, change }) =
+        shifter.leftmost(Window::of(contig, anchor), &allele)?;
+    let leftmost =
+        NamedAllele { position: home.start() + u64::from(offset) + 1, change, ..indel.clone() };
+    let steps = shifter.steps(contig, leftmost.position - 1, &leftmost.change, MAX_STEPS)?;
+    leftmost.spellings(reference, steps)
+}
+
+/// The same for each of some indels.
+pub(super) fn all_spellings<'a>(
+    reference: &Reference,
+    indels: impl Iterator<Item = &'a NamedAllele>,
+) -> Result<Vec<Vec<NamedAllele>>> {
+    let mut shifter = Shifter::new(reference);
+    indels.map(|indel| spellings_of(&mut shifter, reference, indel)).collect()
 }
 
 /// Finds the other spellings of some indels.
@@ -178,14 +230,8 @@ fn spell<'a>(
     let keys = FxHashSet::from_iter(asked.iter().map(|allele| allele.key()));
     let with_spellings = |&asked: &&'a NamedAllele| {
         let contig = asked.contig_in(reference)?;
-        let anchor = asked.position as u32 - 1;
-        let allele = Allele { offset: (anchor % WIDTH) as u16, change: asked.change.clone() };
-        let (home, Allele { offset, change }) =
-            shifter.leftmost(Window::of(contig, anchor), &allele)?;
-        let leftmost =
-            NamedAllele { position: home.start() + u64::from(offset) + 1, change, ..asked.clone() };
-        let steps = shifter.steps(contig, leftmost.position - 1, &leftmost.change, MAX_STEPS)?;
-        let mut others = leftmost.spellings(reference, steps)?;
+        let mut others = spellings_of(&mut shifter, reference, asked)?;
+        let has_all = others.len() <= usize::from(MAX_STEPS);
         let is_second = others
             .iter()
             .any(|other| other.position < asked.position && keys.contains(&other.key()));
@@ -201,7 +247,7 @@ fn spell<'a>(
             }
         };
         let others = others.into_iter().map(judge).collect();
-        Ok(Indel { asked, others, has_all: steps < MAX_STEPS, is_second })
+        Ok(Indel { asked, others, has_all, is_second })
     };
     asked.iter().map(with_spellings).collect()
 }
@@ -256,26 +302,53 @@ fn add_up(
         sums.iter_mut().zip(row.counts).for_each(|(sum, cell)| sum.add(cell.allele_reads()));
     })?;
 
+    let ends_of = |indel| Indel::ends(indel).filter(|_| options.pileup.count_mates_once);
+    let askable = FxHashSet::from_iter(
+        with_rows.keys().cloned().chain(indels.iter().map(|indel| indel.asked.key())),
+    );
+    let ends =
+        indels.iter().filter_map(ends_of).flatten().filter(|end| askable.contains(&end.key()));
+    let ends = Vec::from_iter(ends.cloned());
+    let mut sites = FxHashMap::<AlleleKey, Vec<Site>>::default();
+    for_each_row_of(holders, reach, Question::Rows, samples, &ends, |key, row| {
+        sites.insert(key, row.counts.iter().map(|cell| cell.site).collect());
+    })?;
+
     let mut unseen = FxHashMap::default();
     let mut affected = Vec::new();
     for indel in indels {
         let reads = most_unseen_reads(options, indel, &with_rows);
         let may_have_strays = reads > 0 || strays.contains_key(&indel.asked.key());
-        if may_have_strays || indel.leaves_its_window() || indel.is_second {
-            unseen.insert(indel.asked.key(), (indel, reads));
+        if may_have_strays
+            || indel.leaves_its_window()
+            || indel.is_second
+            || ends_of(indel).is_some()
+        {
+            unseen.insert(indel.asked.key(), (indel, Unseen { reads, may_be_doubled: false }));
             affected.push(indel.asked.clone());
         }
     }
     let mut found = Found::default();
     for_each_row_of(holders, reach, Question::Rows, samples, &affected, |key, row| {
-        let Some(&(&Indel { asked, is_second, .. }, unseen)) = unseen.get(&key) else { return };
+        let Some(&(indel @ &Indel { asked, is_second, .. }, unseen)) = unseen.get(&key) else {
+            return;
+        };
+        let ends = ends_of(indel).map(|ends| ends.map(|end| sites.get(&end.key())));
+        let unseen = |sample: usize| match ends {
+            None => unseen,
+            Some([Some(first), Some(last)]) if !are_cut_between(first[sample], last[sample]) => {
+                unseen
+            }
+            Some(_) => Unseen::ANY,
+        };
         // A job that lists the indel has had all of its reads, and has called them in the leftmost row.
         let is_settled = |cell: &Counts| match cell.elsewhere {
             Elsewhere::NotSought => false,
             Elsewhere::Reads(_) => true,
             Elsewhere::Uncalled(_) => !asked.is_shifted_left(),
         };
-        if row.counts.iter().all(is_settled) {
+        let has_call = |cell: &Counts| matches!(cell.elsewhere, Elsewhere::Reads(_));
+        if row.counts.iter().all(is_settled) || row.counts.iter().any(has_call) {
             return;
         }
         let cells = match is_second {
@@ -311,33 +384,34 @@ fn most_unseen_reads(
 }
 
 impl Found {
-    /// What each sample of a row has elsewhere, given its `strays`, if any has some, and so many `unseen` reads at most.
+    /// What each sample of a row has elsewhere, given its `strays`, if any has some, and what is `unseen`.
     fn judge(
         &mut self,
         (options, filter): (&Variants, &CallFilter),
         asked: &NamedAllele,
         row: &Row<'_>,
         strays: &[Elsewhere],
-        unseen: u64,
+        unseen: impl Fn(usize) -> Unseen,
     ) -> Vec<Elsewhere> {
         let caller = Caller::of(row.change);
         let judge = |(sample, cell): (usize, &Counts)| {
             let elsewhere = strays.get(sample).copied().unwrap_or(Elsewhere::Reads(0));
             let least = Counts { elsewhere, ..*cell };
-            let reads = least.reads_in_any_spelling().saturating_add(unseen);
+            let reads = least.reads_in_any_spelling().saturating_add(unseen(sample).reads);
             let most = Counts::new(cell.site, [reads.min(cell.site.depth), 0]);
             let ploidy = row.cells.ploidy_of((row.contig, row.position), sample).unwrap_or(2);
-            let is_open = caller.call(&least, ploidy).name != caller.call(&most, ploidy).name;
+            let is_open = caller.call(&least, ploidy).name != caller.call(&most, ploidy).name
+                || unseen(sample).may_be_doubled && cell.site.depth > 0;
             self.has_doubts |= is_open;
             let elsewhere =
                 if is_open { Elsewhere::Uncalled(elsewhere.reads()) } else { elsewhere };
             let has_line = |counts: &Counts| {
                 options.thresholds.make_a_carrier(counts)
+                    && filter.has_fraction(counts)
                     && filter.trusts(counts, caller.call(counts, ploidy).quality)
             };
             let possible = least.reads_in_any_spelling().min(most.allele[0])..=most.allele[0];
             if (is_open || caller.count(&most, ploidy).copies > 0)
-                && filter.has_fraction(cell)
                 && !has_line(&Counts { elsewhere, ..*cell })
                 && possible.rev().any(|reads| has_line(&Counts::new(cell.site, [reads, 0])))
             {
@@ -360,7 +434,7 @@ pub(super) fn with_reads(
 }
 
 /// All samples' reads for each of some alleles that the holders give a row.
-fn totals_of(
+pub(super) fn totals_of(
     holders: &mut dyn Holders,
     reach: Reach,
     alleles: &[NamedAllele],
@@ -374,7 +448,7 @@ fn totals_of(
 }
 
 /// Visits the rows that the holders give for some alleles.
-fn for_each_row_of(
+pub(super) fn for_each_row_of(
     holders: &mut dyn Holders,
     reach: Reach,
     question: Question,

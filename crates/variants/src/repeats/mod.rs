@@ -9,12 +9,15 @@
 //!
 //! | module | has |
 //! |---|---|
+//! | `mates` | the samples whose spellings cannot be added up, if mates are counted once |
 //! | `shifter` | moving an indel along the reference |
 //! | `strays` | finding the reads for the other spellings among a window's records |
 
+mod mates;
 mod shifter;
 mod strays;
 
+pub use mates::are_cut_between;
 pub use shifter::{Shifter, shifted_right};
 pub use strays::{Repeats, Strays};
 
@@ -34,6 +37,8 @@ pub enum Calling {
     WithSpellings(u16),
     /// It has no genotypes.
     Withheld,
+    /// As with spellings, but for the samples whose [mates are cut](are_cut_between) among those.
+    WithSpellingsOfHalves(u16),
 }
 
 impl Calling {
@@ -41,10 +46,8 @@ impl Calling {
     pub fn mark(self, row: &mut [Counts]) {
         match self {
             Calling::Alone => {}
-            Calling::WithSpellings(_) => {
-                for cell in row {
-                    cell.elsewhere = Elsewhere::Reads(cell.elsewhere.reads());
-                }
+            Calling::WithSpellings(_) | Calling::WithSpellingsOfHalves(_) => {
+                row.iter_mut().for_each(|cell| cell.elsewhere.join(Elsewhere::Reads(0)));
             }
             Calling::Withheld => {
                 row.iter_mut().for_each(|cell| cell.elsewhere = Elsewhere::Uncalled(0));
@@ -79,7 +82,13 @@ impl Variants {
         let is_mapped =
             |steps: &u16| self.maps_all_of(window.contig, first..=first + u64::from(*steps));
         let steps = shifter.steps_within(window, allele)?.filter(is_mapped);
-        Ok(steps.map_or(Calling::Withheld, Calling::WithSpellings))
+        Ok(match steps {
+            None => Calling::Withheld,
+            Some(steps @ 1..) if self.pileup.count_mates_once => {
+                Calling::WithSpellingsOfHalves(steps)
+            }
+            Some(steps) => Calling::WithSpellings(steps),
+        })
     }
 
     /// The listed indels of a window whose genotypes take other spellings.

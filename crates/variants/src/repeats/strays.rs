@@ -1,11 +1,13 @@
 //! Finds the *strays* of a window: the reads that show one of its listed indels further right.
 
-use super::{Calling, shifted_right};
+use super::{Calling, are_cut_between, shifted_right};
 use crate::rows::SpillBuffer;
 use rustc_hash::{FxHashMap, FxHashSet};
 use sluice_mapreduce::{Result, Workspace};
 use sluice_pileups::lookahead::Lookahead;
-use sluice_pileups::pileup::{Allele, Counts, Pileup, Strands, decode_strands};
+use sluice_pileups::pileup::{
+    Allele, Change, Counts, Elsewhere, Lookup, Pileup, Strands, decode_strands,
+};
 use sluice_pileups::window::{Key, Window, undecodable};
 
 /// Those of some alleles of one window that take the reads of other spellings.
@@ -16,6 +18,8 @@ pub struct Repeats {
     /// How many alleles it has been given.
     alleles: usize,
     most_steps: u16,
+    /// If mates are counted once: an allele at the first and at the last position of each repeat, in ascending order.
+    ends: Vec<Allele>,
 }
 
 struct Repeat {
@@ -28,7 +32,15 @@ struct Repeat {
 impl Repeats {
     /// Takes the next allele. Their offsets must not fall.
     pub fn push(&mut self, allele: &Allele, calling: Calling) {
-        if let Calling::WithSpellings(steps @ 1..) = calling {
+        if let Calling::WithSpellingsOfHalves(steps) = calling {
+            for offset in [allele.offset, allele.offset + steps] {
+                if let Err(place) = self.ends.binary_search_by_key(&offset, |end| end.offset) {
+                    self.ends.insert(place, Allele { offset, change: Change::Snv(0) });
+                }
+            }
+        }
+        if let Calling::WithSpellings(steps @ 1..) | Calling::WithSpellingsOfHalves(steps) = calling
+        {
             self.repeats.push(Repeat { number: self.alleles, site: allele.clone(), steps });
             self.most_steps = self.most_steps.max(steps);
         }
@@ -62,25 +74,46 @@ impl Repeats {
         self.repeats[..before].iter().rev().take_while(is_close)
     }
 
-    /// Visits the strays of one record: the [site](Repeats::site_of), and some reads for it.
+    /// Those inside which the mates of a pileup are cut.
+    fn cut_in(&self, pileup: &[u8]) -> Result<Vec<&Repeat>> {
+        if self.ends.is_empty() {
+            return Ok(Vec::new());
+        }
+        let mut lookup = Lookup::new(&self.ends);
+        let (counts, _) = lookup.count(pileup).ok_or_else(undecodable)?;
+        let at = |offset: u16| counts[self.ends.partition_point(|end| end.offset < offset)].site;
+        let is_cut = |Repeat { site, steps, .. }: &&Repeat| {
+            are_cut_between(at(site.offset), at(site.offset + steps))
+        };
+        Ok(self.repeats.iter().filter(is_cut).collect())
+    }
+
+    /// Visits the strays of one record: the [site](Repeats::site_of), and some reads for it or that it has no call.
     pub fn for_each_stray(
         &self,
         key: &[u8],
         value: &[u8],
-        mut visit: impl FnMut(usize, &Allele, u64),
+        mut visit: impl FnMut(usize, &Allele, Elsewhere),
     ) -> Result<()> {
         if self.repeats.is_empty() {
             return Ok(());
         }
         let mut offer = |shown: &Allele, [forward, reverse]: Strands| {
             if let Some((number, site)) = self.site_of(shown) {
-                visit(number, site, forward + reverse);
+                visit(
+                    number,
+                    site,
+                    Elsewhere::Reads((forward + reverse).try_into().unwrap_or(u32::MAX)),
+                );
             }
         };
         if Key::is_pileup(key) {
             let mut pileup = Pileup::default();
             pileup.decode_alleles(value).ok_or_else(undecodable)?;
             pileup.indels.iter().for_each(|(shown, reads)| offer(shown, *reads));
+            for repeat in self.cut_in(value)? {
+                visit(repeat.number, &repeat.site, Elsewhere::Uncalled(0));
+            }
         } else {
             offer(&Key::long_indel_of(key)?, decode_strands(value).ok_or_else(undecodable)?);
         }
@@ -93,7 +126,7 @@ pub struct Strays {
     window: Window,
     repeats: Repeats,
     /// The reads, by the sample's name and the site.
-    reads: FxHashMap<Vec<u8>, FxHashMap<Allele, u64>>,
+    reads: FxHashMap<Vec<u8>, FxHashMap<Allele, Elsewhere>>,
 }
 
 impl Strays {
@@ -108,7 +141,7 @@ impl Strays {
     fn add(&mut self, sample: &[u8], key: &[u8], value: &[u8]) -> Result<()> {
         self.repeats.for_each_stray(key, value, |_, site, reads| {
             let of_sample = self.reads.entry(sample.into()).or_default();
-            *of_sample.entry(site.clone()).or_default() += reads;
+            of_sample.entry(site.clone()).or_default().join(reads);
         })
     }
 
@@ -142,7 +175,7 @@ impl Strays {
             let first = alleles.partition_point(|allele| allele.offset < site.offset);
             let mut here = alleles[first..].iter().take_while(|next| next.offset == site.offset);
             if let Some(place) = here.position(|allele| allele == site) {
-                counts[first + place].elsewhere.add(*reads);
+                counts[first + place].elsewhere.join(*reads);
             }
         }
     }

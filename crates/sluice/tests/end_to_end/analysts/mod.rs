@@ -1,9 +1,11 @@
 //! An analyst's questions about genes and families, against bcftools and plink2 on the whole VCF.
 
 mod coverage;
+mod evidence;
 mod families;
 mod filters;
 mod lists;
+mod spellings;
 
 use crate::sandbox::{Sandbox, VARIANTS, until};
 use rand::{Rng, SeedableRng, rngs::StdRng};

@@ -15,7 +15,7 @@ use rayon::iter::{IntoParallelRefIterator, ParallelBridge, ParallelIterator};
 use rustc_hash::FxHashMap;
 use sluice_mapreduce::cohort::{Schema, Subset, Version};
 use sluice_mapreduce::{KeyRange, Records, Result};
-use sluice_pileups::pileup::{Allele, Counts, Strands, decode_strands};
+use sluice_pileups::pileup::{Allele, Counts, Elsewhere, Strands, decode_strands};
 use sluice_pileups::window::{Key, Window, undecodable};
 use std::io;
 use std::ops::Range;
@@ -88,7 +88,7 @@ struct Carrier {
 struct Stray {
     row: usize,
     column: u32,
-    reads: u64,
+    reads: Elsewhere,
 }
 
 /// What one share of the samples has in some stretches.
@@ -188,7 +188,7 @@ impl Band {
         }
         let from = self.strays.partition_point(|stray| stray.row < row);
         for stray in self.strays[from..].iter().take_while(|next| next.row == row) {
-            counts[stray.column as usize].elsewhere.add(stray.reads);
+            counts[stray.column as usize].elsewhere.join(stray.reads);
         }
         self.rows[row].calling.mark(counts);
         &self.rows[row]

@@ -280,7 +280,7 @@ impl<'a> Calls<'a> {
 
 /// Whether the index can tell a row's calls.
 fn is_plain(row: &SummedRow) -> bool {
-    !matches!(row.calling, Calling::WithSpellings(1..))
+    !matches!(row.calling, Calling::WithSpellings(1..) | Calling::WithSpellingsOfHalves(_))
 }
 
 /// The whole cohort's count in each row of a window, given that of the samples which the index lacks.

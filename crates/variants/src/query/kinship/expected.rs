@@ -7,9 +7,7 @@ use rustc_hash::FxHashMap;
 use std::collections::{BTreeMap, BTreeSet};
 
 /// The reads contradict a pedigree only if they lie so many deviations from it.
-const DEVIATIONS: f64 = 3.0;
-/// With less weight, the markers at which two share no allele are too few to tell siblings from parents.
-const MIN_WEIGHT_OF_SIBLINGS: f64 = 500.0;
+const DEVIATIONS: f64 = 3.5;
 
 #[derive(Clone, Copy, PartialEq)]
 pub enum Verdict {
@@ -17,7 +15,7 @@ pub enum Verdict {
     Contradicted,
     /// They are of the second degree or closer, which the pedigree does not show.
     Unexpected,
-    /// They have too few markers in common.
+    /// Their markers are too few, too thin or too closely linked to tell.
     Undecided,
 }
 
@@ -51,6 +49,11 @@ impl<'a> Expected<'a> {
 
     pub fn names(&self, sample: &str) -> bool {
         self.generations.contains_key(sample)
+    }
+
+    /// Everybody whom it names.
+    pub fn people(&self) -> impl Iterator<Item = &'a str> {
+        self.generations.keys().copied()
     }
 
     /// The pairs of the second degree or closer.
@@ -107,33 +110,39 @@ impl<'a> Expected<'a> {
         let is_parent = is_child(one, other) || is_child(other, one);
         let due = self.kinship(pair);
         // An inbred pair is closer than siblings are, and still no duplicate.
-        let stated = Relation::of(due.min(0.25), is_parent);
-        let (found, deviation) = (shared.relation(), chance.deviation(shared));
-        let is_far =
-            shared.kinship().is_some_and(|kinship| (kinship - due).abs() > DEVIATIONS * deviation);
-        use Relation::*;
-        let verdict = match (stated, found) {
-            (ThirdDegree | Unrelated, ThirdDegree | Unrelated) | (ThirdDegree, SecondDegree) => {
-                Verdict::Agrees
-            }
-            (ThirdDegree | Unrelated, _) => Verdict::Unexpected,
-            (ParentAndChild, Siblings) | (Siblings, ParentAndChild)
-                if shared.weight() >= MIN_WEIGHT_OF_SIBLINGS =>
-            {
-                Verdict::Contradicted
-            }
-            // Relatives of the second degree share more or less by descent, and not only by the markers' chance.
-            (ParentAndChild | Siblings, ParentAndChild | Siblings)
-            | (SecondDegree, SecondDegree | ThirdDegree) => {
-                if chance.shows_relatives(shared) {
-                    Verdict::Agrees
-                } else {
-                    Verdict::Undecided
-                }
-            }
-            _ if is_far => Verdict::Contradicted,
-            _ => Verdict::Undecided,
+        let stated = match Relation::of(due.min(0.25)) {
+            Relation::FirstDegree if is_parent => Relation::ParentAndChild,
+            Relation::FirstDegree => Relation::Siblings,
+            degree => degree,
         };
-        (stated, verdict)
+        (stated, verdict(stated, due, shared, chance))
+    }
+}
+
+/// A pair agrees only if the markers show its relation, and is contradicted only if they rule that out.
+pub fn verdict(stated: Relation, due: f64, shared: &Shared, chance: &Chance) -> Verdict {
+    use Relation::*;
+    let Some(kinship) = chance.kinship(shared) else { return Verdict::Undecided };
+    let nearest = Relation::of(kinship);
+    let is_far = chance.is_far(shared, due, DEVIATIONS);
+    match (stated, chance.relation(shared)) {
+        (ThirdDegree | Unrelated, ThirdDegree | Unrelated) | (ThirdDegree, SecondDegree) => {
+            Verdict::Agrees
+        }
+        (ThirdDegree | Unrelated, Undecided) if kinship < DEGREES[2] || !is_far => {
+            Verdict::Undecided
+        }
+        (ThirdDegree | Unrelated, _) => Verdict::Unexpected,
+        (ParentAndChild, ParentAndChild) | (Siblings, Siblings) => Verdict::Agrees,
+        // Relatives of the second degree share more or less by descent, and not only by the markers' chance.
+        (SecondDegree, SecondDegree | ThirdDegree) => Verdict::Agrees,
+        (ParentAndChild, _) if chance.rules_out_a_child(shared) => Verdict::Contradicted,
+        // A low kinship alone may come from inbreeding or from foreign reads, and does not deny a parent.
+        (ParentAndChild, _) if nearest != Duplicate => Verdict::Undecided,
+        (Siblings, ParentAndChild) => Verdict::Contradicted,
+        (Siblings, _) if nearest == FirstDegree => Verdict::Undecided,
+        (SecondDegree, _) if matches!(nearest, SecondDegree | ThirdDegree) => Verdict::Undecided,
+        _ if is_far => Verdict::Contradicted,
+        _ => Verdict::Undecided,
     }
 }

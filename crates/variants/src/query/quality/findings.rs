@@ -1,6 +1,7 @@
 //! Turns each sample's sums into figures, and says in words what is wrong with her.
 
 use super::duplicates::{self, median};
+use super::sex::{Karyotype, MIN_X_MARKERS, SexReads, Yardstick};
 use super::sums::{SampleSums, Totals};
 use crate::ploidy::Ploidy;
 use crate::query::frame::{Frame, Kind, Value};
@@ -19,16 +20,6 @@ const MIN_EVIDENCE: f64 = 12.0;
 const MIN_CONTRAST: f64 = 0.15;
 /// From this share on, a whole lane is a likelier cause than a dirty tube.
 const LANE_SHARE: f64 = 0.15;
-/// The sex is told only if two copies of X would give so many reads at so many markers.
-const MIN_X_READS: f64 = 200.0;
-const MIN_X_MARKERS: u64 = 10;
-/// A man has less than the first of these shares of his depth on X, and a woman more than the second.
-const X_DEPTHS: [f64; 2] = [0.65, 0.8];
-/// A man seems heterozygous at fewer of X's markers than this, and a woman has less depth on Y.
-const X_HETEROZYGOSITY: f64 = 0.05;
-const Y_DEPTH: f64 = 0.25;
-/// Y is said to contradict X only if two copies of it would give so many reads.
-const MIN_Y_READS: f64 = 200.0;
 
 const COLUMNS: [(&str, Kind); 10] = [
     ("sample", Kind::Text),
@@ -54,11 +45,7 @@ struct Figures {
     heterozygous: Option<f64>,
     foreign_reads: Option<f64>,
     is_contaminated: bool,
-    x_depth: Option<f64>,
-    y_depth: Option<f64>,
-    sex: Option<&'static str>,
-    /// Its sex chromosomes, if they are neither a man's nor a woman's.
-    odd_chromosomes: Option<&'static str>,
+    sex_reads: SexReads,
 }
 
 impl Figures {
@@ -70,41 +57,25 @@ impl Figures {
         let relative =
             |reads, markers| ratio(reads, markers).filter(|_| depth > 0.0).map(|own| own / depth);
         let (x_depth, y_depth) = (relative(x.depth, markers[1]), relative(y.depth, markers[2]));
+        let heterozygous = ratio(autosomes.heterozygous, autosomes.called);
         let errors = ratio(*other_reads, autosomes.depth).unwrap_or(0.0);
         let (share, evidence) = mixture.estimate(TOLERATED_SHARE + PER_OTHER_READ * errors);
         // Frequencies that are largely her own feign a large share. A real one also shows in her reads alone.
         let is_credible = ratio(contrast[1], contrast[0]) >= Some(MIN_CONTRAST)
             && (share <= LANE_SHARE || balance.favour_two_people());
-        let can_tell = markers[1] >= MIN_X_MARKERS && depth * markers[1] as f64 >= MIN_X_READS;
-        let has_two_alleles =
-            ratio(x.heterozygous, x.called).map(|share| share >= X_HETEROZYGOSITY);
-        let x_copies = match x_depth.filter(|_| can_tell) {
-            Some(own) if own < X_DEPTHS[0] && has_two_alleles != Some(true) => Some(1),
-            Some(own) if own > X_DEPTHS[1] => Some(2),
-            _ => None,
-        };
-        let has_y = y_depth.map(|own| own >= Y_DEPTH);
-        let sex = match (x_copies, has_y) {
-            (Some(1), Some(true) | None) => Some("M"),
-            (Some(2), Some(false) | None) if has_two_alleles != Some(false) => Some("F"),
-            _ => None,
-        };
-        let is_y_sure = depth * markers[2] as f64 >= MIN_Y_READS;
-        let odd_chromosomes = match (x_copies, has_y) {
-            (Some(1), Some(false)) if is_y_sure => Some("one X and no Y"),
-            (Some(2), Some(true)) if is_y_sure => Some("more than one X, and a Y"),
-            _ => None,
-        };
         Figures {
             depth,
             missing: ratio(markers[0] - autosomes.called, markers[0]),
-            heterozygous: ratio(autosomes.heterozygous, autosomes.called),
+            heterozygous,
             foreign_reads: is_credible.then_some(share),
             is_contaminated: evidence >= MIN_EVIDENCE,
-            x_depth,
-            y_depth,
-            sex,
-            odd_chromosomes,
+            sex_reads: SexReads {
+                depth,
+                x_depth,
+                y_depth,
+                heterozygous,
+                heterozygous_on_x: ratio(x.heterozygous, x.called),
+            },
         }
     }
 
@@ -112,6 +83,7 @@ impl Figures {
     fn findings(
         &self,
         usual_depth: f64,
+        karyotype: Karyotype,
         given_sex: Option<&str>,
         twins: &[&str],
     ) -> (Vec<&'static str>, Vec<String>) {
@@ -129,7 +101,7 @@ impl Figures {
                 format!("about {:.0}% of its reads are another person's{cause}", 100.0 * share),
             ));
         }
-        if let Some((given, seen)) = given_sex.zip(self.sex)
+        if let Some((given, seen)) = given_sex.zip(karyotype.sex())
             && given != seen
         {
             let whose = if seen == "M" { "man" } else { "woman" };
@@ -138,7 +110,7 @@ impl Figures {
                 format!("its sex is given as {given}, but its reads are a {whose}'s"),
             ));
         }
-        if let Some(chromosomes) = self.odd_chromosomes {
+        if let Some(chromosomes) = karyotype.oddity() {
             found.push(("aneuploid", format!("its reads show {chromosomes}")));
         }
         if !twins.is_empty() {
@@ -148,19 +120,25 @@ impl Figures {
     }
 }
 
-/// The table, and what it could not judge. Unless it `has_all` samples, their own median depth means little.
+/// The table of the `chosen` samples, and what it could not judge of them. A line does not depend on that choice.
 pub fn table(
     totals: &Totals,
     sexes: Option<&Ploidy>,
-    has_all: bool,
+    chosen: &[usize],
 ) -> (Vec<Frame>, Vec<&'static str>) {
-    let (sexes, mut doubts) = (sexes.or(totals.sexes.as_ref()), Vec::new());
+    let chosen =
+        Vec::from_iter(chosen.iter().copied().filter(|sample| *sample < totals.samples.len()));
+    let names = Vec::from_iter(chosen.iter().map(|sample| totals.names[*sample].as_str()));
+    let of_job = totals.sexes.as_ref().map(|sexes| sexes.of_samples(&names));
+    let sexes = sexes.or(of_job.as_ref());
+    let mut doubts = Vec::new();
     let figures =
         Vec::from_iter(totals.samples.iter().map(|sums| Figures::of(sums, totals.markers)));
-    let usual_depth = match has_all {
-        true => median(figures.iter().map(|figures| figures.depth).collect()),
-        false => ratio(totals.cohort[0], totals.cohort[1]).unwrap_or(0.0),
-    };
+    let usual_depth = median(figures.iter().map(|figures| figures.depth).collect());
+    let pure = figures.iter().filter(|hers| !hers.is_contaminated || hers.foreign_reads.is_none());
+    let yardstick = Yardstick::of(&Vec::from_iter(pure.map(|hers| hers.sex_reads)), totals);
+    let karyotypes = Vec::from_iter(figures.iter().map(|hers| yardstick.judge(&hers.sex_reads)));
+    let of_chosen = || chosen.iter().map(|sample| &figures[*sample]);
     let twins =
         duplicates::find(&Vec::from_iter(totals.samples.iter().map(|sums| &sums.fingerprint)));
     doubts.extend(
@@ -172,10 +150,10 @@ pub fn table(
         hers.depth >= THIN * usual_depth
             && !duplicates::would_meet(hers.missing.unwrap_or(1.0), figures.len())
     };
-    if figures.iter().any(is_unjudged) {
+    if of_chosen().any(is_unjudged) {
         doubts.push("some samples lack so many genotypes (see MISSING) that a duplicate or contamination may be overlooked");
     }
-    if figures.iter().any(|hers| hers.heterozygous.is_some() && hers.foreign_reads.is_none()) {
+    if of_chosen().any(|hers| hers.heterozygous.is_some() && hers.foreign_reads.is_none()) {
         doubts.push("contamination cannot be judged where FOREIGN_READS is missing; count such a sample together with more unrelated people");
     }
     let (twins, listed) = (
@@ -186,47 +164,44 @@ pub fn table(
         let given = sexes.filter(|_| listed.contains(name)).map(|sexes| sexes.sex_of(name));
         given.filter(|sex| matches!(*sex, "M" | "F"))
     };
-    let is_checked =
-        |(name, figures): (&String, &Figures)| given_sex(name).is_some() && figures.sex.is_some();
-    if !listed.is_empty() && !totals.names.iter().zip(&figures).any(is_checked) {
+    let is_given = |sample: &usize| given_sex(&totals.names[*sample]).is_some();
+    let is_checked = |sample: &usize| is_given(sample) && karyotypes[*sample].sex().is_some();
+    if !listed.is_empty() && !chosen.iter().any(is_checked) {
         doubts
             .push("no sex was checked: --sexes gives M or F for none of these samples, or X has too few SNVs");
-    } else if !listed.is_empty() && totals.names.iter().any(|name| given_sex(name).is_none()) {
+    } else if !listed.is_empty() && !chosen.iter().all(is_given) {
         doubts
             .push("--sexes does not list every sample as M or F, and the others were not checked");
     }
-    let is_untold =
-        |(name, figures): (&String, &Figures)| given_sex(name).is_some() && figures.sex.is_none();
-    let all = || totals.names.iter().zip(&figures);
+    let is_untold = |sample: &usize| is_given(sample) && !is_checked(sample);
     if listed.is_empty() && totals.markers[1] >= MIN_X_MARKERS {
         doubts.push(
             "swaps were not looked for: --sexes does not list these samples, or was not given",
         );
-    } else if all().any(is_checked) && all().any(is_untold) {
+    } else if chosen.iter().any(is_checked) && chosen.iter().any(is_untold) {
         doubts.push("the sex could not be checked where SEX is missing, since the reads on X and Y show neither clearly");
     }
-    let judge = |(sample, (name, figures)): (usize, (&String, &Figures))| {
+    let judge = |&sample: &usize| {
         let hers =
             twins.get(&sample).into_iter().flatten().map(|twin| totals.names[*twin].as_str());
+        let given = given_sex(&totals.names[sample]);
         let (flags, sentences) =
-            figures.findings(usual_depth, given_sex(name), &Vec::from_iter(hers));
+            figures[sample].findings(usual_depth, karyotypes[sample], given, &Vec::from_iter(hers));
         [flags.join(","), sentences.join("; ")]
     };
-    let words = Vec::from_iter(totals.names.iter().zip(&figures).enumerate().map(judge));
-    let lines = totals.names.iter().zip(&figures).zip(&words).map(
-        |((name, figures), [flags, findings])| {
-            let Figures {
-                depth, missing, heterozygous, foreign_reads, x_depth, y_depth, sex, ..
-            } = *figures;
-            let rounded = |number: f64| Value::Float((number * 1000.0).round() / 1000.0);
-            let numbers = [Some(depth), missing, heterozygous, foreign_reads, x_depth, y_depth];
-            let texts = [sex.unwrap_or(""), flags, findings]
-                .map(|text| if text.is_empty() { Value::Missing } else { Value::Text(text) });
-            [Value::Text(name)]
-                .into_iter()
-                .chain(numbers.map(|number| number.map_or(Value::Missing, rounded)))
-                .chain(texts)
-        },
-    );
+    let words = Vec::from_iter(chosen.iter().map(judge));
+    let lines = chosen.iter().zip(&words).map(|(&sample, [flags, findings])| {
+        let Figures { depth, missing, heterozygous, foreign_reads, sex_reads, .. } =
+            figures[sample];
+        let SexReads { x_depth, y_depth, .. } = sex_reads;
+        let rounded = |number: f64| Value::Float((number * 1000.0).round() / 1000.0);
+        let numbers = [Some(depth), missing, heterozygous, foreign_reads, x_depth, y_depth];
+        let texts = [karyotypes[sample].sex().unwrap_or(""), flags, findings]
+            .map(|text| if text.is_empty() { Value::Missing } else { Value::Text(text) });
+        [Value::Text(&totals.names[sample])]
+            .into_iter()
+            .chain(numbers.map(|number| number.map_or(Value::Missing, rounded)))
+            .chain(texts)
+    });
     (Frame::series(&COLUMNS.map(|(title, kind)| (title.to_owned(), kind)), lines), doubts)
 }

@@ -13,6 +13,7 @@ use sluice_pileups::selection::checksum;
 use sluice_pileups::window::WIDTH;
 use std::collections::{BTreeMap, BTreeSet};
 use std::io::{self, Write};
+use std::ops::RangeInclusive;
 
 const STRETCH_BASES: u64 = 32 * WIDTH as u64;
 /// So many markers are wanted on the autosomes, on X and on Y.
@@ -64,7 +65,7 @@ fn level(info: &Info) -> u32 {
 }
 
 /// One part's candidates.
-#[derive(Default, Serialize, Deserialize)]
+#[derive(Clone, Default, Serialize, Deserialize)]
 pub struct Survey {
     /// By contig, and then by stretch and level: how many there are, and how many are telling.
     counts: BTreeMap<String, BTreeMap<(u64, u32), [u64; 2]>>,
@@ -106,10 +107,13 @@ impl Survey {
         })
     }
 
-    /// The level at which the median read lies. In an exome that is the targets', though most rows lie outside.
-    fn usual_level(&self) -> Option<u32> {
+    /// The level at which the median read lies, of those at some levels. In an exome that is the targets', though most
+    /// rows lie outside.
+    fn usual_level(&self, chromosome: Chromosome, levels: RangeInclusive<u32>) -> Option<u32> {
         let mut reads = BTreeMap::<u32, f64>::new();
-        for (_, level, [count, _]) in self.on(Chromosome::Autosome) {
+        for (_, level, [count, _]) in
+            self.on(chromosome).filter(|(_, level, _)| levels.contains(level))
+        {
             *reads.entry(level).or_default() += count as f64 * (f64::from(level) / 2.0).exp2();
         }
         let mut left = reads.values().sum::<f64>() / 2.0;
@@ -162,7 +166,8 @@ pub struct Markers {
     stretches: BTreeMap<String, BTreeSet<u64>>,
     /// If present, they are not in those stretches, but in one of so many windows of the autosomes.
     window_step: Option<u64>,
-    usual_level: u32,
+    /// The levels that they may have on the autosomes, on X and on Y.
+    levels: [RangeInclusive<u32>; 3],
     /// One in so many of the telling ones is in the fingerprints.
     fingerprint_step: u64,
 }
@@ -200,12 +205,23 @@ impl Markers {
         Some(Markers { window_step: Some((candidates / wanted).max(1)), ..markers })
     }
 
+    /// Far more reads than is usual mean a repeat that has collapsed, and far fewer a place that is off target. X and Y
+    /// have usual levels of their own: men have half as many reads on X, and there may be few men to have any on Y.
     fn at_usual_level(all: &Survey) -> Option<Markers> {
-        let usual_level = all.usual_level()?;
+        let usual = all.usual_level(Chromosome::Autosome, 0..=u32::MAX)?;
+        let most = usual + 2;
+        let levels_of = |chromosome, least: u32| {
+            let own = all.usual_level(chromosome, least..=most).unwrap_or(usual);
+            own.saturating_sub(3).max(least)..=most
+        };
         Some(Markers {
             stretches: BTreeMap::new(),
             window_step: None,
-            usual_level,
+            levels: [
+                usual.saturating_sub(3)..=most,
+                levels_of(Chromosome::X, usual.saturating_sub(5)),
+                levels_of(Chromosome::Y, 0),
+            ],
             fingerprint_step: 1,
         })
     }
@@ -219,16 +235,8 @@ impl Markers {
             && Chromosome::of(contig) == Chromosome::Autosome
     }
 
-    /// Far more reads mean a repeat that has collapsed, and far fewer a place that is off target. Men have
-    /// half as many on X, and there may be few of them to have any on Y.
     fn allows(&self, chromosome: Chromosome, level: u32) -> bool {
-        let below = match chromosome {
-            Chromosome::Autosome | Chromosome::Mitochondrion => 3,
-            Chromosome::X => 5,
-            Chromosome::Y => u32::MAX,
-        };
-        (self.usual_level.saturating_sub(below)..=self.usual_level.saturating_add(2))
-            .contains(&level)
+        self.levels.get(chromosome as usize).is_some_and(|levels| levels.contains(&level))
     }
 
     /// Whether a row is a marker, or a candidate if none have been chosen yet.

@@ -10,20 +10,24 @@
 //! | [`sums`] | the second, in which each part adds up each sample's counts there |
 //! | [`mixture`] | the share of a sample's reads that are another person's |
 //! | [`duplicates`] | the samples that have the same genotypes |
+//! | [`sex`] | how many X and Y a sample has |
 //! | [`findings`] | what is made of all that, in figures and words |
 
 mod duplicates;
 mod findings;
 mod markers;
 mod mixture;
+mod sex;
 mod sums;
 
-pub use markers::{Markers, survey};
+pub use markers::{Chromosome, Markers, Survey, survey};
 pub use sums::answer;
 
 use super::frame::Frame;
+use super::names::SampleNames;
 use super::{Query, Question, read_packed};
 use crate::ploidy::Ploidy;
+use rustc_hash::FxHashMap;
 use sluice_mapreduce::{Failure, Holders, Reach, Result};
 use sums::Totals;
 
@@ -38,14 +42,18 @@ pub(super) fn ask(
     let markers = Markers::choose(surveys).ok_or_else(|| {
         Failure::Input("--sample-stats needs rows of common SNVs outside X and Y, and there are none; --coverage gives the depth".into())
     })?;
-    let (measuring, mut totals) = (
-        Query { question: Question::SampleStats(Some(markers)), ..query.clone() },
-        Totals::default(),
-    );
+    // A sample is thin or duplicated only beside the others, so all are measured.
+    let question = Question::SampleStats(Some(markers));
+    let measuring = Query { question, samples: SampleNames::default(), ..query.clone() };
+    let mut totals = Totals::default();
     for path in holders.ask(Reach::Rows, measuring.selection())? {
         totals.absorb(read_packed(&path)?);
     }
-    let (frames, doubts) = findings::table(&totals, sexes, query.samples.are_all());
+    let names = Vec::from_iter(totals.names.iter().map(String::as_str));
+    let places = FxHashMap::from_iter(names.iter().copied().zip(0..));
+    let chosen = query.chosen_among(&query.samples, &names)?;
+    let chosen = Vec::from_iter(chosen.iter().map(|name| places[name]));
+    let (frames, doubts) = findings::table(&totals, sexes, &chosen);
     doubts.into_iter().for_each(|doubt| holders.warn(doubt));
     Ok(frames)
 }

@@ -9,10 +9,13 @@ use crate::query::pack;
 use crate::query::piece::Piece;
 use serde::{Deserialize, Serialize};
 use sluice_pileups::pileup::Counts;
+use std::collections::BTreeSet;
 use std::io::{self, Write};
 
 /// With fewer reads, a heterozygote shows only one allele too often.
 const MIN_READS: u64 = 8;
+/// About the length of a read.
+const SPOT_BASES: u64 = 150;
 
 /// What some parts have.
 #[derive(Default, Serialize, Deserialize)]
@@ -22,8 +25,8 @@ pub struct Totals {
     pub sexes: Option<Ploidy>,
     /// The number of markers on the autosomes, on X and on Y.
     pub markers: [u64; 3],
-    /// At the autosomal ones, the whole cohort's depth and its samples with any depth.
-    pub cohort: [u64; 2],
+    /// The spots that have a marker, on X and on Y. The markers of one spot have much the same reads.
+    pub spots: [BTreeSet<u64>; 2],
     pub samples: Vec<SampleSums>,
 }
 
@@ -57,7 +60,7 @@ impl Totals {
         self.names.extend(other.names);
         self.sexes = self.sexes.take().or(other.sexes);
         add(&mut self.markers, &other.markers);
-        add(&mut self.cohort, &other.cohort);
+        self.spots.iter_mut().zip(other.spots).for_each(|(ours, theirs)| ours.extend(theirs));
         self.samples.resize(self.samples.len().max(other.samples.len()), SampleSums::default());
         for (ours, theirs) in self.samples.iter_mut().zip(&other.samples) {
             for (calls, more) in ours.on.iter_mut().zip(theirs.on) {
@@ -83,8 +86,8 @@ impl Totals {
         self.markers[chromosome as usize] += 1;
         self.samples.resize(row.counts.len(), SampleSums::default());
         let is_autosomal = chromosome == Chromosome::Autosome;
-        if is_autosomal {
-            add(&mut self.cohort, &[info.sums.site.depth, info.samples]);
+        if !is_autosomal {
+            self.spots[usize::from(chromosome == Chromosome::Y)].insert(row.position / SPOT_BASES);
         }
         let (costs, identifies) =
             (mixture::Table::of(frequency(&info)), markers.identifies(row.position, &info));
