@@ -70,7 +70,11 @@ fn counts_outlast_a_restore(supersede: fn(&Sandbox), expected: &str) {
     sandbox.shell("rm reads/{ann,bea,cleo}.sam; sluice data drop cohort dora.sam");
     night(&sandbox, SHEET);
     remove_old_outputs(&sandbox);
-    until("the backup's blobs have gone", || old_blobs.iter().all(|blob| !blob.exists()));
+    until("the backup's blobs have gone, from the trash too", || {
+        let files = sandbox.shell("find cluster/worker-?/ -type f -printf '%f\\n' || true");
+        let mut names = old_blobs.iter().filter_map(|blob| blob.file_name()?.to_str());
+        names.all(|name| !files.contains(name))
+    });
 
     wipe_and_restore(&sandbox, "before");
     sandbox.ok("data drop cohort dora.sam");
@@ -114,7 +118,7 @@ fn restored_before_the_adoption() -> Sandbox {
 #[test]
 fn a_lost_withdrawal_holds_in_a_data_set_that_is_made_again_until_a_readmission() {
     let sandbox = restored_before_the_adoption();
-    for make in ["adopt cohort $PWD/reads --lazy", "put cohort reads/*.sam"] {
+    for make in ["put cohort reads/*.sam", "adopt cohort $PWD/reads --lazy"] {
         sandbox.shell(&format!("sluice data {make}"));
         assert_eq!(night(&sandbox, ""), "ann@100 cleo@300 dora@400");
         sandbox.ok("data rm cohort");
