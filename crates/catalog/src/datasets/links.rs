@@ -129,8 +129,8 @@ impl MetaState {
                 entry.events.insert(CohortEvent::Relabel(id));
             }
             for &name in readmitted.get(dataset).into_iter().flatten() {
-                // She has withdrawn again, and a cohort that counts her has readmitted her since.
-                if !entry.links.values().any(|link| link.erased.contains(&name)) {
+                // She has withdrawn again, and a cohort that counts her may have readmitted her since.
+                if !entry.persons.withdrawn_names().contains(&name) {
                     entry.events.insert(CohortEvent::Readmission { name, id });
                 }
             }
@@ -138,5 +138,62 @@ impl MetaState {
                 entry.links.values_mut().flat_map(|link| std::mem::take(&mut link.readmitted));
             entry.events.extend(untold.map(|name| CohortEvent::Readmission { name, id: id + 1 }));
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::{Change, DatasetEdit, Requested};
+    use sluice_protocol::{Consent, Copies, DataFile, Dataset, Edit, Location, Roll, name_hash};
+    use std::sync::Arc;
+
+    fn consent(meta: &mut MetaState, token: &str, consent: Consent) {
+        let entry = &meta.datasets["cohort"];
+        let (change, _) = meta.plan_consent(entry, &consent).unwrap();
+        let edit = DatasetEdit {
+            added: Dataset {
+                name: "cohort".into(),
+                files: change.new_files(entry),
+                copies: Copies::Default,
+            },
+            owner: entry.owner.clone(),
+            edit: Edit { remove: Vec::new(), replace: true },
+            token: token.into(),
+            request: Default::default(),
+            absences: Default::default(),
+            consent: Some(change),
+        };
+        let changes = vec![Change::Edit(Arc::new(edit))];
+        let change = Change::Requested(Requested { asker: None, changes }.into());
+        meta.judge(&change).unwrap();
+        meta.apply(&change);
+    }
+
+    fn withdraw_ann(meta: &mut MetaState, token: &str) {
+        let withdrawn = BTreeSet::from([name_hash("Ann")]);
+        let roll = Roll { withdrawn, ..Roll::default() };
+        let state = meta.datasets["cohort"].transcript(None, 0).state;
+        consent(meta, token, Consent::Carry { state, roll: roll.into() });
+    }
+
+    /// A cohort's second readmission of her would have the same id, and pass for known.
+    #[test]
+    fn the_upgrade_claims_no_readmission_of_somebody_who_has_withdrawn_again() {
+        let mut meta = MetaState::of_version_8();
+        let place = Location::Adopted(Vec::new());
+        let files = vec![DataFile::new("bea.sam".into(), 1, Some(hash_of(&0)), place)];
+        let dataset = Dataset { name: "cohort".into(), files, copies: Copies::Default }.into();
+        let (owner, token, absences) = Default::default();
+        meta.apply(&Change::Add { dataset, owner, token, absences });
+        withdraw_ann(&mut meta, "first");
+        consent(&mut meta, "second", Consent::Readmit(BTreeSet::from(["Ann".into()])));
+        let readmissions = |mut meta: MetaState| {
+            meta.upgrade();
+            meta.datasets["cohort"].events.len()
+        };
+        assert_eq!(readmissions(meta.clone()), 1);
+        withdraw_ann(&mut meta, "third");
+        assert_eq!(readmissions(meta), 0);
     }
 }
