@@ -165,7 +165,7 @@ impl Errand<'_> {
         let id = name_hash(&manifest.cohort);
         let link = transcript.links.get(self.link);
         let link = link.filter(|link| link.cohort.is_none_or(|cohort| cohort == id));
-        let is_due =
+        let mut is_due =
             link.is_some_and(|link| link.erased != &withdrawn & &transcript.roll.withdrawn);
         // An earlier command may have been killed between its update and its sweep.
         if needs_version || manifest.is_erasing || is_due && cohort.has_leftovers()? {
@@ -178,7 +178,15 @@ impl Errand<'_> {
             }
         } else if is_due {
             // Or its sweep may have failed at the old versions on S3, which no listing of objects shows.
-            cohort.place.delete_hidden(&crate::log::garbage_by(&manifest))?;
+            match cohort.place.delete_hidden(&crate::log::garbage_by(&manifest)) {
+                Ok(()) => {}
+                Err(failure) if self.is_export => return Err(failure),
+                // An import may have keys that can only read. Each withdrawal then goes on naming the cohort.
+                Err(failure) => {
+                    is_due = false;
+                    self.warn_of_old_versions(&failure);
+                }
+            }
         }
         let is_owed = |(url, link): &(&String, &sluice_protocol::Link)| {
             *url != self.link && !transcript.roll.withdrawn.is_subset(&link.erased)
@@ -186,5 +194,16 @@ impl Errand<'_> {
         self.carried.exports =
             transcript.links.iter().filter(is_owed).map(|(url, _)| url.clone()).collect();
         if is_due { self.data_set.link(LinkStep::Erased(withdrawn)) } else { Ok(()) }
+    }
+
+    fn warn_of_old_versions(&mut self, failure: &Failure) {
+        let (url, name) = (&self.cohort.url, self.data_set.name());
+        let warning = format!(
+            "{url} may have a withdrawn sample in old object versions, which could not be searched ({failure}); \
+             run `sluice data export {name} {url}` with the rights of a sweep"
+        );
+        if !self.carried.warnings.contains(&warning) {
+            self.carried.warnings.push(warning);
+        }
     }
 }

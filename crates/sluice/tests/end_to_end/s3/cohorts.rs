@@ -297,6 +297,28 @@ fn an_import_records_no_erasure_while_an_old_version_may_have_the_sample() {
     assert_eq!(versions.matches("<Version>").count(), objects);
 }
 
+#[test]
+fn keys_that_can_only_read_import_a_cohort_that_has_had_a_withdrawal() {
+    if !has_tool(&format!("{WEED} version")) {
+        return;
+    }
+    let mut sandbox = Sandbox::with_cluster("--threads 1 --schedulers 1");
+    let server = Server::start(&mut sandbox);
+    five_people(&sandbox, URL, "");
+    sandbox.shell(&format!(
+        "sluice cohort add {URL} ann.sam bea.sam; sluice cohort withdraw {URL} Ann
+         sluice cohort update {URL}; sluice cohort sweep {URL}"
+    ));
+    meddling_with(&mut sandbox, &server, "403 Forbidden", |head| {
+        let is_read = head.starts_with("GET") || head.starts_with("HEAD");
+        !is_read || head.contains("versions=") || head.contains("uploads=")
+    });
+    let warnings = sandbox.ok(&format!("data import cohort {URL}"))["warnings"].to_string();
+    assert_eq!(warnings.matches("old object versions").count(), 1, "{warnings}");
+    assert_eq!(carriers(&sandbox, "data:cohort"), "Bea@200");
+    assert_eq!(sandbox.ok("data withdraw cohort Ann")["exports"], serde_json::json!([URL]));
+}
+
 /// The names in `data/` of which the bucket has any version or delete marker.
 fn names_ever(sandbox: &Sandbox) -> BTreeSet<String> {
     let listed = s3(sandbox, "s3 '?prefix=study%2Fdata%2F&versions='");
