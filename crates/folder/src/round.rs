@@ -10,7 +10,7 @@
 use crate::add::Addition;
 use crate::input::{Arrival, Source};
 use crate::manifest::Batch;
-use crate::register::{Entry, Register, Scope};
+use crate::register::{Entry, Register, Scope, Tenure};
 use crate::settings::Settings;
 use crate::{Cohort, Snapshot};
 use sluice_catalog::cohort::MemberKey;
@@ -234,6 +234,11 @@ impl Round<'_> {
         if !is_counted {
             register.retire_member(name);
         }
+        let tenure = match register.files.get(name) {
+            Some(old) if old.hash == hash => old.tenure,
+            _ if register.persons.is_former(hash) => Tenure::Returned,
+            _ => Tenure::Plain,
+        };
         let (member, columns, unlisted_lines) = match register.files.remove(name) {
             Some(old) => (old.member, old.columns, old.unlisted_lines),
             None => (None, Vec::new(), Names::new()),
@@ -247,6 +252,7 @@ impl Round<'_> {
             member,
             columns,
             is_wanted: false,
+            tenure,
         };
         entry.keep_if_unlisted(given.clone().unwrap_or(unlisted_lines));
         register.files.insert(name.clone(), entry);

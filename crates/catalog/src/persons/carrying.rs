@@ -6,8 +6,8 @@ use super::editor::{Editor, Numbering};
 use super::record::{Basis, Detail, FileRecord, Lane, NameHash, Presence};
 use super::{Persons, Place};
 use sluice_protocol::{
-    AttributedLane, Attribution, CarriedFile, DataFile, FilePart, Grounds, Header, LaneId, Refusal,
-    Roll, name_hash,
+    AttributedLane, Attribution, CarriedFile, ContentHash, DataFile, FilePart, Grounds, Header,
+    LaneId, Refusal, Roll, name_hash,
 };
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
@@ -96,6 +96,12 @@ impl Persons {
     pub fn former_files(&self, places: Range<usize>) -> Vec<Attribution> {
         let former = self.records[places].iter().filter(|record| !record.is_present);
         former.filter_map(FileRecord::attribution).collect()
+    }
+
+    /// Whether it knows this content, and no present file has it.
+    pub fn is_former(&self, content: ContentHash) -> bool {
+        let mut places = self.places_of_content(content).peekable();
+        places.peek().is_some() && places.all(|place| !self.record(place).is_present)
     }
 
     /// Refuses a roll that no table could have told, or for which this one has no room.

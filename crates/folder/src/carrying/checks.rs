@@ -7,13 +7,13 @@ use super::proof::{Objection, Reason, Verdicts};
 use super::rolls::{self, Contents, counted, counterparts};
 use super::{Errand, Standing, columns};
 use crate::Snapshot;
-use crate::register::Register;
+use crate::register::{Entry, Register, Tenure};
 use crate::settings::Settings;
 use sluice_mapreduce::{Description, Failure, Program, Result, Sheet};
 use sluice_protocol::{
     CarriedFile, Roll, StoreOutline, StoredFile, Transcript, WhichStore, name_hash,
 };
-use std::collections::{BTreeMap, HashSet};
+use std::collections::{BTreeMap, HashMap, HashSet};
 
 /// The persons of those of a roll's files that the other side has never known, each with one of those files.
 fn newcomers<'a>(roll: &'a Roll, other: &Contents<'_>) -> BTreeMap<u64, &'a CarriedFile> {
@@ -58,9 +58,26 @@ impl Errand<'_> {
         self.check_no_namesakes_meet(&transcript.roll, &roll)?;
         if let Some(night) = night {
             register.take_withdrawals(&cleared)?;
+            if self.standing == Standing::Strangers {
+                self.check_nothing_is_dropped(transcript, register)?;
+            }
             self.try_entering(transcript, register, night.sheet.as_ref())?;
         }
         Ok(())
+    }
+
+    /// The files that have left a data set may have become a study of their own.
+    fn check_nothing_is_dropped(&self, transcript: &Transcript, register: &Register) -> Result<()> {
+        let present = super::drops::present_contents(&transcript.roll);
+        let mut dropped = register.files_dropped_by(transcript).into_iter();
+        let Some(file) = dropped.find(|file| !present.contains(&register.files[file].hash)) else {
+            return Ok(());
+        };
+        let (url, name) = (&self.cohort.url, self.data_set.name());
+        Err(Failure::Input(format!(
+            "{url} is no export of data:{name}, and this would take {file} out of it; name a new folder, or first \
+             run `sluice cohort drop {url}` for the files that have left the data set"
+        )))
     }
 
     fn check_is_no_other_study(
@@ -171,19 +188,20 @@ impl Errand<'_> {
         Err(self.no_store())
     }
 
-    /// An export replaces a file of the cohort only if the data set has had that too. An import replaces none.
+    /// An export replaces a file of its own cohort only if the data set has given that up. An import replaces none.
     pub(super) fn check_file_names(
         &self,
         transcript: &Transcript,
         register: &Register,
     ) -> Result<()> {
-        let replaceable = transcript.roll.attributions().filter(|_| self.is_export);
-        let replaceable = HashSet::<_>::from_iter(replaceable.map(|told| told.content));
+        let may_replace = self.is_export && self.standing != Standing::Strangers;
+        let known =
+            HashSet::<_>::from_iter(transcript.roll.attributions().map(|told| told.content));
+        let is_replaceable =
+            |own: &Entry| may_replace && own.tenure == Tenure::Plain && known.contains(&own.hash);
         let clashes = |file: &&CarriedFile| {
             let own = register.files.get(&file.name);
-            own.is_some_and(|own| {
-                own.hash != file.attribution.content && !replaceable.contains(&own.hash)
-            })
+            own.is_some_and(|own| own.hash != file.attribution.content && !is_replaceable(own))
         };
         let Some(CarriedFile { name: file, .. }) = transcript.roll.files.iter().find(clashes)
         else {
@@ -205,10 +223,17 @@ impl Errand<'_> {
         let roll = register.roll();
         let precedence = register.side(&roll).precedence_over(Side::of(transcript));
         let theirs = rolls::by_name(&transcript.roll);
+        let newly_named = transcript.roll.files.iter().filter(|told| {
+            register.files.get(&told.name).is_none_or(|own| own.hash != told.attribution.content)
+        });
+        let renamed =
+            HashMap::<_, _>::from_iter(newly_named.map(|told| (told.attribution.content, told)));
         let would_be_undone = |file: &&CarriedFile| {
             let own = &file.attribution;
-            let told = theirs.get(&file.name).map(|told| &told.attribution);
-            let Some(told) = told.filter(|told| told.content == own.content) else { return false };
+            let same =
+                theirs.get(&file.name).filter(|told| told.attribution.content == own.content);
+            let Some(told) = same.or(renamed.get(&own.content)) else { return false };
+            let told = &told.attribution;
             let mut standing = counted(&own.lanes, &roll).filter(|lane| !precedence.gives_up(lane));
             standing
                 .any(|lane| told.lane(lane.part).is_some_and(|other| other.holder != lane.holder))

@@ -4,7 +4,7 @@ use super::{Carried, DataSet, Errand, Standing};
 use super::{columns, rolls};
 use crate::manifest::Batch;
 use crate::reader::Chained;
-use crate::register::{Entry, Register, Scope, lines_for};
+use crate::register::{Entry, Register, Scope, Tenure, lines_for};
 use crate::settings::Settings;
 use crate::{Cohort, Snapshot, log};
 use sluice_mapreduce::cohort::{carve, labels_of, renumber};
@@ -109,6 +109,7 @@ impl Register {
                 member: None,
                 columns: Vec::new(),
                 is_wanted: stored.is_wanted,
+                tenure: Tenure::Plain,
             };
             self.files.insert(file.name.clone(), entry);
             files.push(file);

@@ -66,6 +66,7 @@ impl Cohort {
         errand.exchange_withdrawals()?;
         errand.finish(false)?;
         let transcript = errand.transcript()?;
+        errand.end_returns(&transcript.roll);
         let night = self.retrying(|snapshot| {
             let register = snapshot.register(&Scope::whole())?;
             let is_own = |file: &CarriedFile| register.files.contains_key(&file.name);

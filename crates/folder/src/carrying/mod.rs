@@ -18,6 +18,7 @@
 //! | `checks` | all other reasons for a refusal |
 //! | `proof` | which withdrawals may pass |
 //! | `withdrawals` | how they pass |
+//! | `drops` | which files an export takes out |
 //! | `events` | which side has the later word |
 //! | `scrub` | the search for damage that ends an export |
 //! | `version_7` | the names in the headers that it has listed |
@@ -26,6 +27,7 @@
 
 mod checks;
 mod columns;
+mod drops;
 mod events;
 mod export;
 mod import;

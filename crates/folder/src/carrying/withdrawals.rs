@@ -5,7 +5,7 @@
 
 use super::events::Side;
 use super::proof::{Cleared, Verdicts};
-use super::{Errand, Standing, rolls};
+use super::{Errand, Standing};
 use crate::register::{Register, Scope};
 use sluice_mapreduce::{Failure, Result, Sheet};
 use sluice_protocol::{
@@ -57,20 +57,6 @@ impl Register {
         self.begin_erasure();
         Ok(())
     }
-
-    /// The files that a data set has had, and that nothing has taken the place of there.
-    fn files_dropped_by(&self, data_set: &Roll) -> BTreeSet<String> {
-        let present = rolls::by_name(data_set);
-        // It also knows of files that only a cohort has had, or that a restore has made it lose.
-        let left = data_set.others.iter().filter(|told| told.has_left);
-        let own = data_set.files.iter().map(|file| &file.attribution).chain(left);
-        let known = BTreeSet::from_iter(own.map(|told| told.content));
-        let dropped = self
-            .files
-            .iter()
-            .filter(|(name, entry)| !present.contains_key(name) && known.contains(&entry.hash));
-        dropped.map(|(name, _)| name.clone()).collect()
-    }
 }
 
 impl Errand<'_> {
@@ -119,6 +105,7 @@ impl Errand<'_> {
         let dropped = self.cohort.edit(&Scope::whole(), |register, _| {
             let before = (register.persons.revision(), register.events.len());
             let mut dropped = BTreeSet::new();
+            let mut has_returned = false;
             if follows {
                 self.check_names_may_follow(transcript, register)?;
                 register.follow_names_of(data_set);
@@ -133,13 +120,14 @@ impl Errand<'_> {
                 false => register.mask_doubtful_headers(&register.roll()),
             };
             if follows {
-                dropped = register.files_dropped_by(data_set);
+                has_returned = register.end_returns(data_set);
+                dropped = register.files_dropped_by(transcript);
                 register.take_out(&dropped);
                 let is_shared = |event: &&CohortEvent| !matches!(event, CohortEvent::Joining(_));
                 register.events.extend(transcript.events.iter().filter(is_shared));
             }
             let after = (register.persons.revision(), register.events.len());
-            Ok((has_masked || after != before).then_some(dropped))
+            Ok((has_masked || has_returned || after != before).then_some(dropped))
         })?;
         self.carried.dropped_files.extend(dropped.into_iter().flatten());
         Ok(())

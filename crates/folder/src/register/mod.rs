@@ -99,6 +99,18 @@ pub struct Entry {
     pub columns: Vec<String>,
     /// Whether the next `add` that is given it should count it again.
     pub is_wanted: bool,
+    #[serde(with = "sluice_protocol::encoding::since::Field::<9>")]
+    pub tenure: Tenure,
+}
+
+/// What an export does with a file that its data set has given up.
+#[derive(Clone, Copy, Default, PartialEq, Serialize, Deserialize)]
+pub enum Tenure {
+    /// It drops or replaces the file.
+    #[default]
+    Plain,
+    /// It keeps the file, since that had left and was added again, and no data set has been seen with it since.
+    Returned,
 }
 
 /// Whose reads a member has.

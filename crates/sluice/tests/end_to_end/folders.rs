@@ -3,6 +3,7 @@
 mod copies;
 mod exports;
 mod faults;
+mod kept_by_exports;
 mod refused_exports;
 
 use crate::sandbox::{Sandbox, VARIANTS};

@@ -8,11 +8,11 @@ use sluice::local_cluster::Signal;
 use std::collections::BTreeSet;
 
 const CLUSTER: &str = "--threads 1 --schedulers 1";
-const NIGHT: &str =
+pub(super) const NIGHT: &str =
     "run variants --reference reference.fa --deliver changes -o changes --overwrite --since none";
 
 /// The data set `cohort` has Ann, Bea and Cleo, and is exported to `study`.
-fn exported() -> Sandbox {
+pub(super) fn exported() -> Sandbox {
     let sandbox = Sandbox::with_cluster(CLUSTER);
     five_people(&sandbox, "other", "");
     sandbox.shell(&format!(
