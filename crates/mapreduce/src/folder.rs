@@ -138,15 +138,18 @@ pub fn is_input(
 ) -> Result<bool> {
     let (name, is_nested) = (&*below.to_string_lossy(), below.iter().count() > 1);
     let is_index = has_extension(name, &INDEX_EXTENSIONS);
-    if is_hidden(below)
-        || below.ends_with(BadFiles::FILE_NAME)
-        || is_index
-        || (is_nested && subfolders == Subfolders::Skip)
-    {
+    if is_hidden(below) || is_index || (is_nested && subfolders == Subfolders::Skip) {
         return Ok(false);
     }
     let is_named_so = kind.matches(name);
     let content = match is_named_so {
+        // A user's own table may have that name too.
+        true if below.ends_with(BadFiles::FILE_NAME) => {
+            match head()?.starts_with(BadFiles::default().table().as_bytes()) {
+                true => Content::Other,
+                false => Content::OfTheKind,
+            }
+        }
         true => Content::OfTheKind,
         false if has_extension(name, &LOOKALIKES) => {
             // A log that cannot be read is no reason to refuse its folder.

@@ -44,6 +44,14 @@ fn a_repeated_init_does_not_undo_a_corrected_sex() {
 }
 
 #[test]
+fn a_users_own_table_is_read_though_it_is_named_like_the_list_of_bad_files() {
+    let sandbox = Sandbox::new();
+    sandbox.shell("mkdir words; echo apple >words/a.txt; echo pear >words/set-aside.tsv");
+    sandbox.ok("run wordcount words -o counts");
+    assert_eq!(sandbox.shell("cat counts/part-* | xargs"), "apple 1 pear 1\n");
+}
+
+#[test]
 fn the_list_of_bad_files_is_no_input_of_the_next_job() {
     let sandbox = Sandbox::new();
     sandbox.shell("mkdir words; echo apple >words/a.txt; echo pear | gzip >words/b.txt");
