@@ -7,7 +7,7 @@ use super::header::{Header, HeaderContig};
 use crate::options::MapOptions;
 use crate::reference::Reference;
 use crate::selection::plain_name;
-use rustc_hash::FxHashSet;
+use rustc_hash::{FxHashMap, FxHashSet};
 use sluice_mapreduce::{Failure, Result};
 
 impl Header {
@@ -44,7 +44,7 @@ impl Header {
     }
 
     /// One of its unknown contigs, unless those can be decoys: it shares some contigs with the reference, and more of
-    /// them than it spells otherwise.
+    /// them than it spells otherwise. A length that only one of the reference's has tells it too, as for `NC_000001.11`.
     fn foreign_contig(&self, reference: &Reference) -> Option<&HeaderContig> {
         let (shared, unknown): (Vec<_>, Vec<_>) =
             self.contigs.iter().partition(|listed| listed.namesake(reference).is_some());
@@ -55,9 +55,18 @@ impl Header {
             .contigs()
             .iter()
             .filter(|contig| self.contig_id(contig.name.as_bytes()).is_none());
-        let missing = FxHashSet::from_iter(missing.map(|contig| plain_name(&contig.name)));
+        let (names, lengths): (FxHashSet<_>, FxHashSet<_>) =
+            missing.map(|contig| (plain_name(&contig.name), contig.length)).unzip();
+        if lengths.is_empty() {
+            return None;
+        }
+        let mut with_length = FxHashMap::<u64, usize>::default();
+        for contig in reference.contigs() {
+            *with_length.entry(contig.length).or_default() += 1;
+        }
         let is_misspelt = |listed: &&HeaderContig| {
-            missing.contains(&plain_name(&String::from_utf8_lossy(&listed.name)))
+            names.contains(&plain_name(&String::from_utf8_lossy(&listed.name)))
+                || lengths.contains(&listed.length) && with_length[&listed.length] == 1
         };
         let misspelt = Vec::from_iter(unknown.into_iter().filter(is_misspelt));
         let length_of = |contigs: &[&HeaderContig]| {

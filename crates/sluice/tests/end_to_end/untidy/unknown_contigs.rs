@@ -200,6 +200,22 @@ fn a_foreign_file_does_not_become_an_empty_sample() {
 }
 
 #[test]
+fn a_file_with_accessions_for_contigs_does_not_become_an_empty_sample() {
+    let sandbox = Sandbox::new();
+    let [long, short] = [9000, 500].map(|length| "A".repeat(length));
+    sandbox.write("reference.fa", format!(">chr1\n{long}\n>MT\n{short}\n"));
+    for (sample, contig) in [("Ann", "chr1"), ("Bea", "NC_000001.11")] {
+        let header =
+            format!("@SQ\tSN:{contig}\tLN:9000\n@SQ\tSN:MT\tLN:500\n@SQ\tSN:decoy\tLN:9000\n");
+        let read = format!("{sample}\t0\t{contig}\t100\t60\t2M\t*\t0\t0\tCA\tII\n");
+        sandbox.write(&format!("{sample}.sam"), header + &read);
+    }
+    let run = format!("run variants {REFERENCE} --skip-unknown --overwrite -o out Ann.sam");
+    sandbox.ok(&run);
+    sandbox.fails(&format!("{run} Bea.sam"), "such as NC_000001.11");
+}
+
+#[test]
 fn a_job_that_takes_a_share_of_kept_pileups_warns_too() {
     let sandbox = Sandbox::with_cluster("--threads 1 --schedulers 1");
     write_files(&sandbox);
