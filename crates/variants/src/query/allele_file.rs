@@ -279,14 +279,21 @@ fn cells_of(row: TableRow<'_>) -> Option<[&str; 4]> {
     }
 }
 
-/// Another allele that follows a row's first as one word. It may be meant, or be an annotation.
+/// Another allele that follows a row's first, as one word or as a further `ALT`. It may be meant, or be an annotation.
 fn further_allele(row: TableRow<'_>) -> Option<&str> {
     let TableRow::Plain([first, rest @ ..]) = row else { return None };
     let is_allele =
         |[_, position, old, _]: &[&str; 4]| position.parse::<u32>().is_ok() && are_bases(old);
     let allele_in = |word| super::alleles::fields_of(word).filter(is_allele);
     let [_, own @ ..] = allele_in(first)?;
-    rest.iter().copied().find(|word| allele_in(word).is_some_and(|[_, other @ ..]| other != own))
+    let [_, old, new] = own;
+    let is_new =
+        |word: &str| !new.split(',').chain([old]).any(|known| known.eq_ignore_ascii_case(word));
+    // A longer word is rather a gene, such as GAA.
+    let is_an_alt = |word: &&str| word.len() == 1 && "ACGTacgt".contains(word) && is_new(word);
+    let mut words = rest.iter().copied();
+    let whole = words.find(|word| allele_in(word).is_some_and(|[_, other @ ..]| other != own));
+    whole.or(rest.first().copied().filter(is_an_alt))
 }
 
 /// The path of a file that can be opened twice. A pipe is given a `copy`, which also serves if the question is asked

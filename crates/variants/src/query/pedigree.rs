@@ -48,12 +48,28 @@ fn is_nobody(name: &str) -> bool {
     NOBODY.iter().any(|word| word.eq_ignore_ascii_case(name))
 }
 
-/// Whether a line has only words, and one of them is the title of a column that a PED line has elsewhere.
-fn may_be_titles(cells: &[&str]) -> bool {
+/// Where a line could be one of titles.
+#[derive(Clone, Copy, PartialEq)]
+enum MayBeTitles {
+    Nowhere,
+    AtTheTop,
+    Anywhere,
+}
+
+/// That goes by the titles of columns that a PED line has elsewhere. A single one may be a person's name, as `mother`
+/// is, so it counts only among words.
+fn may_be_titles(row: TableRow<'_>) -> MayBeTitles {
+    let TableRow::Plain(cells) = row else { return MayBeTitles::Nowhere };
     let is_word = |cell: &&str| !is_nobody(cell) && cell.parse::<f64>().is_err();
     let is_misplaced =
-        |(place, cell): (usize, &&str)| !(SHAPE.may_be_at)(&title_letters(cell), place);
-    cells.iter().all(is_word) && cells.iter().enumerate().any(is_misplaced)
+        |(place, cell): &(usize, &&str)| !(SHAPE.may_be_at)(&title_letters(cell), *place);
+    // A PED line's later cells may say what its sample is, such as `proband`.
+    let misplaced = Vec::from_iter(cells.iter().enumerate().filter(is_misplaced));
+    match misplaced[..] {
+        [_, (..4, _), ..] => MayBeTitles::Anywhere,
+        [_, ..] if cells.iter().all(is_word) => MayBeTitles::AtTheTop,
+        _ => MayBeTitles::Nowhere,
+    }
 }
 
 /// Why a column with an unknown title may be the parent's that a table lacks.
@@ -83,17 +99,18 @@ impl Pedigree {
             else {
                 return Err("expected a PED line: a family, a sample, a father and a mother".into());
             };
-            let is_wordy = matches!(row, TableRow::Plain(cells) if may_be_titles(cells));
             let known = |name: &str| (!is_nobody(name)).then(|| name.to_owned());
             match (known(child), [father, mother].map(known)) {
                 (None, _) => Err("this line names no sample".into()),
                 (_, [Some(father), Some(mother)]) if father == mother => {
                     Err(format!("{father} is both the father and the mother"))
                 }
-                (Some(child), parents) => Ok(Some((child, parents, is_wordy))),
+                (Some(child), parents) => Ok(Some((child, parents, may_be_titles(row)))),
             }
         })?;
-        if let Some((line, (.., true))) = table.rows.first() {
+        let top = table.rows.first().filter(|(_, (.., titles))| *titles != MayBeTitles::Nowhere);
+        let later = table.rows.iter().find(|(_, (.., titles))| *titles == MayBeTitles::Anywhere);
+        if let Some((line, _)) = top.or(later) {
             let why = "this may be a line of titles; use sample, father and mother, or else a PED file's six columns";
             return Err(at_line(path, *line, why));
         }

@@ -44,6 +44,31 @@ fn no_allele_of_a_line_is_dropped() {
 }
 
 #[test]
+fn a_further_alt_in_a_cell_of_its_own_is_not_dropped() {
+    let sandbox = study("");
+    for list in ["c:100:A:C,benign\nc:200:A:G,C,benign\n", "c:100:A:G, C\n", "c:100:A:G;C\n"] {
+        refuses(&sandbox, list, "C is a further allele");
+    }
+    assert_eq!(listed(&sandbox, "c:100:A:C\tC\t0.1\nc:200:A:C\tA\t0.2\n", ""), "Ann@100 Bea@200");
+}
+
+#[test]
+fn titles_of_a_pedigree_are_no_row_below_a_caption_or_beside_odd_ones() {
+    let sandbox = study("");
+    let ask = "fetch study --carriers --de-novo --pedigree table";
+    for table in [
+        "kid,father_id,mother_id,family_id,,note\nAnn,Bea,Cleo,Ann,,x\n",
+        "kid,father_id,mother_id,family_id,2024\nAnn,Bea,Cleo,Ann,1\n",
+        "Trios of our study\nkid father_id mother_id family\nAnn Bea Cleo Ann\n",
+    ] {
+        sandbox.write("table", table);
+        sandbox.fails(&format!("{ask} -o none"), "this may be a line of titles");
+    }
+    sandbox.write("table", "f Ann Bea Cleo\ng mother grandpa grandma\n");
+    sandbox.ok(&format!("{ask} -o found"));
+}
+
+#[test]
 fn an_unknown_contig_is_passed_over_only_on_request() {
     let sandbox = study("");
     refuses(&sandbox, "c:100:A:C\n23:200:A:C\n", "--skip-unknown");
