@@ -370,6 +370,12 @@ fn every_promise_holds_when_versions_of_a_cohort_store_expire() {
     check_seeds(Variation::ExpiringCohort, 1_000, &rare);
 }
 
+/// A worker is sent a blob while it computes a copy of it, and a new leader then closes that job.
+#[test]
+fn a_blob_that_a_stopped_copy_hid_from_the_inventory_is_not_left_behind() {
+    run_with_faults(Variation::ExpiringCohort, 1669);
+}
+
 #[test]
 fn every_promise_holds_when_disks_are_lost_under_steady_load() {
     let rare = [

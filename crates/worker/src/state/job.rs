@@ -186,8 +186,8 @@ impl<D: Disk> OpenJob<D> {
         found
     }
 
-    pub(super) fn unfinished_blobs(&self) -> impl Iterator<Item = BlobId> {
-        self.running.values().filter_map(RunningTask::blob)
+    pub(super) fn unfinished_blobs(&self) -> impl Iterator<Item = (TaskKey, BlobId)> {
+        self.running.iter().filter_map(|(key, task)| Some((*key, task.blob()?)))
     }
 
     /// Whether an order for this task is a repeat: it is running, or what it made is still held.

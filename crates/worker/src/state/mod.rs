@@ -39,7 +39,7 @@ pub use task::{Flush, MappedRun, Product, Task, TaskKey, Work};
 
 use job::RunningTask;
 use sluice_protocol::*;
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
 
 /// The most that an inventory says about jobs. The leader reads it in one step, and answers nobody
@@ -121,6 +121,9 @@ pub struct WorkerState<D: Disk> {
     kept: kept::KeptRuns,
     outbox: Outbox,
     effects: VecDeque<Effect<D>>,
+    /// The blobs that the inventory has left out while tasks were computing copies of them. They may have been sent
+    /// here as well, and then they stay if those tasks fail.
+    unlisted: BTreeSet<BlobId>,
     /// How many inventories have been taken, which identifies the session.
     session: u64,
     /// The last number that was given to a task.
@@ -134,6 +137,7 @@ impl<D: Disk> Default for WorkerState<D> {
             kept: Default::default(),
             outbox: Outbox::default(),
             effects: VecDeque::new(),
+            unlisted: BTreeSet::new(),
             session: 0,
             serial: 0,
         }
@@ -166,9 +170,11 @@ impl<D: Disk> WorkerState<D> {
         self.outbox.hold();
         // The leader would take a part that is stored but not yet reported for garbage.
         let mut blobs = disk.blobs();
-        for blob in self.jobs.values().flat_map(OpenJob::unfinished_blobs) {
+        self.unlisted.clear();
+        for (key, blob) in self.jobs.values().flat_map(OpenJob::unfinished_blobs) {
             if let Ok(index) = blobs.binary_search(&blob) {
                 blobs.remove(index);
+                self.unlisted.extend(key.makes_copy.then_some(blob));
             }
         }
         let jobs = self.jobs().map(|(id, job)| job.describe(id, &blobs)).collect();
@@ -239,7 +245,19 @@ impl<D: Disk> WorkerState<D> {
             }
             _ => {}
         }
+        self.tell_unlisted(disk);
         Ok(())
+    }
+
+    /// Reports the unlisted blobs that no task will. Otherwise not even an erasure would find them.
+    fn tell_unlisted(&mut self, disk: &D) {
+        let is_being_made =
+            |blob: BlobId| self.jobs.values().any(|job| job.running.has(TaskId::Reduce(blob)));
+        for blob in Vec::from_iter(self.unlisted.extract_if(.., |blob| !is_being_made(*blob))) {
+            if disk.has_blob(blob) {
+                self.report(ToLeader::Kept(blob));
+            }
+        }
     }
 
     /// Records a task's result and reports it, in one step, so that no inventory can come between.
@@ -254,6 +272,9 @@ impl<D: Disk> WorkerState<D> {
         match result {
             Ok(Product::Found(found)) => self.offer(key.job, found),
             Ok(product) => {
+                if let Product::Part(part) = &product {
+                    self.unlisted.remove(&part.blob);
+                }
                 let kept = if let Product::Run(run) = &product { run.kept.clone() } else { vec![] };
                 job.keep(key.job, product).into_iter().for_each(|it| self.report(it));
                 kept.into_iter().for_each(|run| self.add_kept(run));
@@ -396,7 +417,8 @@ impl<D: Disk> WorkerState<D> {
     }
 
     /// Forgets these parts, and stops any task that is making one of them.
-    fn give_up(&mut self, doomed: std::collections::BTreeSet<BlobId>) {
+    fn give_up(&mut self, doomed: BTreeSet<BlobId>) {
+        self.unlisted.retain(|blob| !doomed.contains(blob));
         for job in self.jobs.values_mut() {
             doomed.iter().for_each(|blob| _ = job.parts.remove(blob));
             let stopped =

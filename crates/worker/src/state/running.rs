@@ -50,6 +50,10 @@ impl RunningTasks {
         self.tasks.contains_key(key)
     }
 
+    pub fn iter(&self) -> impl Iterator<Item = (&TaskKey, &RunningTask)> {
+        self.tasks.iter()
+    }
+
     pub fn keys(&self) -> impl Iterator<Item = &TaskKey> {
         self.tasks.keys()
     }

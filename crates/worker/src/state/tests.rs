@@ -2,7 +2,6 @@
 
 use super::segments::SEGMENTS_PER_PREMERGE;
 use super::*;
-use std::collections::BTreeSet;
 
 const JOB: JobId = JobId(1);
 
@@ -474,6 +473,18 @@ fn a_stopped_copy_does_not_delete_its_blob_which_may_also_have_been_sent_here() 
     worker.obey(FromLeader::Reduce(JOB, ReduceTask { blob, expected, ..ReduceTask::default() }));
     worker.obey(FromLeader::Close(JOB));
     worker.succeed();
+    worker.expect(&["start reduce 9", "stop", "drop job", "Kept(BlobId(9))"]);
+}
+
+#[test]
+fn a_blob_that_the_inventory_left_out_for_a_copy_is_reported_if_that_copy_is_stopped() {
+    let mut worker = Driver::new();
+    let (blob, expected) = (BlobId(9), Some(ContentHash::default()));
+    worker.obey(FromLeader::Reduce(JOB, ReduceTask { blob, expected, ..ReduceTask::default() }));
+    worker.disk.0.insert(blob);
+    assert_eq!(worker.reconnect().0, []);
+    worker.obey(FromLeader::Close(JOB));
+    worker.fail();
     worker.expect(&["start reduce 9", "stop", "drop job", "Kept(BlobId(9))"]);
 }
 
