@@ -121,8 +121,8 @@ impl Cohort {
         {
             None => Ok(()),
             Some((label, _)) => Err(Failure::Input(format!(
-                "{} has another sex for {label} than --sexes gives; leave that option out to keep the cohort's, or \
-                 correct the cohort with `sluice cohort add --sexes`",
+                "{} has another sex for {label} than --sexes gives, or has erased it with a withdrawal; leave that \
+                 option out to keep the cohort as it is, or correct the cohort with `sluice cohort add --sexes`",
                 self.url
             ))),
         }
