@@ -4,6 +4,7 @@
 #
 # Neither the cohort nor the changes are the output of any rule, since Snakemake deletes the outputs of a job that fails or
 # is repeated. Changes that have appeared are not told again. So files that come after them wait for the next night.
+# Each night adds the whole folder, so move a file out of it when you drop it from the cohort.
 
 from pathlib import Path
 from urllib.parse import quote
