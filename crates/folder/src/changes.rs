@@ -62,8 +62,8 @@ impl Cohort {
         let last = others.filter_map(|other| other.delivered).max()?;
         (is_first && since == Some(Since::LastDelivered)).then(|| {
             format!(
-                "every sample is new, since only other users have had changes so far; to carry on \
-                 from the last of those, give --since {last}"
+                "every sample is new, since no changes are recorded for your user name; if you have the \
+                 samples of some version, such as {last}, give its number with --since"
             )
         })
     }
@@ -149,9 +149,13 @@ fn corrected(register: &Register, members: &Members, revision: u64) -> BTreeSet<
     present.chain(former).filter(|name| later.contains(&name_hash(name))).cloned().collect()
 }
 
-/// The labels of withdrawn reads that some user's next changes must name.
-pub fn untold_labels(manifest: &Manifest, register: &Register) -> BTreeSet<NameHash> {
-    let had = manifest.handed_out().map(|id| &manifest.versions[&id]);
+/// The labels of withdrawn reads that the changes since some versions must name.
+pub fn untold_labels(
+    manifest: &Manifest,
+    register: &Register,
+    since: impl Iterator<Item = VersionId>,
+) -> BTreeSet<NameHash> {
+    let had = since.map(|id| &manifest.versions[&id]);
     let told = had.fold(Members::default(), |all, version| all.union(&version.members));
     let told = told.intersection(&manifest.erased);
     let labels = told.iter().filter_map(|id| register.former.get(&id));

@@ -193,7 +193,8 @@ impl Cohort {
     pub fn withdraw(&self, labels: &BTreeSet<String>, is_confirmed: bool) -> Result<Withdrawn> {
         let withdrawn = self.edit(&Scope::whole(), |register, manifest| {
             // The changes may need the name that withdrawn reads had before a relabel. That withdraws nobody.
-            let mut earlier = &untold_labels(manifest, register) - register.persons.withdrawn_names();
+            let untold = untold_labels(manifest, register, manifest.handed_out());
+            let mut earlier = &untold - register.persons.withdrawn_names();
             if !earlier.is_empty() {
                 let present = register.present_names();
                 let held = register.persons.lanes_of(&earlier);

@@ -42,7 +42,14 @@ impl Manifest {
         self.deliveries.values().chain([&self.unclaimed]).flat_map(Deliveries::versions)
     }
 
-    /// Notes that a version tells a user its changes. Whoever first carries on from the unclaimed deliveries takes them over.
+    /// Those of them that somebody's next changes are likely to count from. The unclaimed ones stay for good.
+    pub fn awaiting_changes(&self) -> impl Iterator<Item = VersionId> + '_ {
+        let unclaimed = self.deliveries.is_empty().then_some(&self.unclaimed);
+        self.deliveries.values().chain(unclaimed).flat_map(Deliveries::versions)
+    }
+
+    /// Notes that a version tells a user its changes. The unclaimed deliveries stay when she carries on from them, since
+    /// they may have been another's.
     pub fn note_offer(&mut self, user: NameHash, id: VersionId, since: Since) {
         let carries_on = match since {
             Since::LastDelivered => true,
@@ -51,7 +58,6 @@ impl Manifest {
         };
         if carries_on && !self.deliveries.contains_key(&user) {
             self.deliveries.insert(user, self.deliveries_of(user));
-            self.unclaimed = Deliveries::default();
         }
         self.deliveries.entry(user).or_default().offered.insert(id);
     }

@@ -70,7 +70,7 @@ impl Cohort {
             }
             register.former_names.retain(|name, _| !gone.contains(name));
             register.closes_tickets = true;
-            Ok(Some(!untold_labels(manifest, register).is_empty()))
+            Ok(Some(!untold_labels(manifest, register, manifest.awaiting_changes()).is_empty()))
         })?;
         swept.has_untold_withdrawals = untold == Some(true);
         let manifest = self.snapshot()?.manifest;

@@ -175,3 +175,14 @@ fn withdrawals_pass_both_ways_to_an_export_that_has_moved_and_cannot_take_more_f
         [true, false, true]
     );
 }
+
+#[test]
+fn the_nightly_reader_hears_of_a_withdrawal_though_a_colleague_is_the_first_after_the_upgrade() {
+    let sandbox = folders_of_version_8();
+    sandbox.ok("cohort withdraw old/clinic Cleo");
+    changes(&sandbox, "old/clinic --user colleague");
+    let told = changes(&sandbox, "old/clinic --user nightly");
+    assert_eq!(told, "#since none Bea added Cleo withdrawn Gus added Hal added");
+    assert_eq!(changes(&sandbox, "old/clinic --user nightly"), "#since job-5");
+    assert_eq!(sandbox.ok("cohort sweep old/clinic")["has_untold_withdrawals"], false);
+}
