@@ -149,6 +149,10 @@ impl Provenance {
         self.files.iter().any(|own| !own.labelling.labels.is_empty() && is_it(own))
     }
 
+    pub(super) fn labels(&self) -> impl Iterator<Item = &String> {
+        self.files.iter().flat_map(|own| &own.labelling.labels)
+    }
+
     /// Whether it knows its files' names.
     pub(super) fn has_names(&self) -> bool {
         self.files.iter().all(|own| own.name.is_some())

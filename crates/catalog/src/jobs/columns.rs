@@ -8,9 +8,10 @@
 use super::bases::MAX_PROVENANCE_BYTES;
 use crate::bounds::limits::size_of;
 use crate::cohort::{NewVersion, StoreId, cohort_of};
+use crate::persons::NameHash;
 use crate::{Entry, MetaState, Rules};
 use serde::{Deserialize, Serialize};
-use sluice_protocol::{JobId, Member, MemberId, Members, Resource};
+use sluice_protocol::{JobId, Member, MemberId, Members, Resource, name_hash};
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
@@ -82,6 +83,20 @@ impl MetaState {
     /// Those of a new version's members that its review is to describe.
     pub fn unrecorded_members(&self, store: StoreId, members: &Members) -> Members {
         self.member_records.lacking(store, members)
+    }
+
+    /// The names of a committed job's columns, if they are recorded.
+    pub(super) fn columns_of(&self, job: JobId) -> Option<BTreeSet<NameHash>> {
+        let handover = &self.jobs.get(&job)?.handover;
+        let kept = self.base(job).map(|(_, provenance)| provenance);
+        if let Some(provenance) = kept.or(handover.provenance.as_deref()) {
+            return Some(provenance.labels().map(|label| name_hash(label)).collect());
+        }
+        let kept = self.version_of(job).map(|(store, version)| (store.id, &version.members));
+        let remembered = handover.version.as_ref().map(|had| (had.store, &had.members));
+        let (store, members) = kept.or(remembered)?;
+        let digests = self.member_records.digests(store, members)?;
+        Some(digests.keys().map(|label| name_hash(label)).collect())
     }
 
     /// Follows the commit of a version, while its job still has its whole spec.

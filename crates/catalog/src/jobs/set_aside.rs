@@ -32,6 +32,11 @@ impl MetaState {
         keys: impl Fn() -> FileKeys,
     ) -> Option<&'a DataFile> {
         let keys = LazyCell::new(keys);
+        // A sample may have files in several of the data sets.
+        let losses = LazyCell::new(|| {
+            let entries = dataset_names(&spec.inputs).filter_map(|name| self.datasets.get(name));
+            Vec::from_iter(entries.map(|entry| self.losses(job, entry)))
+        });
         let mut first_place = 0;
         spec.inputs.iter().find_map(|input| match input {
             Input::File(file) => {
@@ -43,10 +48,16 @@ impl MetaState {
                 let entry = self.datasets.get(name)?;
                 let files = entry.files_for(Some(job));
                 first_place += files.len();
-                let losses = LazyCell::new(|| self.losses(job, entry, &files));
+                let foreign = LazyCell::new(|| self.foreign_start(job, entry));
                 let sheet = self.unrecorded_sheet(job);
                 let mut bad = files.iter().copied().filter(|file| is_bad(&file.name));
-                bad.find(|file| entry.persons().has_part_in(&losses, file, sheet))
+                bad.find(|file| {
+                    let has_part_in = |losses| entry.persons().has_part_in(losses, file, sheet);
+                    losses.iter().any(has_part_in)
+                        || foreign.as_ref().is_some_and(|(start, losses)| {
+                            !start.set_aside().any(|name| *name == file.name) && has_part_in(losses)
+                        })
+                })
             }
         })
     }
@@ -59,8 +70,28 @@ impl MetaState {
             || outputs.any(|output| output.has_counted(&files.0[place]))
     }
 
-    /// What an unfinished job with these files of a data set lacks of what has been counted.
-    fn losses(&self, job: JobId, entry: &Entry, files: &[&DataFile]) -> Losses {
+    /// The job that an unfinished one's changes count from, if it has counted another data set, such as an earlier one of
+    /// this name. Their lanes cannot be compared, so each of its samples may have lost one.
+    fn foreign_start(&self, job: JobId, entry: &Entry) -> Option<(&JobRecord, Losses)> {
+        let own = self.jobs.get(&job)?;
+        let since = match own.spec.changes? {
+            Since::Start => None,
+            Since::Job(named) => Some(named),
+            Since::LastDelivered => {
+                self.start_of((&own.spec.user, &entry.dataset.name), own.lineage, job)
+            }
+        }?;
+        let start = self.jobs.get(&since)?;
+        if start.counted.as_ref().is_some_and(|counted| counted.id == entry.id()) {
+            return None;
+        }
+        let has_sheet = matches!(own.spec.program.labels.names, NamedBy::Sheet(_));
+        let samples = self.columns_of(since).unwrap_or_else(|| entry.persons().names_of_lanes());
+        Some((start, Losses::of_samples(samples, has_sheet)))
+    }
+
+    /// What an unfinished job lacks of what has been counted of a data set.
+    fn losses(&self, job: JobId, entry: &Entry) -> Losses {
         let Some(own) = self.jobs.get(&job) else { return Losses::default() };
         let earlier = self.predecessors(job, entry);
         // No job tells what an import has brought, or what an earlier release has counted.
@@ -74,7 +105,7 @@ impl MetaState {
         };
         let counted = earlier.iter().fold(counted, |all, record| all.union(&record.reads.lanes));
         let has_sheet = matches!(own.spec.program.labels.names, NamedBy::Sheet(_));
-        entry.persons().losses(counted, &own.reads.lanes, files, has_sheet)
+        entry.persons().losses(counted, &own.reads.lanes, &entry.files_for(Some(job)), has_sheet)
     }
 
     /// The committed jobs over a data set whose place this one's output takes: its user's last with the same options, the

@@ -19,6 +19,11 @@ pub struct Losses {
 }
 
 impl Losses {
+    /// Those of a job in which each of these samples may lack a file, since their lanes were another table's.
+    pub(crate) fn of_samples(samples: BTreeSet<NameHash>, has_sheet: bool) -> Losses {
+        Losses { samples, lacks_a_successor: true, has_sheet, ..Losses::default() }
+    }
+
     /// Whether a new file of this name may be meant to make up for one. Its samples may be unknown.
     pub fn concern(&self, file: NameHash, samples: Option<&BTreeSet<NameHash>>) -> bool {
         self.files.contains(&file)
@@ -80,6 +85,12 @@ impl Persons {
         let is_known = record.detail != Detail::Nothing || !samples.is_empty();
         record.lanes_ever().intersects(&losses.counted)
             || losses.concern(name_hash(&file.name), is_known.then_some(&samples))
+    }
+
+    /// Every name that a lane has, by its header or on record.
+    pub(crate) fn names_of_lanes(&self) -> BTreeSet<NameHash> {
+        let lanes = self.records.iter().flat_map(|record| record.filled());
+        lanes.flat_map(|lane| lane.holder.into_iter().chain(lane.declared)).collect()
     }
 
     /// The lanes of a file, also by the numbers that they had before they were split.

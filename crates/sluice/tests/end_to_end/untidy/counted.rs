@@ -232,3 +232,44 @@ fn a_folder_warns_of_a_correction_that_no_version_has_yet() {
         assert!(!warns(), "{edit}");
     }
 }
+
+#[test]
+fn a_counted_sample_is_not_withdrawn_for_a_bad_file_in_a_data_set_that_is_made_again() {
+    let sandbox = with_a_damaged_file();
+    assert_eq!(changes(&sandbox, ""), "Ann added Bea added");
+    write_bad(&sandbox, "bea", "Bea", 200);
+    write_bad(&sandbox, "cleo", "Cleo", 400);
+    sandbox.shell("sluice data rm cohort; sluice data adopt cohort $PWD/reads");
+    for since in ["--since 1", ""] {
+        let night = run(&format!("--deliver changes -o refused {since}"));
+        sandbox.fails(&night, "bea.sam, or a file that it replaces, has been counted");
+    }
+
+    write_sound(&sandbox, "bea", "Bea", 200);
+    sandbox.shell("sluice data rm cohort; sluice data adopt cohort $PWD/reads");
+    assert!(!changes(&sandbox, "--since 1").contains("withdrawn"));
+}
+
+#[test]
+fn a_bad_successor_in_another_data_set_of_the_job_is_not_set_aside() {
+    let sandbox = with_a_damaged_file();
+    write_sound(&sandbox, "cleo", "Cleo", 400);
+    sandbox.ok("data put later reads/cleo.sam");
+    sandbox.ok(&run("data:later"));
+    write_bad(&sandbox, "bea-redone", "Bea", 250);
+    sandbox.shell("sluice data drop cohort bea.sam; sluice data add later reads/bea-redone.sam");
+    sandbox
+        .fails(&run("data:later"), "bea-redone.sam, or a file that it replaces, has been counted");
+}
+
+/// This is expected to fail: see the known issues.
+#[test]
+#[should_panic = "Bea has lost her counts"]
+fn a_bad_successor_that_is_given_by_its_path_is_not_set_aside() {
+    let sandbox = with_a_damaged_file();
+    write_bad(&sandbox, "bea-redone", "Bea", 250);
+    let run = format!("sluice run variants {REFERENCE} --set-aside-bad-files reads/ann.sam");
+    sandbox.shell(&format!("{run} reads/bea.sam -o monday"));
+    sandbox.shell(&format!("{run} reads/bea-redone.sam -o tuesday || true"));
+    assert!(!sandbox.path("tuesday").exists(), "Bea has lost her counts");
+}
