@@ -141,11 +141,10 @@ impl Recheck<'_> {
     /// Those of some indels that have rows for several spellings.
     fn families(&mut self, indels: &FxHashSet<NamedAllele>) -> Result<Vec<Family>> {
         if !indels.is_empty() && matches!(self.reference, ReferenceState::Unopened) {
-            let options = options_of(self.holders)?;
-            self.reference = match Reference::of_user(
-                &options.reference,
-                options.prepared.0.reference,
-            ) {
+            let opened = options_of(self.holders).and_then(|options| {
+                Reference::of_user(&options.reference, options.prepared.0.reference)
+            });
+            self.reference = match opened {
                 Ok(reference) => ReferenceState::Open(Box::new(reference)),
                 Err(failure) => {
                     self.holders.warn(&format!(
