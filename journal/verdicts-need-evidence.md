@@ -60,7 +60,8 @@ Verdicts: before / now. Those that are not counted were `undecided`, or the ques
 | panel, 30× | 0 / 0 | 0 / 0 | 0 / 0 | 0 / 0 | 1 / 8 | 6 / 0 | 123 / 157 |
 | panel, 100× | 0 / 0 | 0 / 0 | 0 / 0 | 0 / 1 | 0 / 5 | 9 / 0 | 119 / 156 |
 
-`query/kinship/simulated.rs` tries larger genomes, single genes and one chromosome without reads, and prints its rates.
+`query/kinship/simulated.rs` tries larger genomes, single genes and one chromosome without reads, and prints its rates. There, no stranger was listed or confirmed as a father, 1 of about 2,000 sisters
+was confirmed as the mother, and at worst 4 of 1,500 true relations were denied (4 genes at 8×).
 
 ## What it costs
 
