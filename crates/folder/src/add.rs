@@ -21,6 +21,8 @@ const FULL_ROUND_BYTES: u64 = 64 << 30;
 pub struct Addition {
     /// The files.
     pub sources: Vec<Source>,
+    /// The files that it leaves to the other tasks of an array. Its sheet is matched with these too.
+    pub other_shares: Vec<Source>,
     /// Whether one may take the place of other content under its name.
     pub replaces: bool,
     /// Its lines for other files than these are not recorded, and must not contradict what is.
@@ -50,16 +52,22 @@ pub struct Added {
     pub bad_files: BadFiles,
 }
 
+/// The path of each file that is given to any task, by its name. The cohort keeps only the names.
+pub type GivenPaths<'a> = BTreeMap<&'a str, &'a str>;
+
 /// Refuses a sheet that has one line for two of these files. Each round compares it with the cohort's files too, but by then
 /// the wrong one may have taken the line.
-pub fn check_lines_differ(sheet: &Sheet, sources: &[Source]) -> Result<()> {
-    let matches = sources
-        .iter()
-        .filter_map(|source| Some((sheet.lines_for(&source.path).path?, source.path.as_str())));
+fn check_lines_differ(sheet: &Sheet, paths: &GivenPaths<'_>) -> Result<()> {
+    let matches = paths.values().filter_map(|path| Some((sheet.lines_for(path).path?, *path)));
     check_one_file_each(matches, &HashSet::new()).map_err(Failure::Input)
 }
 
 impl Addition {
+    fn given_paths(&self) -> GivenPaths<'_> {
+        let all = self.sources.iter().chain(&self.other_shares);
+        all.map(|source| (source.name.as_str(), source.path.as_str())).collect()
+    }
+
     /// What its sheet says of a file, if it says anything.
     pub(crate) fn lines_for(&self, source: &Source, header: &Header) -> Option<Names> {
         let lines = lines_for(self.sheet.as_ref()?, &source.path, header);
@@ -119,8 +127,8 @@ impl Added {
 
 impl Cohort {
     /// Refuses a sheet that corrects a file which the cohort has, and which is not given. Applying the rest could be half of a swap.
-    fn check_other_lines(&self, sheet: &Sheet, sources: &[Source]) -> Result<()> {
-        let used = sources.iter().filter_map(|source| sheet.lines_for(&source.path).path);
+    fn check_other_lines(&self, sheet: &Sheet, given: &GivenPaths<'_>) -> Result<()> {
+        let used = given.values().filter_map(|path| sheet.lines_for(path).path);
         let used = HashSet::<_>::from_iter(used);
         let others = sheet.0.keys().filter(|path| !used.contains(path.as_str()));
         let others = Vec::from_iter(others);
@@ -132,9 +140,10 @@ impl Cohort {
         for path in others {
             tails(path).skip(1).for_each(|tail| longer.entry(tail).or_default().push(path));
         }
-        let given = HashSet::<_>::from_iter(sources.iter().map(|source| &source.name));
         let register = self.retrying(|snapshot| snapshot.register(&Scope::whole()).map(Some))?;
-        for (name, entry) in register.files.iter().filter(|(name, _)| !given.contains(name)) {
+        for (name, entry) in
+            register.files.iter().filter(|(name, _)| !given.contains_key(name.as_str()))
+        {
             let own = sheet.lines_for(name).path;
             let mut paths =
                 Vec::from_iter(longer.get(name.as_str()).into_iter().flatten().copied());
@@ -183,9 +192,10 @@ impl Cohort {
     /// many are to be. If it fails, the rounds that it has committed stay.
     pub fn add(&self, addition: &Addition, progress: &(dyn Fn(u64, u64) + Sync)) -> Result<Added> {
         check_names_differ(&addition.sources)?;
+        let paths = &addition.given_paths();
         if let Some(sheet) = &addition.sheet {
-            check_lines_differ(sheet, &addition.sources)?;
-            self.check_other_lines(sheet, &addition.sources)?;
+            check_lines_differ(sheet, paths)?;
+            self.check_other_lines(sheet, paths)?;
         }
         let settings = self.retrying(|snapshot| snapshot.settings().map(Some))?;
         let remarks = addition.remarks.as_ref();
@@ -223,7 +233,8 @@ impl Cohort {
                 let sources = next_round(&left);
                 let count = sources.len();
                 let remarks = if has_committed { &BTreeMap::new() } else { remarks };
-                let round_of = |arrivals| Round { cohort: self, addition, remarks, arrivals };
+                let round_of =
+                    |arrivals| Round { cohort: self, addition, paths, remarks, arrivals };
                 let mapped = |bytes| progress(bytes, total_bytes);
                 let incoming = Incoming::new(sources, folder.path())?;
                 // An object whose name the cohort knows may well have the content that it knows.

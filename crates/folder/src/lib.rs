@@ -50,7 +50,7 @@ mod update;
 mod upkeep;
 mod verify;
 
-pub use add::{Added, Addition, check_lines_differ};
+pub use add::{Added, Addition};
 pub use carrying::{Carried, DataSet, Night};
 pub use changes::Since;
 pub use consent::Withdrawn;

@@ -7,7 +7,7 @@
 //! Objects on S3 are mapped while they are downloaded, as if their contents were new. That map is used only if it was
 //! given just the [order](MapOrder) that follows from their true hashes.
 
-use crate::add::Addition;
+use crate::add::{Addition, GivenPaths};
 use crate::input::{Arrival, Source};
 use crate::manifest::Batch;
 use crate::register::{Entry, Register, Scope, Tenure};
@@ -72,6 +72,7 @@ pub struct EarlyMap {
 pub struct Round<'a> {
     pub cohort: &'a Cohort,
     pub addition: &'a Addition,
+    pub paths: &'a GivenPaths<'a>,
     pub remarks: &'a BTreeMap<String, String>,
     pub arrivals: Vec<Arrival<'a>>,
 }
@@ -153,7 +154,10 @@ impl Round<'_> {
         let names = BTreeSet::from_iter(given.iter().map(|(file, _)| &file.name));
         let others = register.files.iter().filter(|(name, _)| !names.contains(name));
         let others = Vec::from_iter(others.map(|(name, entry)| entry.as_file(name)));
-        let others = Vec::from_iter(others.iter().map(|file| (file, &*file.name)));
+        let others = Vec::from_iter(others.iter().map(|file| {
+            let name = file.name.as_str();
+            (file, self.paths.get(name).copied().unwrap_or(name))
+        }));
         let dropped = register.dropped.iter().copied().collect();
         let checked = register.persons.check_sheet(sheet, &given, &others, &dropped);
         checked.map_err(|refusal| self.cohort.refused(refusal))

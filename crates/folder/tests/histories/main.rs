@@ -137,6 +137,7 @@ impl Folder for Played {
         };
         let sheet = sheet.map(|sheet| lines(files, sheet));
         let addition = Addition {
+            other_shares: Vec::new(),
             skips_unknown: false,
             sets_aside_bad_files: false,
             sources: files.iter().map(write).collect(),

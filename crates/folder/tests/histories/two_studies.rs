@@ -177,6 +177,7 @@ impl World {
         let found = path.metadata().unwrap();
         let path = path.display().to_string();
         let addition = Addition {
+            other_shares: Vec::new(),
             skips_unknown: false,
             sets_aside_bad_files: false,
             sources: vec![Source { name, path, bytes: found.len(), stamp: Stamp::of(&found) }],

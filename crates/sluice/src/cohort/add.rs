@@ -11,7 +11,7 @@ use anyhow::{Result, bail};
 use sluice_folder::{Addition, Source};
 use sluice_mapreduce::Registry;
 use sluice_protocol::units::show_bytes;
-use sluice_protocol::{DataFile, Input, Location, Sheet, Subfolders, name_hash};
+use sluice_protocol::{DataFile, Input, Location, Subfolders, name_hash};
 use std::path::{Path, PathBuf};
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
@@ -22,8 +22,11 @@ pub async fn run(args: AddArgs, registry: &Registry) -> Result<Outcome> {
     let registry = registry.clone();
     let add = move |cohort: &sluice_folder::Cohort| {
         let sheet = args.sample_sheet.as_ref().map(|path| registry.read_sheet(path)).transpose()?;
+        let (sources, other_shares) =
+            args.sources(&registry)?.into_iter().partition(|source| args.is_in_share(source));
         let addition = Addition {
-            sources: args.sources(&registry, sheet.as_ref())?,
+            sources,
+            other_shares,
             replaces: args.replace,
             sheet,
             remarks: args.sexes,
@@ -53,7 +56,7 @@ pub async fn run(args: AddArgs, registry: &Registry) -> Result<Outcome> {
 }
 
 impl AddArgs {
-    fn sources(&self, registry: &Registry, sheet: Option<&Sheet>) -> Result<Vec<Source>> {
+    fn sources(&self, registry: &Registry) -> Result<Vec<Source>> {
         let mut named = self.inputs.clone();
         for list in &self.input_list {
             named.extend(input_args::read_list(list)?);
@@ -88,11 +91,12 @@ impl AddArgs {
             sources.push(Source { name, path: file.path, bytes, stamp: file.stamp });
         }
         sluice_folder::check_names_differ(&sources)?;
-        // A file's share depends on its name alone. So none is missed if files arrive while the tasks start.
-        if let Some(Part { place, count }) = self.part {
-            sheet.map_or(Ok(()), |sheet| sluice_folder::check_lines_differ(sheet, &sources))?;
-            sources.retain(|source| name_hash(&source.name) % count as u64 == place as u64);
-        }
         Ok(sources)
+    }
+
+    /// A file's share depends on its name alone. So none is missed if files arrive while the tasks start.
+    fn is_in_share(&self, source: &Source) -> bool {
+        let hash = name_hash(&source.name);
+        self.part.is_none_or(|Part { place, count }| hash % count as u64 == place as u64)
     }
 }
