@@ -102,7 +102,8 @@ impl Persons {
         let named = self.relabelled(files, sheet);
         let is_first = sheet.is_some() && self.awaits_first_sheet();
         // A sheet that only mends a few files says nothing against the others' headers.
-        let only_mends = rules == Rules::Present && !self.has_sheet && named.len() < files.len();
+        let only_mends =
+            rules == Rules::Present && !self.has_sheet && self.mends_a_few(&named, files);
         self.has_sheet = sheet.is_some() && !only_mends;
         self.revision += 1;
         let mut moved = Vec::new();
@@ -148,6 +149,17 @@ impl Persons {
             editor.tie_former_files(&moves);
         }
         (moved.into_iter().collect(), editor.finish())
+    }
+
+    /// A sheet that gives most files names which no header has is meant for all, and only lacks the latest.
+    fn mends_a_few(&self, named: &[Named<'_>], files: &[DataFile]) -> bool {
+        let lanes = self.records.iter().flat_map(FileRecord::certain);
+        let declared = HashSet::<_>::from_iter(lanes.filter_map(|lane| lane.declared));
+        let renamed = named.iter().filter(|Named { lines, .. }| {
+            let mut given = lines.groups.values().chain(&lines.rest);
+            given.any(|name| !declared.contains(&name_hash(name)))
+        });
+        named.len() < files.len() && 2 * renamed.count() <= files.len()
     }
 
     fn relabelled<'a>(&self, files: &'a [DataFile], sheet: Option<&'a Sheet>) -> Vec<Named<'a>> {

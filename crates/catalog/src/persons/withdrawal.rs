@@ -43,6 +43,8 @@ struct Leaving<'a> {
     names: BTreeMap<NameHash, &'a str>,
     /// Those of them that nobody is known to have, but that a sheet has replaced in some header.
     replaced: BTreeSet<NameHash>,
+    /// The names in headers that a sheet has found on somebody else's reads. Those of withdrawn reads are [reserved](super::reserved) instead.
+    overruled: BTreeSet<NameHash>,
     files: BTreeMap<Place, &'a DataFile>,
 }
 
@@ -60,7 +62,9 @@ impl Persons {
         self.check_room_to_withdraw(new.count())?;
         let replaced = self.replaced_names(|name| names.contains_key(&name));
         let placed = files.iter().filter_map(|file| Some((self.place_of(file)?, file)));
-        let leaving = Leaving { table: self, request, names, replaced, files: placed.collect() };
+        let overruled = self.overruled_names();
+        let leaving =
+            Leaving { table: self, request, names, replaced, overruled, files: placed.collect() };
         if !request.is_confirmed {
             leaving.check_files_are_known()?;
             leaving.check_names_are_plain()?;
@@ -91,6 +95,13 @@ impl Persons {
             replaced.remove(&holder);
         }
         replaced
+    }
+
+    fn overruled_names(&self) -> BTreeSet<NameHash> {
+        let lanes = self.records.iter().flat_map(FileRecord::certain);
+        let counted = lanes.filter(|lane| !self.is_withheld(lane));
+        let overruled = counted.filter(|lane| lane.is_settled() && lane.holder != lane.declared);
+        overruled.filter_map(|lane| lane.declared).collect()
     }
 
     /// Whose each part of a file is that is certain to have a column.
@@ -340,6 +351,15 @@ impl Leaving<'_> {
         self.files.iter().map(|(place, file)| (*file, self.table.record(*place)))
     }
 
+    /// Whether a file may be somebody else's than the table says. A relabel of a few files leaves the others to their
+    /// headers, but a name that was wrong in one header may be wrong in all.
+    fn is_in_doubt(&self, record: &FileRecord) -> bool {
+        let is_alike = |lane: &Lane| {
+            !lane.is_settled() && lane.declared.is_some_and(|name| self.overruled.contains(&name))
+        };
+        self.table.is_in_doubt(record) || record.certain().any(is_alike)
+    }
+
     fn is_new(&self, name: NameHash) -> bool {
         self.names.contains_key(&name) && !self.table.is_withdrawn(name)
     }
@@ -364,7 +384,7 @@ impl Leaving<'_> {
                 || [lane.holder, said].into_iter().flatten().any(|name| self.is_new(name))
         };
         let mut open = self.present().filter(|(_, record)| {
-            table.is_in_doubt(record) && (goes_by_a_sheet || record.certain().any(may_be_theirs))
+            self.is_in_doubt(record) && (goes_by_a_sheet || record.certain().any(may_be_theirs))
         });
         let Some((first, record)) = open.next() else { return Ok(()) };
         let more = match open.count() {
@@ -459,7 +479,7 @@ impl Leaving<'_> {
             let name = || file.map(|file| file.name.clone());
             let is_theirs = record.lanes.iter().any(|lane| self.taker(record, lane).is_some());
             if file.is_some()
-                && table.is_in_doubt(record)
+                && self.is_in_doubt(record)
                 && !(is_theirs && self.request.is_confirmed)
             {
                 preview.unknown_files.extend(name());

@@ -367,3 +367,56 @@ fn a_recorded_line_stays_good_when_a_file_of_the_same_short_name_is_dropped() {
     sandbox.ok("run variants --reference reference.fa --sample-sheet sheet data:cohort");
     refused_night(&sandbox, "Other,S1.sam,", "both a dropped file and run2/S1.sam");
 }
+
+#[test]
+fn the_tasks_of_an_array_apply_a_first_sheet_to_files_that_went_by_their_headers() {
+    let sandbox = two_files(Sandbox::new());
+    write_lanes(&sandbox, "run2/c.sam", &[("1", "LAB9", 300)]);
+    write_lanes(&sandbox, "run2/d.sam", &[("1", "Dan", 400)]);
+    sandbox.ok("cohort add study run1 run2");
+    write_sheet(&sandbox, "LAB8,a.sam, LAB7,b.sam, Cat,c.sam, Eve,d.sam,");
+    for part in 1..=3 {
+        sandbox.ok(&format!("cohort add study run1 run2 --sample-sheet sheet --part {part}/3"));
+    }
+    assert_eq!(updated(&sandbox), "LAB8@100 LAB7@200 Cat@300 Eve@400");
+}
+
+#[test]
+fn a_known_file_that_is_given_again_is_matched_by_its_path() {
+    let sandbox = two_files(Sandbox::new());
+    write_lanes(&sandbox, "all/run1/x.sam", &[("1", "LAB1", 300)]);
+    write_lanes(&sandbox, "all/run2/x.sam", &[("1", "LAB2", 400)]);
+    let lines = "Ann,x.sam, Bob,all/run2/x.sam,";
+    added(&sandbox, "all --recursive", lines);
+    write_lanes(&sandbox, "all/run1/x.sam", &[("1", "LAB1", 50)]);
+    assert_eq!(added(&sandbox, "all --recursive --replace", lines), "Ann@50 Bob@400");
+}
+
+#[test]
+fn a_withdrawal_doubts_a_header_whose_name_a_relabel_has_corrected_in_another_file() {
+    let sandbox = two_files(Sandbox::with_cluster(CLUSTER));
+    write_lanes(&sandbox, "c.sam", &[("2", "LAB7", 300)]);
+    sandbox.ok("data put cohort run1/a.sam run2/b.sam c.sam");
+    sandbox.ok("cohort add study run1 run2 c.sam");
+    for (kind, name) in [("data", "cohort"), ("cohort", "study")] {
+        write_sheet(&sandbox, "Ann,a.sam,");
+        sandbox.ok(&format!("{kind} relabel {name} --sample-sheet sheet"));
+        for sample in ["Ann", "LAB7"] {
+            sandbox.fails(&format!("{kind} withdraw {name} {sample}"), "whose reads are in c.sam");
+        }
+        write_sheet(&sandbox, "Ann,c.sam,");
+        sandbox.ok(&format!("{kind} relabel {name} --sample-sheet sheet"));
+        let withdrawn = sandbox.ok(&format!("{kind} withdraw {name} Ann"));
+        assert_eq!(withdrawn["dropped_files"], json!(["a.sam", "c.sam"]));
+    }
+}
+
+#[test]
+fn a_relabel_that_renames_most_files_leaves_the_others_unknown() {
+    let sandbox = two_files(Sandbox::new());
+    write_lanes(&sandbox, "c.sam", &[("2", "LAB9", 300)]);
+    sandbox.ok("cohort add study run1 run2 c.sam");
+    write_sheet(&sandbox, "Ann,a.sam, Bob,b.sam,");
+    sandbox.ok("cohort relabel study --sample-sheet sheet");
+    sandbox.fails("cohort withdraw study Ann", "whose reads are in c.sam");
+}
