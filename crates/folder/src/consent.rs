@@ -267,15 +267,24 @@ impl Cohort {
         let relabelled = self.edit(&Scope::whole(), |register, _| {
             let mut files = register.all_files();
             let dropped = register.dropped.iter().copied().collect();
-let preview = register.persons.plan_relabel(&files, sheet, &dropped);
+            let preview = register.persons.plan_relabel(&files, sheet, &dropped);
             let preview = preview.map_err(|refusal| self.refused(refusal))?;
             if let Some(name) = preview.unread.first() {
                 return Err(Failure::Input(format!(
                     "the read groups of {name} are too many to record; give it one line, without a read group"
                 )));
             }
+            let keeps_its_names = |file: &&DataFile| {
+                file.labels.header == Header::Unknown && register.persons.overrules_header(file)
+            };
+            if let Some(file) = files.iter().filter(|_| sheet.is_none()).find(keeps_its_names) {
+                return Err(Failure::Input(format!(
+                    "the header of {} is not on record, so the file cannot go back to it; give a --sample-sheet instead",
+                    file.name
+                )));
+            }
             register.persons.relabel(&files, sheet, Rules::Present, &mut register.numbering);
-register.note_relabel(&preview);
+            register.note_relabel(&preview);
             files.retain(|file| {
                 let lines = sheet.map(|sheet| lines_for(sheet, &file.name, &file.labels.header));
                 let is_named = lines.as_ref().is_none_or(|lines| !lines.is_empty());

@@ -420,3 +420,16 @@ fn a_relabel_that_renames_most_files_leaves_the_others_unknown() {
     sandbox.ok("cohort relabel study --sample-sheet sheet");
     sandbox.fails("cohort withdraw study Ann", "whose reads are in c.sam");
 }
+
+#[test]
+fn a_folder_refuses_to_go_back_to_a_header_that_it_has_not_recorded() {
+    let sandbox = two_files(Sandbox::new());
+    let ids = Vec::from_iter((0..4097).map(|number| number.to_string()));
+    let lanes = Vec::from_iter(ids.iter().map(|id| (id.as_str(), "LAB7", 100)));
+    write_lanes(&sandbox, "run1/a.sam", &lanes);
+    added(&sandbox, "run1 run2", "LAB8,a.sam, LAB7,b.sam,");
+    sandbox.fails("cohort relabel study --headers", "the header of a.sam is not on record");
+    write_sheet(&sandbox, "LAB7,a.sam, LAB8,b.sam,");
+    sandbox.ok("cohort relabel study --sample-sheet sheet");
+    assert_eq!(updated(&sandbox), "LAB7@100x20485 LAB8@200");
+}
