@@ -292,7 +292,8 @@ fn recorded_reads_change_hands_only_by_a_relabel_which_needs_no_file() {
     assert_eq!(carriers(&sandbox, "study"), "P2@100 Cleo@300");
 
     write_sam(&sandbox, "edna.sam", &[("Edna", 500)]);
-    sandbox.fails("cohort add study edna.sam --sample-sheet first.csv", "add a line for it");
+    sandbox.fails("cohort add study edna.sam --sample-sheet first.csv", "reads of ann.sam to");
+    sandbox.fails("cohort add study edna.sam --sample-sheet swapped.csv", "add a line for it");
     assert_eq!(
         sandbox.ok("cohort add study edna.sam")["unnamed_files"].as_array().unwrap().len(),
         1
