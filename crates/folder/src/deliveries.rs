@@ -59,7 +59,14 @@ impl Manifest {
         if carries_on && !self.deliveries.contains_key(&user) {
             self.deliveries.insert(user, self.deliveries_of(user));
         }
-        self.deliveries.entry(user).or_default().offered.insert(id);
+        let own = self.deliveries.entry(user).or_default();
+        own.offered.insert(id);
+        // She has the version that she names, also if these changes never reach her.
+        if let Since::Version(named) = since
+            && self.versions.contains_key(&named)
+        {
+            own.offered.insert(named);
+        }
     }
 
     /// Notes that a user has got the changes of a version.

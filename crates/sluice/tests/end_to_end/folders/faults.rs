@@ -278,3 +278,23 @@ fn lost_sums_and_a_lost_index_are_made_again() {
     assert_eq!(carriers(&sandbox, "study"), "Ann@100 Bea@200 Cleo@300");
     check_no_garbage(&sandbox);
 }
+
+#[test]
+fn the_version_that_a_new_user_has_named_counts_though_her_delivery_is_killed() {
+    if !has_tool(STRACE) {
+        return;
+    }
+    let sandbox = delivered_once();
+    sandbox.ok("cohort drop before ann.sam");
+    let undelivered = std::cell::Cell::new(0);
+    let update = "cohort update study --user new --since 1 -o out";
+    at_each_sync(&sandbox, update, "signal=KILL", |_| {
+        let has_committed = sandbox.ok("cohort ls study")["versions"][1].is_object();
+        if has_committed && !sandbox.path("out").exists() {
+            undelivered.set(undelivered.get() + 1);
+            let told = changes(&sandbox, "study --user new");
+            assert!(told.contains("Ann withdrawn"), "{told}");
+        }
+    });
+    assert!(undelivered.get() > 0);
+}
