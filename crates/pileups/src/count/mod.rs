@@ -115,8 +115,9 @@ pub struct Counter<'a> {
     saw_unlisted: bool,
     /// Whether a read without a known group was left out.
     omitted_ungrouped: bool,
-    /// Whether one that would count lay outside the [regions for those](MapOptions::ungrouped_regions).
-    passed_over_ungrouped: bool,
+    /// Whether a read that a job on the whole genome would count, or fail for, was left out since it lay outside
+    /// [the sites](MapOptions::ungrouped_regions).
+    passed_over_some: bool,
     /// Whether the header gives a column to the sample of reads without a known group.
     declares_ungrouped: bool,
     order: ReadOrder,
@@ -158,7 +159,7 @@ impl<'a> Counter<'a> {
             saw_ungrouped: false,
             saw_unlisted: false,
             omitted_ungrouped: false,
-            passed_over_ungrouped: false,
+            passed_over_some: false,
             declares_ungrouped: header.samples.lanes.declares_rest(),
             order: ReadOrder::default(),
             precedent: None,
@@ -214,12 +215,16 @@ impl<'a> Counter<'a> {
                 self.add_dropped(read, place, details)?;
                 filtered
             }
-            Some((number, _)) if self.options.skips_unknown && self.skips(number) => {
+            Some((number, _)) if self.may_skip(number) && self.skips(number) => {
                 Outcome::OnUnknownContig
             }
             Some((number, position)) => {
                 let listed = &self.header.contigs[number as usize];
-                let contig = listed.in_reference(self.reference)?.map_err(bad)?;
+                let contig = match listed.in_reference(self.reference)? {
+                    Ok(contig) => contig,
+                    Err(_) if self.passes_over(read, span) => return Ok(()),
+                    Err(problem) => return Err(bad(problem)),
+                };
                 if u64::from(position) < listed.length {
                     // A read may run past its contig's end by any length, so only a contig of over
                     // 2³¹ gets here.
@@ -271,6 +276,22 @@ impl<'a> Counter<'a> {
         };
         self.outcomes[outcome as usize] += 1;
         Ok(())
+    }
+
+    /// A job on listed sites has no use for a decoy, even if it counts whole files for its store.
+    #[inline(always)]
+    fn may_skip(&self, contig: u32) -> bool {
+        self.options.skips_unknown
+            || self.options.is_widened() && self.header.is_decoy(contig, self.reference)
+    }
+
+    /// Whether such a job can do without a read that cannot be counted. The pileups then serve only its sites.
+    #[cold]
+    fn passes_over(&mut self, read: &Read<'_>, span: u64) -> bool {
+        let sites = self.options.ungrouped_regions;
+        let is_elsewhere = sites.is_some_and(|sites| !self.lies_in(sites, read, span));
+        self.passed_over_some |= is_elsewhere;
+        is_elsewhere
     }
 
     /// Whether the reference lacks this contig of the header, which is then noted.
@@ -382,7 +403,7 @@ impl<'a> Counter<'a> {
         let is_elsewhere = !self.declares_ungrouped
             && read.group.find_in(&self.header.samples).is_none()
             && !self.lies_in(regions, read, span);
-        self.passed_over_ungrouped |=
+        self.passed_over_some |=
             is_elsewhere && read.flags & UNMAPPED == 0 && self.passes_filters(read);
         is_elsewhere
     }
@@ -431,7 +452,9 @@ impl<'a> Counter<'a> {
         self.skipped
             .iter()
             .for_each(|contig| skipped.add(&self.header.contigs[*contig as usize].name));
-        let contigs = Contigs::of(self.reference, skipped);
+        let mut contigs = Contigs::of(self.reference, skipped);
+        contigs.are_decoys =
+            self.skipped.iter().all(|contig| self.header.is_decoy(*contig, self.reference));
         if let Some(premise) = contigs.premise() {
             out.count(READS_SKIPPED, self.outcomes[Outcome::OnUnknownContig as usize]);
             out.premise(premise);
@@ -462,7 +485,7 @@ impl<'a> Counter<'a> {
             self.header,
             met_ungrouped,
             self.saw_unlisted,
-            self.passed_over_ungrouped,
+            self.passed_over_some,
             contigs,
         ));
         if let Some(window) = self.order.watermark(self.header, self.reference) {

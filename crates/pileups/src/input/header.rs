@@ -102,6 +102,7 @@ pub struct Header {
     says_sorted: bool,
     has_reference_order: OnceLock<bool>,
     are_outside: OnceLock<Vec<bool>>,
+    are_decoys: OnceLock<Vec<bool>>,
 }
 
 impl Header {
@@ -154,6 +155,7 @@ impl Header {
             says_sorted,
             has_reference_order,
             are_outside: OnceLock::new(),
+            are_decoys: OnceLock::new(),
         })
     }
 
@@ -167,22 +169,36 @@ impl Header {
     /// another name, and passing over its reads would then give no rows and no error.
     pub fn is_outside(&self, contig: u32, regions: &Regions, reference: &Reference) -> bool {
         let are_outside = self.are_outside.get_or_init(|| {
-            let shares_contigs =
-                self.contigs.iter().any(|listed| listed.namesake(reference).is_some());
             let mut wanted = Vec::from_iter(regions.iter().map(|region| region.contig as usize));
             wanted.dedup();
-            let wanted = wanted.into_iter().map(|number| &reference.contigs()[number]);
-            let missing = wanted.filter(|contig| self.contig_id(contig.name.as_bytes()).is_none());
-            let (lengths, names): (FxHashSet<_>, FxHashSet<_>) =
-                missing.map(|contig| (contig.length, plain_name(&contig.name))).unzip();
-            let is_outside = |HeaderContig { name, length, .. }: &HeaderContig| {
-                shares_contigs
-                    && !lengths.contains(length)
-                    && !names.contains(&plain_name(&String::from_utf8_lossy(name)))
-            };
-            self.contigs.iter().map(is_outside).collect()
+            self.are_none_of(wanted, reference)
         });
         are_outside[contig as usize]
+    }
+
+    /// Whether such a contig lies outside any regions.
+    pub fn is_decoy(&self, contig: u32, reference: &Reference) -> bool {
+        let all = || self.are_none_of(0..reference.contigs().len(), reference);
+        self.are_decoys.get_or_init(all)[contig as usize]
+    }
+
+    /// For each of its contigs, whether that cannot be one of these of the reference under another name.
+    fn are_none_of(
+        &self,
+        wanted: impl IntoIterator<Item = usize>,
+        reference: &Reference,
+    ) -> Vec<bool> {
+        let shares_contigs = self.contigs.iter().any(|listed| listed.namesake(reference).is_some());
+        let wanted = wanted.into_iter().map(|number| &reference.contigs()[number]);
+        let missing = wanted.filter(|contig| self.contig_id(contig.name.as_bytes()).is_none());
+        let (lengths, names): (FxHashSet<_>, FxHashSet<_>) =
+            missing.map(|contig| (contig.length, plain_name(&contig.name))).unzip();
+        let is_none = |HeaderContig { name, length, .. }: &HeaderContig| {
+            shares_contigs
+                && !lengths.contains(length)
+                && !names.contains(&plain_name(&String::from_utf8_lossy(name)))
+        };
+        self.contigs.iter().map(is_none).collect()
     }
 
     /// A contig's index in the header.

@@ -61,12 +61,21 @@ pub struct Contigs {
     /// The last of its [`Reference::prefix_hashes`].
     hash: u64,
     pub skipped: Skipped,
+    /// Whether all of those are known to be [decoys](crate::input::Header::is_decoy). A note has this at its end.
+    #[serde(skip)]
+    pub are_decoys: bool,
 }
 
 impl Contigs {
     pub fn of(reference: &Reference, skipped: Skipped) -> Contigs {
         let hashes = reference.prefix_hashes();
-        Contigs { count: hashes.len() as u32, hash: hashes.last().copied().unwrap_or(0), skipped }
+        let hash = hashes.last().copied().unwrap_or(0);
+        Contigs { count: hashes.len() as u32, hash, skipped, are_decoys: false }
+    }
+
+    /// Whether no list of sites can miss the reads that were skipped.
+    pub fn has_all_sites(&self) -> bool {
+        self.skipped.is_empty() || self.are_decoys
     }
 
     /// Whether a map against this reference would give the same pileups.

@@ -32,6 +32,8 @@ impl Member {
         note.head.has_regions = notes.iter().any(|note| note.head.has_regions);
         note.regions = notes.iter().find_map(|note| note.regions);
         if let Some(all) = &mut note.contigs {
+            all.are_decoys =
+                notes.iter().flat_map(|note| &note.contigs).all(|own| own.has_all_sites());
             notes
                 .iter()
                 .flat_map(|note| &note.contigs)

@@ -1,8 +1,8 @@
 //! The note that each map leaves of its file's read groups, and of what it has made of them. From it a later job
 //! learns without opening the file whether it can use that map's pileups, and which of them are whose.
 //!
-//! A cohort store keeps the notes, so this is a stored format: a [`Head`], a [`LaneMap`], [`Contigs`], and a checksum
-//! of any regions. Earlier releases wrote only the first, or the first three.
+//! A cohort store keeps the notes, so this is a stored format: a [`Head`], a [`LaneMap`], [`Contigs`], and, if there
+//! are any, a checksum of regions and whether the skipped contigs are decoys. Earlier releases wrote only the first, or the first three.
 
 mod by_reads;
 mod contigs;
@@ -65,12 +65,12 @@ impl Note {
         header: &Header,
         has_rest: bool,
         saw_unlisted: bool,
-        passed_over_ungrouped: bool,
+        passed_over_some: bool,
         contigs: Contigs,
     ) -> Vec<u8> {
         let has_undeclared = has_rest && !header.samples.lanes.declares_rest();
         let has_regions = options.regions.is_some()
-            || options.ungrouped_regions.is_some() && (has_undeclared || passed_over_ungrouped);
+            || options.ungrouped_regions.is_some() && (has_undeclared || passed_over_some);
         let head = Head {
             read_groups: header.read_groups.clone(),
             has_rest,
@@ -95,9 +95,10 @@ impl Note {
     fn into_bytes(mut self) -> Vec<u8> {
         self.head.hash_of_names = ContentHash::default();
         let note = (&self.head, &self.lanes, &self.contigs);
-        let bytes = match self.regions {
-            None => postcard::to_stdvec(&note),
-            Some(regions) => postcard::to_stdvec(&(note, regions)),
+        let skips_decoys = |own: &Contigs| own.are_decoys && !own.skipped.is_empty();
+        let bytes = match (self.regions, self.contigs.as_ref().is_some_and(skips_decoys)) {
+            (None, false) => postcard::to_stdvec(&note),
+            end => postcard::to_stdvec(&(note, end)),
         };
         bytes.expect("a vector can grow")
     }
@@ -109,9 +110,13 @@ impl Note {
             [] => (hashed::recover(&head, options, file, labels)?, rest),
             _ => postcard::take_from_bytes(rest).ok()?,
         };
-        let (contigs, rest) =
+        let (mut contigs, rest): (Option<Contigs>, _) =
             if rest.is_empty() { (None, rest) } else { postcard::take_from_bytes(rest).ok()? };
-        let regions = if rest.is_empty() { None } else { Some(postcard::from_bytes(rest).ok()?) };
+        let (regions, are_decoys) =
+            if rest.is_empty() { (None, false) } else { postcard::from_bytes(rest).ok()? };
+        if let Some(contigs) = &mut contigs {
+            contigs.are_decoys = are_decoys;
+        }
         (lanes.lanes.len() == head.read_groups.len() + 1).then_some(Note {
             head,
             lanes,
@@ -141,7 +146,8 @@ impl Note {
             && !(has_rest && crate::input::misnames_ungrouped(options, file, read_groups))
             && has_enough_places
             && (options.skips_unknown
-                || self.contigs.iter().all(|contigs| contigs.skipped.is_empty()))
+                || self.contigs.iter().all(|contigs| contigs.skipped.is_empty())
+                || options.is_widened() && self.contigs.iter().all(Contigs::has_all_sites))
             && self.head.index_chunks == options.index_chunks.checksum(file);
         is_alike.then_some(wanted)
     }

@@ -30,6 +30,13 @@ pub struct MapOptions<'a> {
     pub skips_unknown: bool,
 }
 
+impl MapOptions<'_> {
+    /// Whether the job wants only some sites, and counts more for its store.
+    pub fn is_widened(&self) -> bool {
+        self.ungrouped_regions.is_some()
+    }
+}
+
 #[cfg(test)]
 pub mod tests {
     use super::{IndexChunks, MapOptions, PileupOptions, ProvedFiles, SampleChoice};

@@ -118,8 +118,8 @@ fn runs_that_end_one_after_another_each_get_their_store() {
     assert_eq!(answers, [WITH_VIRUS, WITH_VIRUS, pooled]);
 }
 
-#[test]
-fn a_withdrawal_from_a_shared_file_leaves_the_others_counts_for_each_reference() {
+/// The file was counted with two references, and is archived.
+fn withdrawn_from_a_shared_file() -> Sandbox {
     let sandbox = cohort();
     let hers = sam("Wilhelmina", &[("c", 300), ("virus", 9)]);
     sandbox.write("hers", hers);
@@ -136,6 +136,12 @@ fn a_withdrawal_from_a_shared_file_leaves_the_others_counts_for_each_reference()
     until("she is erased", || {
         crate::store_homes::files_with(&sandbox, "?", "Wilhelmina").is_empty()
     });
+    sandbox
+}
+
+#[test]
+fn a_withdrawal_from_a_shared_file_leaves_the_others_counts_for_each_reference() {
+    let sandbox = withdrawn_from_a_shared_file();
     assert_eq!(night(&sandbox, "reference.fa"), format!("{WITHOUT} Cleo@c:400"));
     assert_eq!(
         night(&sandbox, "grown.fa"),
@@ -190,6 +196,38 @@ fn a_store_that_listed_sites_have_made_serves_any_other_list() {
         night(&sandbox, "grown.fa"),
         "Ann@c:100 Bea@c:200 Cleo@c:200 Cleo@c:300 Ann@virus:5 Bea@virus:7"
     );
+}
+
+/// A night on some sites of a reference that lacks `virus`, or has it with another length.
+fn night_on_sites(sandbox: &Sandbox, reference: &str, places: &[(&str, u32)]) -> String {
+    let options = only_sites(sandbox, places).replace("grown.fa", reference);
+    format!("{options} --deliver changes --since none")
+}
+
+#[test]
+fn listed_sites_pass_over_decoys() {
+    for first in ["", "--skip-unknown"] {
+        let sandbox = cohort();
+        let options = night_on_sites(&sandbox, "reference.fa", &[("c", 100)]);
+        assert_eq!(run(&sandbox, &format!("{options} {first}")), "Ann@c:100");
+        archive(&sandbox, 1);
+        let options = night_on_sites(&sandbox, "reference.fa", &[("c", 200)]);
+        assert_eq!(run(&sandbox, &options), "Bea@c:200");
+        assert_eq!(night(&sandbox, "reference.fa"), WITHOUT);
+    }
+}
+
+#[test]
+fn listed_sites_fail_only_for_a_contig_that_may_have_one_of_them() {
+    let sandbox = cohort();
+    write_reference(&sandbox, "spelt.fa", &["c", "chrvirus"]);
+    sandbox.shell("{ cat reference.fa; echo '>virus'; echo AAAAAAAAAA; } > short.fa");
+    for (reference, contig) in [("spelt.fa", "chrvirus"), ("short.fa", "virus")] {
+        let options = night_on_sites(&sandbox, reference, &[("c", 100)]);
+        assert_eq!(run(&sandbox, &options), "Ann@c:100");
+        let options = night_on_sites(&sandbox, reference, &[(contig, 5)]);
+        sandbox.fails(&format!("run {}", job(&options)), "virus");
+    }
 }
 
 #[test]
