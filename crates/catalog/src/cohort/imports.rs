@@ -31,12 +31,14 @@ impl Store {
         })
     }
 
-    /// What it has of each of these hashed files, besides the `lost` members.
+    /// What it has of each of these hashed files for its own job, besides the `lost` members.
     pub fn stored_files(&self, files: &[&DataFile], lost: &Members) -> Vec<StoredFile> {
         let originals = BTreeMap::from_iter(self.to_carve());
+        let spares = self.own_spares(lost);
         let source = |file: &&DataFile| {
             let key = MemberKey::of(file).expect("a data set's hashed file has a key");
-            let member = self.member_of(file).or(originals.get(&key).copied());
+            let own = spares.get(&key).copied().or_else(|| self.member_of(file));
+            let member = own.or(originals.get(&key).copied());
             (key, member.filter(|member| !lost.contains(*member)))
         };
         let sources = Vec::from_iter(files.iter().map(source));

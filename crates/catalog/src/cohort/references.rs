@@ -46,6 +46,8 @@ enum SpareState {
     Ready,
     /// It was made under these marks, and its file has gained others.
     Uncarved(BTreeSet<u64>),
+    /// It was made under these marks, and its file has lost some. It serves again if those persons are withdrawn again.
+    Resting(BTreeSet<u64>),
 }
 
 impl References {
@@ -96,7 +98,8 @@ impl References {
 
     /// One for each file that has any.
     pub fn uncarved_spares(&self) -> BTreeMap<MemberKey, MemberId> {
-        let uncarved = self.spares.iter().filter(|(_, spare)| spare.state != SpareState::Ready);
+        let uncarved =
+            self.spares.iter().filter(|(_, spare)| matches!(spare.state, SpareState::Uncarved(_)));
         uncarved.map(|(member, spare)| (spare.key, *member)).collect()
     }
 
@@ -106,7 +109,8 @@ impl References {
         self.spares.insert(copy, Spare { key, state: SpareState::Ready });
     }
 
-    /// Follows an edit, which may have marked some files anew. A spare that lacks a readmitted person serves no job.
+    /// Follows an edit, which may have marked some files anew. A spare that lacks a readmitted person serves no job,
+    /// and leaves once it has somebody to erase.
     pub fn follow_marks(&mut self, removed: &[(usize, DataFile)], added: &[DataFile]) {
         if self.spares.is_empty() {
             return;
@@ -121,13 +125,16 @@ impl References {
             let Some(&(old, new, key)) = edits.get(&spare.key) else { return true };
             let own = match &spare.state {
                 SpareState::Ready => marks(old),
-                SpareState::Uncarved(own) => own.clone(),
+                SpareState::Uncarved(own) | SpareState::Resting(own) => own.clone(),
             };
-            let lacks_nobody = own.is_subset(&marks(new));
-            let state =
-                if own == marks(new) { SpareState::Ready } else { SpareState::Uncarved(own) };
+            let state = match (own.is_subset(&marks(new)), own.is_superset(&marks(new))) {
+                (true, true) => SpareState::Ready,
+                (true, false) => SpareState::Uncarved(own),
+                (false, true) => SpareState::Resting(own),
+                (false, false) => return false,
+            };
             *spare = Spare { key, state };
-            lacks_nobody
+            true
         });
     }
 }
@@ -182,6 +189,20 @@ impl Store {
             }
         }
         best.into_values().map(|(_, member)| member).collect()
+    }
+
+    /// The spares that its own job would reinstate, by their files.
+    pub(super) fn own_spares(&self, lost: &Members) -> FxHashMap<MemberKey, MemberId> {
+        let Some(own) = self.references.served.get(&Reference::of(&self.spec)) else {
+            return FxHashMap::default();
+        };
+        let is_better = |(member, key): &(MemberId, MemberKey)| {
+            own.contains(*member)
+                && !lost.contains(*member)
+                && self.files.current_member(key).is_some_and(|current| !own.contains(current))
+        };
+        let spares = self.references.ready_spares().filter(is_better);
+        spares.map(|(member, key)| (key, member)).collect()
     }
 
     /// The current members whose files a job may have to read again.

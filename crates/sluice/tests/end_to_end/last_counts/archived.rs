@@ -155,6 +155,25 @@ fn a_withdrawal_from_a_shared_file_leaves_the_others_counts_for_each_reference()
 }
 
 #[test]
+fn a_readmission_that_is_taken_back_leaves_the_others_counts_for_each_reference() {
+    let sandbox = withdrawn_from_a_shared_file();
+    sandbox.ok("data readmit cohort Wilhelmina");
+    sandbox.ok("data withdraw cohort Wilhelmina --outputs");
+    assert_eq!(night(&sandbox, "reference.fa"), format!("{WITHOUT} Cleo@c:400"));
+}
+
+#[test]
+fn an_export_has_the_counts_for_the_stores_own_reference_whichever_was_used_last() {
+    let sandbox = cohort();
+    night(&sandbox, "reference.fa");
+    night(&sandbox, "grown.fa");
+    archive(&sandbox, 1);
+    assert_eq!(run(&sandbox, "--reference reference.fa --skip-unknown --samples Ann"), "Ann@c:100");
+    sandbox.ok("data export cohort copy");
+    assert_eq!(carriers_in(&sandbox, "sluice fetch copy"), WITH_VIRUS);
+}
+
+#[test]
 fn a_misspelt_sample_fails_a_job_whose_files_are_archived() {
     let sandbox = cohort();
     night(&sandbox, "grown.fa");
