@@ -85,6 +85,14 @@ impl MemberUnits {
         self.unusual.extend(units);
     }
 
+    /// Whether those of a file's member [refine](Units::refine) some others.
+    fn refine(&self, member: MemberId, file: &DataFile, other: &Units) -> bool {
+        match self.unusual.get(&member) {
+            Some(noted) => noted.refine(other),
+            None => Units::of_header(file).refine(other),
+        }
+    }
+
     /// A copy has the units of its original.
     pub fn inherit(&mut self, copy: MemberId, original: MemberId) {
         self.unusual.extend(self.unusual.get(&original).cloned().map(|units| (copy, units)));
@@ -195,6 +203,27 @@ impl MetaState {
         )))
     }
 
+    /// A store's current members that have one sum for reads which a relabel has since given to different persons.
+    pub fn undivided_members(&self, store: &Store) -> Members {
+        let entry = self.datasets.get(&store.dataset).filter(|_| store.is_attached);
+        let Some(entry) = entry.filter(|entry| entry.persons().has_split_files()) else {
+            return Members::default();
+        };
+        // An import brings no units. They are noted by its first night.
+        let has_units = |member: &MemberId| {
+            !store.finds.marks.contains_key(member)
+                || store.versions.values().any(|version| version.members.contains(*member))
+        };
+        let undivided = |file: &DataFile| {
+            let by_person = Units::by_kind(entry.persons().settled_sharers(file)?);
+            let member = store.member_of(file).filter(has_units)?;
+            let is_divided =
+                store.blank.contains(member) || store.units.refine(member, file, &by_person);
+            (!is_divided).then_some(member)
+        };
+        entry.dataset.files.iter().filter_map(undivided).collect()
+    }
+
     /// Follows a night that has given each recorded person a column. No unit of its members has two persons' reads
     /// then, which is news for those that were made before their read groups were known, as by an earlier release.
     pub(crate) fn note_units_of_night(&mut self, job: JobId) {
@@ -205,10 +234,7 @@ impl MetaState {
             let member =
                 store.member_of(file).filter(|member| version.members.contains(*member))?;
             let by_person = Units::by_kind(holders);
-            let is_known = match store.units.unusual.get(&member) {
-                Some(noted) => noted.refine(&by_person),
-                None => Units::of_header(file).refine(&by_person),
-            };
+            let is_known = store.units.refine(member, file, &by_person);
             (!is_known || store.units.summed.contains(member)).then_some((member, by_person))
         };
         let finer = Vec::from_iter(entry.dataset.files.iter().filter_map(finer));

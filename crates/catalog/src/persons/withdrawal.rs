@@ -112,7 +112,12 @@ impl Persons {
         self.lanes_in(file).filter(|lane| lane.is_certain()).map(|lane| (lane.part, lane.holder))
     }
 
-    /// The same, if the file has several persons' reads and all of them are settled.
+    /// Whether the reads that have one name in some present file's header may be different persons'.
+    pub fn has_split_files(&self) -> bool {
+        self.special.iter().any(|place| self.record(*place).is_split())
+    }
+
+    /// Whose each such part is, if the file has several persons' reads and all of them are settled.
     pub fn settled_sharers(
         &self,
         file: &DataFile,

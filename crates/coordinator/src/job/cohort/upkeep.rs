@@ -164,7 +164,8 @@ impl Upkeep {
     pub fn unserved(&self, cluster: &Cluster, store: &Store) -> Members {
         let fills = self.fills.iter().map(|fill| &fill.spec).filter(|spec| store.is_made_by(spec));
         let unserved = fills.chain([&store.spec]).map(|spec| store.unserved(spec));
-        let unserved = unserved.fold(Members::default(), |all, some| all.union(&some));
+        let undivided = cluster.meta().undivided_members(store);
+        let unserved = unserved.fold(undivided, |all, some| all.union(&some));
         unserved.difference(&cluster.lost_members(store))
     }
 

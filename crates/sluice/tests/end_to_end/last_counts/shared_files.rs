@@ -70,6 +70,25 @@ fn a_relabel_that_gives_half_a_sum_to_a_withdrawn_person_erases_it_only_once_tha
 }
 
 #[test]
+fn a_file_is_lacking_once_a_relabel_has_divided_its_sum() {
+    let sandbox = Sandbox::with_cluster("--threads 1 --schedulers 1");
+    write_files(&sandbox, ["plate", "plate"]);
+    sandbox.shell("sluice data adopt cohort $PWD/reads");
+    night(&sandbox, "");
+    write_sheet(&sandbox, ["Ada", "Ada"]);
+    sandbox.ok("data relabel cohort --sample-sheet sheet");
+    assert_eq!(store(&sandbox).lacking_files, 0);
+    write_sheet(&sandbox, ["Ada", "Bea"]);
+    sandbox.ok("data relabel cohort --sample-sheet sheet");
+    assert_eq!(store(&sandbox).lacking_files, 1);
+
+    night(&sandbox, "--sample-sheet sheet");
+    assert_eq!(store(&sandbox).lacking_files, 0);
+    sandbox.shell("rm reads/*");
+    assert_eq!(night(&sandbox, "--sample-sheet sheet"), "Ada@1 Bea@2 Cleo@3");
+}
+
+#[test]
 fn a_withdrawal_while_the_disks_are_late_keeps_the_others_counts() {
     let sandbox = Sandbox::with_cluster("--threads 1 --schedulers 1");
     write_files(&sandbox, ["Ada", "Bea"]);
