@@ -31,3 +31,5 @@ A folder has one reference at a time, so it needs only a way back while a move i
 A job with `--only-sites` now fills the whole genome's store. One thing depends on the list even so: a file's reads without a group get a column only if some lie at the sites.
 We first thought of falling back on a narrow store for such a file, but one new file would then have needed all archived ones. So those reads alone are counted only at the sites, and the note says at which.
 A new list needs such a file again. A member that has all of its reads stays as a spare.
+
+Such a job does not become the own job of a store that has had a night on the whole genome, since the listing and the exports go by that. The files that it adds then show as lacking until the next such night.

@@ -332,6 +332,14 @@ impl Store {
         !self.is_made_by(spec) || cohort_of(spec).is_some_and(CohortSpec::is_widened)
     }
 
+    /// Whether a job over all samples becomes its own job, which its head, its listing and its exports go by. One that
+    /// reads only a part does not take that place from one that reads all.
+    pub fn follows(&self, spec: &JobSpec) -> bool {
+        let is_for_sites = cohort_of(&self.spec).is_some_and(CohortSpec::is_widened);
+        self.is_written_by(spec)
+            && (!self.is_read_in_part_by(spec) || spec.changes.is_some() && is_for_sites)
+    }
+
     /// Whether a job may add files to it, and move its head.
     pub fn is_written_by(&self, spec: &JobSpec) -> bool {
         self.is_made_by(spec) && may_write(spec, &self.owner)

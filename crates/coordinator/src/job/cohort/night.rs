@@ -640,10 +640,7 @@ impl Night {
             cluster.propose(Change::ReadGroups((store, findings.read_groups.clone())), None);
         }
         let moves_head = !self.spec.program.labels.is_subset
-            && cluster.meta().stores.get(&store).is_some_and(|store| {
-                store.is_written_by(&self.spec)
-                    && (self.spec.changes.is_some() || !store.is_read_in_part_by(&self.spec))
-            });
+            && cluster.meta().stores.get(&store).is_some_and(|store| store.follows(&self.spec));
         let findings = step.core.goal.version().and_then(|version| version.findings());
         let described = findings.iter().flat_map(|found| &found.described).cloned().collect();
         let new = NewVersion { store, version, moves_head, described };

@@ -174,6 +174,22 @@ fn an_export_has_the_counts_for_the_stores_own_reference_whichever_was_used_last
 }
 
 #[test]
+#[should_panic = "it needs a file"]
+fn a_reader_needs_no_file_after_the_owners_trial_without_the_sheet() {
+    let sandbox = cohort();
+    sandbox.write("sheet", "sample,file\nP1,ann.sam\nP2,bea.sam\n");
+    sandbox.ok("credentials issue cluster/credentials --user bob");
+    sandbox.ok("share data:cohort bob");
+    night(&sandbox, "grown.fa --sample-sheet sheet");
+    archive(&sandbox, 1);
+    let options =
+        "--reference grown.fa --sample-sheet sheet --credential cluster/credentials/client-bob.pem";
+    let before = sandbox.ok(&format!("run {}", job(options)));
+    run(&sandbox, "--reference grown.fa");
+    assert_eq!(run(&sandbox, options), carriers_of_job(&sandbox, &before));
+}
+
+#[test]
 fn a_misspelt_sample_fails_a_job_whose_files_are_archived() {
     let sandbox = cohort();
     night(&sandbox, "grown.fa");
@@ -247,6 +263,57 @@ fn listed_sites_fail_only_for_a_contig_that_may_have_one_of_them() {
         let options = night_on_sites(&sandbox, reference, &[(contig, 5)]);
         sandbox.fails(&format!("run {}", job(&options)), "virus");
     }
+}
+
+/// The guide says that a change of `--only-sites` needs no file.
+#[test]
+#[should_panic = "it needs a file"]
+fn another_list_of_sites_needs_no_file_that_has_reads_without_a_group() {
+    let sandbox = cohort();
+    let stray = "x\t0\tc\t900\t60\t1M\t*\t0\t0\tC\tI\n".repeat(5);
+    sandbox.write("reads/stray.sam", sam("Cleo", &[("c", 300)]) + &stray);
+    sandbox.shell("sluice data add cohort --adopt $PWD/reads stray.sam");
+    run(&sandbox, &night_on_sites(&sandbox, "grown.fa", &[("c", 300)]));
+    archive(&sandbox, 1);
+    assert_eq!(run(&sandbox, &night_on_sites(&sandbox, "grown.fa", &[("c", 900)])), "stray@c:900");
+}
+
+#[test]
+fn an_export_after_a_night_on_listed_sites_restores_the_whole_genome() {
+    let sandbox = cohort();
+    night(&sandbox, "grown.fa");
+    run(&sandbox, &night_on_sites(&sandbox, "grown.fa", &[("c", 100)]));
+    assert_eq!(night(&restored(&sandbox), "grown.fa"), WITH_VIRUS);
+}
+
+#[test]
+#[should_panic = "it needs a file"]
+fn an_export_of_a_store_that_listed_sites_have_made_serves_any_other_list() {
+    let sandbox = cohort();
+    run(&sandbox, &night_on_sites(&sandbox, "grown.fa", &[("c", 100)]));
+    let other = restored(&sandbox);
+    assert_eq!(run(&other, &night_on_sites(&other, "grown.fa", &[("c", 200)])), "Bea@c:200");
+}
+
+#[test]
+fn a_file_that_only_listed_sites_have_counted_is_lacking_for_the_whole_genome() {
+    let sandbox = cohort();
+    night(&sandbox, "grown.fa");
+    let stray = "x\t0\tc\t900\t60\t1M\t*\t0\t0\tC\tI\n".repeat(5);
+    sandbox.write("reads/stray.sam", sam("Cleo", &[("c", 300)]) + &stray);
+    sandbox.shell("sluice data add cohort --adopt $PWD/reads stray.sam");
+    run(&sandbox, &night_on_sites(&sandbox, "grown.fa", &[("c", 300)]));
+    assert_eq!(stores(&sandbox)[0].lacking_files, 1);
+}
+
+/// Another cluster, which has imported an export of this one's store.
+fn restored(sandbox: &Sandbox) -> Sandbox {
+    archive(sandbox, 1);
+    sandbox.ok("data export cohort copy");
+    let other = Sandbox::with_cluster("--threads 1 --schedulers 1");
+    write_reference(&other, "grown.fa", &["c", "virus"]);
+    other.ok(&format!("data import cohort {}/copy", sandbox.shell("pwd").trim()));
+    other
 }
 
 #[test]
