@@ -155,6 +155,18 @@ pub enum Settlement {
     /// This data set's objects are archived if S3 [hides](crate::Verdict::Hidden) them.
     #[serde(with = "crate::encoding::since::Variant::<9>")]
     Archived(String),
+    /// The content that has been counted is the one that is meant, and not that of a copy which was left out.
+    #[serde(with = "crate::encoding::since::Variant::<9>")]
+    CountedContent(FileOfDataset),
+}
+
+/// Names one file.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct FileOfDataset {
+    /// The data set.
+    pub dataset: String,
+    /// The file's name in it.
+    pub file: String,
 }
 
 /// See [`Request::Examine`].

@@ -233,6 +233,15 @@ pub enum Command {
         #[arg(value_parser = bare_name)]
         name: String,
     },
+    /// Say that a file's counted content is the right one, and not that of a copy which differs
+    #[command(after_help = "Example:\n  sluice data confirm-content cohort S001.bam")]
+    ConfirmContent {
+        /// The data set
+        #[arg(value_parser = bare_name)]
+        name: String,
+        /// The file, as `data ls NAME` shows it
+        file: String,
+    },
     /// After an upgrade, say that no file whose link is unknown was adopted by a link that may move
     #[command(after_help = "Example:\n  sluice data confirm-links cohort")]
     ConfirmLinks {
@@ -494,6 +503,13 @@ pub async fn run(global: &Global, command: Command, registry: &Registry) -> Resu
         Command::ConfirmArchived { name } => {
             let text = format!("the objects of data:{name} that S3 hides count as archived");
             client.change(Request::Settle(sluice_protocol::Settlement::Archived(name))).await?;
+            Outcome::done(text)
+        }
+        Command::ConfirmContent { name, file } => {
+            let text = format!("{file} of data:{name} keeps the content that has been counted");
+            let chosen = sluice_protocol::FileOfDataset { dataset: name, file };
+            let settlement = sluice_protocol::Settlement::CountedContent(chosen);
+            client.change(Request::Settle(settlement)).await?;
             Outcome::done(text)
         }
         Command::ConfirmLinks { name } => {

@@ -187,6 +187,9 @@ pub fn check_request(request: &Request) -> Result<(), Refusal> {
             ..=Program::MAX_OPTIONS_BYTES => Ok(()),
             _ => Err(Refusal::too_large("upload larger options as an attachment")),
         },
+        Request::Settle(sluice_protocol::Settlement::CountedContent(chosen)) => {
+            check_path(&chosen.file)
+        }
         Request::RenderAhead { format, .. } => check_name("a format's name", format),
         Request::Examine(paths) if paths.len() > sluice_protocol::MAX_PATHS_TO_EXAMINE => {
             Err(Refusal::too_large("ask about fewer paths at a time"))

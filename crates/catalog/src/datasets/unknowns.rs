@@ -5,8 +5,8 @@
 use crate::cohort::{Store, StoreId};
 use crate::{DatasetEdit, Entry, MetaState, Origin, output_name};
 use sluice_protocol::{
-    Attachment, DataFile, DeclaredGroup, Header, JobId, MemberId, Members, Refusal, Settlement,
-    SharedOptions,
+    Attachment, DataFile, DeclaredGroup, FileOfDataset, Header, JobId, MemberId, Members, Refusal,
+    Settlement, SharedOptions,
 };
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -90,6 +90,16 @@ impl MetaState {
     pub(crate) fn check_settlement(&self, settlement: &Settlement) -> Result<(), Refusal> {
         match settlement {
             Settlement::NoLinks(name) | Settlement::Archived(name) => self.entry(name).map(drop),
+            Settlement::CountedContent(FileOfDataset { dataset, file }) => {
+                match self.entry(dataset)?.files_named([file]).values().next() {
+                    None => Err(Refusal::invalid(format!("data:{dataset} has no file {file}"))),
+                    Some(found) if found.is_disputed() => Err(Refusal::conflict(format!(
+                        "no one content of {file} has been counted; delete the wrong copy, and run \
+                         `sluice data add {dataset} --replace --adopt FOLDER {file}`"
+                    ))),
+                    Some(_) => Ok(()),
+                }
+            }
             Settlement::SharedOptions { job, attached, .. } => {
                 let owner = &self.entry(&output_name(*job))?.owner;
                 let Some(dataset) = attached else { return Ok(()) };
@@ -114,6 +124,11 @@ impl MetaState {
             Settlement::Archived(name) => {
                 if let Some(entry) = self.datasets.get_mut(name) {
                     entry.hidden_objects = HiddenObjects::Archived;
+                }
+            }
+            Settlement::CountedContent(FileOfDataset { dataset, file }) => {
+                if let Some(entry) = self.datasets.get_mut(dataset) {
+                    entry.forget_rivals(file);
                 }
             }
             Settlement::SharedOptions { job, options, attached } => {

@@ -448,10 +448,16 @@ impl MetaState {
             && let Some(file) = entry.files_for(job).into_iter().find(|file| stops_jobs(file))
             && let Some(difference) = file.difference()
         {
+            let name = &entry.dataset.name;
+            let if_archived = match file.is_disputed() {
+                true => String::new(),
+                false => format!(
+                    "; if it is archived, `sluice data confirm-content {name} FILE` keeps the counted content"
+                ),
+            };
             return Err(Refusal::conflict(format!(
                 "{difference}; mend or delete the wrong copy, and then adopt the file again \
-                 with `sluice data add {} --replace --adopt FOLDER FILE`",
-                entry.dataset.name
+                 with `sluice data add {name} --replace --adopt FOLDER FILE`{if_archived}"
             )));
         }
         Ok(())

@@ -102,6 +102,16 @@ impl Entry {
         }
     }
 
+    /// Forgets the copies of a file that were left out.
+    pub(crate) fn forget_rivals(&mut self, name: &str) {
+        let has_name = |place: &usize| self.dataset.files[*place].name == name;
+        let Some(place) = self.places().of_name(name).find(has_name) else { return };
+        self.change_file(place, |file| {
+            file.unproved.left_out.clear();
+            file.unproved.unfinished.clear();
+        });
+    }
+
     /// The file goes on wanting that copy, and so gets a stand-in for it.
     fn distrust(&mut self, name: &str, copy: &(String, PlainFile)) {
         let has_it = |place: &usize| {

@@ -489,8 +489,14 @@ fn uses(facts: &Facts, request: &Request) -> Result<Vec<Use>, Refusal> {
             };
             vec![of_edit(name, what, &[])]
         }
-        Request::Settle(Settlement::NoLinks(name) | Settlement::Archived(name)) => {
+        Request::Settle(Settlement::NoLinks(name)) => {
             vec![of_edit(name, "confirmation of its links".into(), &[])]
+        }
+        Request::Settle(Settlement::Archived(name)) => {
+            vec![of_edit(name, "confirmation that its objects are archived".into(), &[])]
+        }
+        Request::Settle(Settlement::CountedContent(chosen)) => {
+            vec![of_edit(&chosen.dataset, "confirmation of a file's content".into(), &[])]
         }
         Request::Settle(Settlement::SharedOptions { job, .. }) => {
             vec![of(Action::Share, Resource::Job(*job), "options for its readers")]

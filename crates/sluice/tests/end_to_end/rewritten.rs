@@ -142,3 +142,23 @@ fn a_new_file_that_is_cut_short_behind_a_link_is_set_aside() {
     sandbox.ok(&format!("{run} -o out"));
     assert_eq!(sandbox.shell("tail -n +2 out/set-aside.tsv | cut -f1"), "cy.sam\n");
 }
+
+#[test]
+fn the_owner_of_an_archived_file_whose_copies_differed_can_keep_the_counted_content() {
+    let sandbox = cluster_without(&[]);
+    write_sample(&sandbox, "root-1/reads", "ann", 2000);
+    write_sample(&sandbox, "root-2/reads", "ann", 1000);
+    sandbox.shell("mv root-1 away && sluice data adopt reads reads ann.sam --copies 1");
+    let run = format!("run {}", night());
+    sandbox.ok(&format!("{run} -o before"));
+    sandbox.shell("mv away root-1");
+    until("it is left out", || sandbox.shell("sluice data ls reads").contains("left out"));
+    sandbox.shell("rm root-[12]/reads/ann.sam");
+
+    sandbox.fails(&run, "sluice data confirm-content reads FILE");
+    sandbox.fails("data confirm-content reads bob.sam", "has no file bob.sam");
+    sandbox.ok("data confirm-content reads ann.sam");
+    sandbox.ok(&format!("{run} -o after"));
+    let sites = |folder| sandbox.shell(&format!("zcat {folder}/sites.vcf.gz | grep -v '^##'"));
+    assert_eq!(sites("after"), sites("before"));
+}
