@@ -162,3 +162,23 @@ fn the_owner_of_an_archived_file_whose_copies_differed_can_keep_the_counted_cont
     let sites = |folder| sandbox.shell(&format!("zcat {folder}/sites.vcf.gz | grep -v '^##'"));
     assert_eq!(sites("after"), sites("before"));
 }
+
+/// A cluster whose first two workers each have a copy of `ann/ann.sam`.
+fn with_two_copies() -> Sandbox {
+    let sandbox = cluster_without(&[]);
+    write_sample(&sandbox, "root-1/reads/ann", "ann", 1000);
+    write_sample(&sandbox, "root-2/reads/ann", "ann", 1000);
+    sandbox.ok("data adopt reads reads ann/ann.sam");
+    sandbox
+}
+
+#[test]
+fn another_copy_excuses_no_error_of_a_sound_disk() {
+    let sandbox = with_two_copies();
+    shorten_the_input_timeout(&sandbox);
+    let run = format!("run {}", night());
+    sandbox.ok(&run);
+    write_sample(&sandbox, "root-1/reads/ann", "ann", 2000);
+    sandbox.shell("mv root-1/reads/ann away && ln -s ann root-1/reads/ann");
+    sandbox.fails(&run, "whether ann/ann.sam has changed");
+}

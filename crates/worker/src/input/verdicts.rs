@@ -9,6 +9,7 @@ use super::objects;
 use super::stamps::State;
 use crate::files::plain::open_regular;
 use crate::worker::Worker;
+use rustix::io::Errno;
 use sluice_mapreduce::{Host, Result};
 use sluice_protocol::{AdoptedCopy, ContentHash, Failure, Inspection, PlainFile, Stamp, Verdict};
 use sluice_storage::Presence;
@@ -120,7 +121,8 @@ impl<'a> Judge<'a> {
             // Its length tells even if the worker may not read what is there.
             (Err(_), Ok(now)) if now.bytes != copy.bytes && now.bytes > 0 => Verdict::Rewritten,
             (Err(_), Ok(_)) if is_outside_roots(&self.worker.host, path) => Verdict::Away,
-            (Err(failure), Ok(_)) => of_failure(&failure),
+            // Its disk has just answered, so it cannot pass for a dead one.
+            (Err(failure), Ok(_)) => Verdict::Refused(failure.to_string()),
         };
         Found::Other(verdict)
     }
@@ -133,7 +135,11 @@ impl<'a> Judge<'a> {
 
     fn of_error(&mut self, listed: &PlainFile, path: &Path, error: &std::io::Error) -> Verdict {
         if !matches!(error.kind(), ErrorKind::NotFound | ErrorKind::NotADirectory) {
-            return of_failure(&Failure::of_storage(error, format!("{}: {error}", path.display())));
+            let why = format!("{}: {error}", path.display());
+            return match says_nothing_of_disk(error) {
+                true => Verdict::Refused(why),
+                false => of_failure(&Failure::of_storage(error, why)),
+            };
         }
         if path != Path::new(&listed.path) {
             return Verdict::Gone;
@@ -196,6 +202,12 @@ pub fn places_of_link(worker: &Worker, link: &str) -> impl Iterator<Item = PathB
 /// Whether the worker has lost the root of this very path, and no link has led it astray.
 fn is_outside_roots(host: &Host, path: &Path) -> bool {
     host.is_outside_roots(path) && path.canonicalize().is_ok_and(|real| real == path)
+}
+
+/// Whether the path or the worker's own state has caused this error. Another copy excuses only a disk that has failed.
+fn says_nothing_of_disk(error: &std::io::Error) -> bool {
+    let of_sound_disks = [Errno::LOOP, Errno::NAMETOOLONG, Errno::NOMEM, Errno::INTR, Errno::AGAIN];
+    Errno::from_io_error(error).is_some_and(|number| of_sound_disks.contains(&number))
 }
 
 fn of_failure(failure: &Failure) -> Verdict {
