@@ -182,3 +182,13 @@ fn another_copy_excuses_no_error_of_a_sound_disk() {
     sandbox.shell("mv root-1/reads/ann away && ln -s ann root-1/reads/ann");
     sandbox.fails(&run, "whether ann/ann.sam has changed");
 }
+
+#[test]
+#[should_panic(expected = "the old content is counted")]
+fn a_job_without_a_store_fails_if_one_of_two_copies_has_new_content() {
+    let sandbox = with_two_copies();
+    sandbox.shell("tail -n 1 root-1/reads/ann/ann.sam | sed 's/^/x/' >> root-1/reads/ann/ann.sam");
+    let run = format!("sluice run {VARIANTS} --regions c data:reads");
+    let said = sandbox.shell(&format!("{run} 2>&1 && echo committed || true"));
+    assert!(!said.ends_with("committed\n"), "the old content is counted: {said}");
+}

@@ -6,7 +6,11 @@ from pathlib import Path
 from urllib.parse import parse_qsl, unquote, urlsplit
 
 BUCKET = Path("bucket")
-TO_ALL = {"expired": (403, "InvalidAccessKeyId"), "overloaded": (503, "SlowDown")}
+TO_ALL = {
+    "denied": (403, "AccessDenied"),
+    "expired": (403, "InvalidAccessKeyId"),
+    "overloaded": (503, "SlowDown"),
+}
 
 
 def etag(path):

@@ -81,3 +81,16 @@ fn an_archived_object_stops_no_night_and_its_owner_is_asked_only_if_s3_will_not_
     write_sample(&sandbox, "bucket/reads", "bob", 4000);
     sandbox.fails(&run, "bob.sam has changed");
 }
+
+#[test]
+#[should_panic(expected = "the old content is counted")]
+fn a_policy_that_denies_all_hides_no_replaced_object_after_others_were_declared_archived() {
+    let (sandbox, _server) = with_objects();
+    shorten_the_input_timeout(&sandbox);
+    sandbox.ok(&format!("run {}", night()));
+    sandbox.shell("rm bucket/reads/ann.sam && sluice data confirm-archived reads");
+    write_sample(&sandbox, "bucket/reads", "bob", 4000);
+    sandbox.write("mode", "denied");
+    let said = sandbox.shell(&format!("sluice run {} 2>&1 && echo committed || true", night()));
+    assert!(!said.ends_with("committed\n"), "the old content is counted: {said}");
+}
