@@ -4,8 +4,10 @@ mod objects;
 
 use crate::first_night::cluster_without;
 use crate::kept::write_reads;
-use crate::sandbox::{Sandbox, VARIANTS, until};
+use crate::sandbox::{Sandbox, VARIANTS, has_tool, until};
 use sluice::local_cluster::Signal;
+use std::process::Command;
+use std::time::{Duration, Instant};
 
 fn night() -> String {
     format!("{VARIANTS} --deliver changes --since none data:reads")
@@ -181,6 +183,34 @@ fn another_copy_excuses_no_error_of_a_sound_disk() {
     write_sample(&sandbox, "root-1/reads/ann", "ann", 2000);
     sandbox.shell("mv root-1/reads/ann away && ln -s ann root-1/reads/ann");
     sandbox.fails(&run, "whether ann/ann.sam has changed");
+}
+
+#[test]
+fn a_disk_that_gives_errors_is_asked_again_before_another_copy_excuses_it() {
+    // Tracing a process that is no child needs root on many systems.
+    if !has_tool("strace -o /dev/null true") || !rustix::process::geteuid().is_root() {
+        return;
+    }
+    let sandbox = with_two_copies();
+    let run = format!("run {}", night());
+    sandbox.ok(&run);
+    let pid =
+        r#"jq '.nodes[] | select(.name == "worker-1").process.pid' cluster/sluice-cluster.json"#;
+    let folder = sandbox.path("root-1/reads/ann").canonicalize().unwrap();
+    let mut tracer = Command::new("strace")
+        .args("-f -o /dev/null -e trace=statx -e inject=statx:error=ESTALE -p".split(' '))
+        .arg(sandbox.shell(pid).trim())
+        .args(["-P".into(), folder.join("ann.sam"), "-P".into(), folder])
+        .stderr(std::fs::File::create(sandbox.path("traced")).unwrap())
+        .spawn()
+        .unwrap();
+    until("it is traced", || sandbox.shell("cat traced").contains("attached"));
+
+    let began = Instant::now();
+    sandbox.ok(&run);
+    let took = began.elapsed();
+    tracer.kill().and_then(|()| tracer.wait()).unwrap();
+    assert!(took >= Duration::from_secs(6), "the disk counted as dead after {took:?}");
 }
 
 #[test]

@@ -15,7 +15,7 @@
 use super::grace::Grace;
 use super::inquiry::{Inquiry, Look};
 use super::stamps::{StampChecks, Suspects};
-use super::verdicts::{self, Answer, Aspect, Circumstances, FileVerdict, Origin};
+use super::verdicts::{self, Answer, Aspect, Circumstances, DiskErrors, FileVerdict, Origin};
 use crate::cluster::Cluster;
 use crate::tuning::MAX_PATIENCE;
 use sluice_catalog::access::Caller;
@@ -404,12 +404,18 @@ impl Table {
     /// Gives each file its verdict. Fails if one has changed, and returns the first that is in doubt.
     fn judge_files(&mut self, cluster: &Cluster, job: JobId) -> Result<Option<Obstacle>, Refusal> {
         let mut first_doubt = None;
+        let patience = self.grace.for_disks().min(cluster.settings().input_timeout);
+        let disk_errors = match cluster.now() - self.began < patience {
+            true => DiskErrors::MayPass,
+            false => DiskErrors::Lasting,
+        };
         for file in &mut self.files {
             let looks = &self.inquiry.looks[file.looks.clone()];
             let circumstances = Circumstances {
                 origin: self.origin,
                 has_stand_in: !cluster.stand_in_holders(&file.data).is_empty(),
                 is_shared: file.data.on_shared_storage,
+                disk_errors,
             };
             let answers = looks.iter().map(|look| (look.aspect, &look.answer));
             let verdict = verdicts::judge(answers, circumstances);

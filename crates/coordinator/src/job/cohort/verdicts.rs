@@ -5,7 +5,7 @@
 //! | other content lies there, or behind its link | changed. A job that reads the file may take another copy, but no other link. |
 //! | it is cut short | changed, unless some other copy or a stand-in may be sound |
 //! | it may not look | in doubt |
-//! | its disk gives an error | in doubt, unless another copy or a stand-in serves. That disk then counts as dead. |
+//! | its disk gives an error | in doubt. If that lasts and another copy or a stand-in serves, the disk counts as dead. |
 //! | it is unchanged, or gone | settled |
 //! | nothing, since all are dead, hang or lack their disks | unchecked |
 
@@ -33,6 +33,14 @@ pub(super) struct Circumstances {
     pub origin: Origin,
     pub has_stand_in: bool,
     pub is_shared: bool,
+    pub disk_errors: DiskErrors,
+}
+
+/// Whether a disk that gives errors has had the time to recover.
+#[derive(Clone, Copy, PartialEq)]
+pub(super) enum DiskErrors {
+    MayPass,
+    Lasting,
 }
 
 /// What a worker has said of one copy, if any has.
@@ -60,7 +68,7 @@ pub(super) fn is_found<'a>(mut answers: impl Iterator<Item = (Aspect, &'a Answer
 /// The verdict on a file, once no more answers are awaited.
 pub(super) fn judge<'a>(
     answers: impl Iterator<Item = (Aspect, &'a Answer)> + Clone,
-    Circumstances { origin, has_stand_in, is_shared }: Circumstances,
+    Circumstances { origin, has_stand_in, is_shared, disk_errors }: Circumstances,
 ) -> FileVerdict<'a> {
     let is_found = is_found(answers.clone());
     let asks_content = answers.clone().any(|(aspect, _)| aspect == Aspect::Content);
@@ -85,7 +93,7 @@ pub(super) fn judge<'a>(
             _ if takes_other_copy => {}
             Verdict::Rewritten => return FileVerdict::Changed(*worker),
             Verdict::CutShort if !may_have_sound_copy => return FileVerdict::Changed(*worker),
-            Verdict::Faulty(_) if has_other_source => {}
+            Verdict::Faulty(_) if has_other_source && disk_errors == DiskErrors::Lasting => {}
             _ if verdict.error().is_some() => doubt = Some(FileVerdict::InDoubt(*worker, verdict)),
             _ => {}
         }
@@ -117,7 +125,12 @@ mod tests {
             let answers = pair.clone().map(|verdict| verdict.map(|verdict| (verdict, NodeId(0))));
             let verdict = judge(
                 answers.iter().map(|answer| (Aspect::Content, answer)),
-                Circumstances { origin: Origin::Store, has_stand_in, is_shared: false },
+                Circumstances {
+                    origin: Origin::Store,
+                    has_stand_in,
+                    is_shared: false,
+                    disk_errors: DiskErrors::Lasting,
+                },
             );
             let has = |sought: Verdict| pair.contains(&Some(sought));
             let is_changed = matches!(verdict, FileVerdict::Changed(_));
