@@ -417,6 +417,16 @@ impl Cohort {
         })
     }
 
+    /// Whether a withdrawn person has a lane here that the withdrawal did not take `then`.
+    pub fn has_more_of(&self, person: Person, then: &Cohort) -> bool {
+        let taken = &then.withdrawals[&person].lanes;
+        self.present_lanes().into_iter().any(|lane| {
+            self.holder(lane) == person
+                && self.is_withdrawn(lane)
+                && !taken.contains(&Lane { life: then.life, ..lane })
+        })
+    }
+
     pub fn withdrawn_contents(&self, person: Person) -> BTreeSet<Content> {
         self.withdrawals[&person].lanes.iter().map(|lane| lane.content).collect()
     }

@@ -197,9 +197,16 @@ impl<H: Home> Referee<H> {
     /// A job may be refused if it would leave out a lane that a lost relabel may have taken from a withdrawn person.
     fn is_rightly_contested(&mut self, request: Request, outcome: &Result<(), Refused>) -> bool {
         let Request::Over(dataset, _) = request else { return false };
+        let has_lost_a_relabel = self.truth.now.relabels < self.truth.relabels;
+        let awaited = self.truth.now.awaited.iter().filter(|(key, _)| key.0 == dataset);
+        let lost = Vec::from_iter(awaited.map(|((_, person), (then, _))| (*person, then.clone())));
+        let may_omit = |cohort: &mut Cohort| {
+            let has_more = |(person, then): &(Person, Cohort)| cohort.has_more_of(*person, then);
+            cohort.may_omit_anothers_lane() || has_lost_a_relabel && lost.iter().any(has_more)
+        };
         outcome.as_ref().is_err_and(|why| why.contains("a restore has undone a relabel"))
             && self.truth.went_back_at > 0
-            && self.truth.now.cohort(dataset).is_some_and(|cohort| cohort.may_omit_anothers_lane())
+            && self.truth.now.cohort(dataset).is_some_and(may_omit)
     }
 
     fn abandon_upload(&mut self, dataset: Dataset, content: Content) {
@@ -464,6 +471,8 @@ impl<H: Home> Referee<H> {
         );
         self.truth.forfeit(|_, record| !record.touches.is_disjoint(&withheld));
         self.truth.note_consents(dataset, &before);
+        self.truth.relabels += 1;
+        self.truth.now.relabels += 1;
         self.mark(has_moved, "a lane is relabelled");
         self.accept_optional_drops();
         Ok(())

@@ -26,6 +26,8 @@ pub(crate) struct Truth {
     /// Whether a clone has ever taken over. The two sides then give the same numbers to different things.
     pub was_cloned: bool,
     pub has_lost_pileups: bool,
+    /// How many relabels all timelines have had.
+    pub relabels: usize,
 }
 
 #[derive(Clone, Default)]
@@ -36,6 +38,8 @@ pub(crate) struct Timeline {
     pub jobs: BTreeMap<Job, Fate>,
     /// How many of the consents it has heard of.
     pub consents_heard: usize,
+    /// How many relabels it has had itself.
+    pub relabels: usize,
     /// The withdrawals that it has lost, each by its data set just afterwards, and the last life in which it holds again.
     pub awaited: BTreeMap<(Dataset, Person), (Cohort, Option<Life>)>,
     /// The backups that have led to it.

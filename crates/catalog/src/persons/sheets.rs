@@ -117,6 +117,14 @@ pub(crate) struct Recorded {
     pub has_disputed: bool,
 }
 
+fn contested_reads(file: &str) -> Refusal {
+    Refusal::conflict(format!(
+        "this job would leave out reads of {file} as a withdrawn sample's, but the withdrawal did not \
+         take them, and a restore has undone a relabel; use the --sample-sheet of that relabel, \
+         or if they are that sample's, have the owner run `sluice data relabel` to say so"
+    ))
+}
+
 /// The new name of each person whose column a sheet renames.
 type Renames<'a> = BTreeMap<NameHash, &'a str>;
 
@@ -276,12 +284,7 @@ impl Persons {
         };
         if record.lanes.iter().any(is_contested) {
             let file = files.iter().find(|file| name_hash(&file.name) == record.name);
-            return Err(Refusal::conflict(format!(
-                "this job would leave out reads of {} as a withdrawn sample's, but the withdrawal did not \
-                 take them, and a restore has undone a relabel; use the --sample-sheet of that relabel, \
-                 or if they are that sample's, have the owner run `sluice data relabel` to say so",
-                file.map_or("a file", |file| &file.name)
-            )));
+            return Err(contested_reads(file.map_or("a file", |file| &file.name)));
         }
         let why = if record.lanes.iter().any(is_open) {
             "has a read group that may have been a withdrawn sample's in an earlier file"
@@ -301,6 +304,28 @@ impl Persons {
              each of its read groups; if its header is right, `sluice data relabel --headers` will do",
             file.map_or("a file", |file| &file.name)
         )))
+    }
+
+    /// Refuses a sheet that gives any of these withdrawn persons reads that are not on record as theirs.
+    pub(crate) fn check_contested_lines(
+        &self,
+        files: &[DataFile],
+        sheet: Option<&Sheet>,
+        names: &BTreeSet<NameHash>,
+    ) -> Result<(), Refusal> {
+        let Some(sheet) = sheet.filter(|_| !names.is_empty()) else { return Ok(()) };
+        for Named { file, place, lines } in self.named_by(sheet, files) {
+            let record = self.record(place);
+            let is_contested = |lane: &Lane| {
+                let given = self.line_for(record, lane, &lines).map(name_hash);
+                !lane.is_settled()
+                    && given.is_some_and(|name| names.contains(&name) && self.is_withdrawn(name))
+            };
+            if !lines.are_vague() && record.certain().any(is_contested) {
+                return Err(contested_reads(&file.name));
+            }
+        }
+        Ok(())
     }
 
     /// Whether a header has another name for some of the reads that are withdrawn as this person's.

@@ -38,6 +38,9 @@ pub struct Memos {
     /// The withdrawals that were recalled, for any later data set that gets their contents.
     #[serde(with = "sluice_protocol::encoding::since::Field::<9>")]
     pub(crate) awaited: Vec<crate::datasets::consent::Awaited>,
+    /// The ids of the data sets whose relabels the log has lost.
+    #[serde(with = "sluice_protocol::encoding::since::Field::<9>")]
+    pub(crate) lost_relabels: BTreeSet<String>,
 }
 
 /// Why the log may lack a withdrawal that the workers have yet to show.

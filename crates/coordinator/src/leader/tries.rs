@@ -204,7 +204,10 @@ impl Leader {
         let Some(begin) = begin else { return self.request(id, request) };
         let verdict = self.cluster.suppose(&begin).and_then(|supposed| {
             let verdict = self.allow(id, &mut request).and_then(|()| match request {
-                Request::Submit(spec) => self.submission(id, spec),
+                Request::Submit(spec) => {
+                    self.cluster.meta().check_may_be_adopted_by_job(&spec)?;
+                    self.submission(id, spec)
+                }
                 _ => Err(Refusal::invalid("only a job can adopt its input")),
             });
             self.cluster.stop_supposing(supposed);

@@ -166,3 +166,84 @@ fn a_swap_that_a_trial_has_shown_is_still_in_doubt_after_a_restore() {
     wipe_and_restore(&sandbox, "before");
     sandbox.fails("data withdraw cohort ann", "not known whose");
 }
+
+#[test]
+fn a_lost_trial_of_a_new_file_unsettles_no_other() {
+    let sandbox = four_people();
+    sandbox.ok("data put cohort reads/ann.sam reads/bea.sam reads/cleo.sam");
+    write_sheet(&sandbox, ["P1", "P2", "P3", "P4"]);
+    night(&sandbox, SHEET);
+    sandbox.shell("sluice admin backup before; sluice data add cohort reads/dora.sam");
+    sandbox.ok(&format!("run {VARIANTS} {SHEET} --samples P4 data:cohort"));
+
+    wipe_and_restore(&sandbox, "before");
+    write_sheet(&sandbox, ["P2", "P1", "P3", "P4"]);
+    sandbox.fails(&night_command(SHEET), "recorded as");
+    sandbox.ok("data withdraw cohort P3");
+}
+
+/// The backup has no sheet, or not even the data set.
+fn a_stale_sheet_is_refused(is_adopted_first: bool) {
+    let sandbox = four_people();
+    if is_adopted_first {
+        adopt(&sandbox, "");
+        sandbox.ok("admin backup before");
+    } else {
+        sandbox.ok("admin backup before");
+        adopt(&sandbox, "");
+    }
+    write_sheet(&sandbox, ["P1", "P2", "P3", "P4"]);
+    night(&sandbox, SHEET);
+    write_sheet(&sandbox, ["P2", "P1", "P3", "P4"]);
+    sandbox.shell(
+        "sluice data relabel cohort --sample-sheet sheet.csv; sluice data withdraw cohort P1",
+    );
+
+    wipe_and_restore(&sandbox, "before");
+    if !is_adopted_first {
+        adopt(&sandbox, "");
+    }
+    write_sheet(&sandbox, ["P1", "P2", "P3", "P4"]);
+    sandbox.fails(&night_command(SHEET), "a restore has undone a relabel");
+    write_sheet(&sandbox, ["P2", "P1", "P3", "P4"]);
+    assert_eq!(night(&sandbox, SHEET), "P2@100 P3@300 P4@400");
+
+    // A later file of the withdrawn person stops no night.
+    write_sam(&sandbox, "late", 500);
+    sandbox.ok(&format!("data add cohort --adopt {} late.sam", sandbox.path("reads").display()));
+    sandbox.shell("echo P1,late.sam >> sheet.csv");
+    assert_eq!(night(&sandbox, SHEET), "P2@100 P3@300 P4@400");
+}
+
+#[test]
+fn a_stale_sheet_is_refused_though_the_backup_is_older_than_any_sheet() {
+    a_stale_sheet_is_refused(true);
+}
+
+#[test]
+fn a_stale_sheet_is_refused_in_a_data_set_that_is_made_again() {
+    a_stale_sheet_is_refused(false);
+}
+
+#[test]
+fn a_run_that_would_adopt_what_a_lost_withdrawal_awaits_says_how_to_go_on() {
+    let sandbox = restored_before_the_adoption();
+    let options = format!("--adopt {}", sandbox.path("reads").display());
+    sandbox.fails(&night_command(&options), "first run `sluice data adopt");
+    adopt(&sandbox, "");
+    assert_eq!(night(&sandbox, ""), "ann@100 cleo@300 dora@400");
+}
+
+#[test]
+#[should_panic(expected = "a withdrawn person is counted")]
+fn a_lost_withdrawal_holds_in_a_data_set_that_is_made_again_of_her_new_files() {
+    let sandbox = restored_before_the_adoption();
+    // The same read group, sequenced again.
+    sandbox.shell("sed -i 's/^r200/again/' reads/bea.sam");
+    adopt(&sandbox, "");
+    let counted = sandbox.shell(&format!(
+        "if sluice {} > /dev/null; then zgrep '^#CHROM' out/*.vcf.gz; fi",
+        night_command("")
+    ));
+    assert!(!counted.contains("bea"), "a withdrawn person is counted: {counted}");
+}

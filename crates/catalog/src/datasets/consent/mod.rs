@@ -353,6 +353,7 @@ impl MetaState {
         if !moved.is_empty() {
             self.note_relabel(name);
         }
+        self.end_contests(name);
         let id = self.datasets.get(name).map(Entry::id);
         self.remember(id.map(sluice_protocol::Fact::Relabel));
     }

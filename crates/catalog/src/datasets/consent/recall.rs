@@ -28,6 +28,18 @@ pub(crate) struct Awaited {
     files: Vec<WithheldFile>,
     /// The id of the last data set in which it was made again.
     made_in: Option<String>,
+    contest: Contest,
+}
+
+/// Whether a sheet may be of before a lost relabel, and so give the person of a lost withdrawal another's reads.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+enum Contest {
+    /// No relabel was lost.
+    None,
+    /// It may, in the data set in which the withdrawal was last made again.
+    Open,
+    /// A sheet has been recorded there since.
+    Ended,
 }
 
 /// Version 7 gave a person all reads of a shared file that had no recorded line, though a line for any file may have
@@ -151,6 +163,18 @@ impl MetaState {
         let awaited = std::mem::take(&mut self.memos.awaited).into_iter();
         let by_subject = |one: Awaited| ((one.owner.clone(), one.dataset.clone(), one.label), one);
         let mut awaited = BTreeMap::from_iter(awaited.map(by_subject));
+        if let Change::Recall(held) = change {
+            for memo in self.memos.forgotten(held) {
+                if let Fact::Relabel(id) = memo.fact {
+                    self.memos.lost_relabels.insert(id);
+                }
+            }
+        }
+        let relabelled = &self.memos.lost_relabels;
+        // Nothing tells the name of a relabelled data set that the log does not have.
+        let has_stray_relabel = std::cell::LazyCell::new(|| {
+            !relabelled.is_subset(&self.datasets.values().map(Entry::id).collect())
+        });
         for memo in due {
             let Fact::Consent { owner, dataset, label, files } = memo.fact else { continue };
             let subject = (owner.clone(), dataset.clone(), label);
@@ -158,7 +182,11 @@ impl MetaState {
             if let Some(files) = files.filter(|files| !files.is_empty()) {
                 let entry = self.datasets.get(&dataset).filter(|entry| entry.owner == owner);
                 let made_in = entry.map(Entry::id);
-                awaited.insert(subject, Awaited { owner, dataset, label, files, made_in });
+                let was_relabelled = made_in.as_ref().is_some_and(|id| relabelled.contains(id))
+                    || *has_stray_relabel;
+                let contest = if was_relabelled { Contest::Open } else { Contest::None };
+                let lost = Awaited { owner, dataset, label, files, made_in, contest };
+                awaited.insert(subject, lost);
             }
         }
         self.memos.awaited = awaited.into_values().collect();
@@ -193,10 +221,46 @@ impl MetaState {
                     && due.contains_key(&awaited.label)
                 {
                     awaited.made_in = Some(id.clone());
+                    if awaited.contest == Contest::Ended {
+                        awaited.contest = Contest::Open;
+                    }
                 }
             }
             self.repeat_withdrawals(&name, due);
         }
+    }
+
+    /// The withdrawn names to which no sheet may give further reads of a data set yet.
+    pub(super) fn contested_names(&self, entry: &Entry) -> BTreeSet<NameHash> {
+        let id = std::cell::LazyCell::new(|| entry.id());
+        let open = self.memos.awaited.iter().filter(|awaited| {
+            awaited.contest == Contest::Open && awaited.made_in.as_ref() == Some(&*id)
+        });
+        open.map(|awaited| awaited.label).collect()
+    }
+
+    /// Follows a sheet that has come on record.
+    pub(super) fn end_contests(&mut self, name: &str) {
+        let Some(entry) = self.datasets.get(name) else { return };
+        let id = std::cell::LazyCell::new(|| entry.id());
+        for awaited in &mut self.memos.awaited {
+            if awaited.contest == Contest::Open && awaited.made_in.as_ref() == Some(&*id) {
+                awaited.contest = Contest::Ended;
+            }
+        }
+    }
+
+    /// Refuses a job that would be accepted together with the adoption of this data set, and so could not wait for it.
+    pub fn check_may_be_adopted_by_job(&self, spec: &JobSpec) -> Result<(), Refusal> {
+        let Some(entry) = self.growing_input(spec) else { return Ok(()) };
+        if self.awaited_by(entry).next().is_none() {
+            return Ok(());
+        }
+        let name = &entry.dataset.name;
+        Err(Refusal::conflict(format!(
+            "a sample was withdrawn from data:{name} before a restore, and only the hashes of the files \
+             can show its reads; first run `sluice data adopt {name} FOLDER`, and then this job without --adopt"
+        )))
     }
 
     /// Follows a readmission.

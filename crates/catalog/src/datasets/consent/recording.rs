@@ -107,6 +107,8 @@ impl MetaState {
                 let files = &entry.dataset.files;
                 entry.persons.check_reserved_names(files, naming.sheet.as_ref(), otherwise)?;
                 entry.persons.check_withheld_by_header(files, naming.sheet.as_ref())?;
+                let contested = self.contested_names(entry);
+                entry.persons.check_contested_lines(files, naming.sheet.as_ref(), &contested)?;
                 entry.persons.complete_rules(&mut rules);
             }
         }
@@ -349,9 +351,14 @@ impl MetaState {
                 }
             }
             self.note_moved_lanes(&moved, |id, reads| id != job && reads.sheet.is_none());
-            // After a restore no withdrawal may go by the headers that it has contradicted.
-            if has_disputed && self.rules == Rules::Present {
+            // After a restore no withdrawal may go by the headers that it has contradicted. Where there is a sheet none
+            // does anyway, and this memo would unsettle all that the sheet has recorded.
+            let goes_by_headers = !self.datasets[name].persons.has_sheet();
+            if has_disputed && goes_by_headers && self.rules == Rules::Present {
                 self.remember([Fact::Relabel(id)]);
+            }
+            if !is_trial(&spec) {
+                self.end_contests(name);
             }
             if fact.is_some() {
                 self.remember(fact);
