@@ -5,7 +5,7 @@
 
 use super::Persons;
 use super::editor::{Editor, Numbering};
-use super::record::{Basis, FileRecord, Lane, NameHash, Presence};
+use super::record::{Basis, Detail, FileRecord, Lane, NameHash, Presence};
 use super::sheets::Lines;
 use sluice_protocol::{DataFile, FilePart, Lanes, Refusal, Sheet, name_hash};
 use std::collections::{BTreeMap, BTreeSet};
@@ -94,6 +94,13 @@ impl Persons {
             }
         }
         found.into_iter().map(|(name, lanes)| (name, Lanes::from_iter(lanes))).collect()
+    }
+
+    /// Whether a job leaves out some reads of a lane, since a withdrawn person's have no lanes of their own yet.
+    pub(crate) fn has_undivided_withdrawn_reads(&self) -> bool {
+        self.with_withdrawn.iter().map(|place| self.record(*place)).any(|record| {
+            record.is_present && !record.unplaced.is_empty() && record.detail < Detail::Groups
+        })
     }
 
     /// Refuses a job that would leave reads out for a withdrawn name in their header, if the header's name for that

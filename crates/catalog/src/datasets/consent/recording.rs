@@ -107,6 +107,7 @@ impl MetaState {
                 let files = &entry.dataset.files;
                 entry.persons.check_reserved_names(files, naming.sheet.as_ref(), otherwise)?;
                 entry.persons.check_withheld_by_header(files, naming.sheet.as_ref())?;
+                reads.is_partial |= entry.persons.has_undivided_withdrawn_reads();
                 let contested = self.contested_names(entry);
                 entry.persons.check_contested_lines(files, naming.sheet.as_ref(), &contested)?;
                 entry.persons.complete_rules(&mut rules);

@@ -120,3 +120,15 @@ fn the_step_for_shared_storage_brings_no_dropped_file_back() {
     let files = sandbox.shell("sluice data ls cohort --json | jq -c '[.files[].name] | sort'");
     assert_eq!(files.trim(), r#"["Ada.sam","Cleo.sam"]"#);
 }
+
+#[test]
+fn the_first_night_does_not_hold_the_person_whom_it_has_left_out() {
+    let sandbox = upgraded();
+    let options = "--sample-sheet family.csv --deliver changes -o out";
+    let job = sandbox.ok(&format!("{RUN} {options} data:family"))["job"].clone();
+    sandbox.write("first.json", format!(r#"{{"job": {job}}}"#));
+    let repeat = sandbox.ok("data withdraw family Dan --outputs");
+    assert_eq!(verdict_on(&sandbox, &repeat, "first"), "not listed");
+    let withdrawal = sandbox.ok("data withdraw family Cat --outputs");
+    assert_eq!(verdict_on(&sandbox, &withdrawal, "first"), "removed");
+}
