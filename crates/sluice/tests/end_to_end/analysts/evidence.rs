@@ -184,6 +184,29 @@ fn sexes_are_told_however_well_x_and_y_are_captured() {
 }
 
 #[test]
+fn men_of_a_kit_without_y_are_not_aneuploid_beside_men_of_a_kit_with_y() {
+    let mut study = Study::new(&[("1", 20_000), ("X", 20_000), ("Y", 10_000)]);
+    let mut sexes = String::from("x0 F\n");
+    for (kit, depth_on_y) in [("with", 30.0), ("without", 0.0)] {
+        for number in 0..8 {
+            let name = format!("{kit}{number}");
+            let person = study.founder(&[0, 0, 1, 2 - number % 2]);
+            study.sequence(&name, &person, |contig, _| [30.0, 30.0, depth_on_y][contig]);
+            writeln!(sexes, "{name} {}", ["M", "F"][number % 2]).unwrap();
+        }
+    }
+    let person = study.founder(&[0, 0, 1]);
+    study.sequence("x0", &person, |_, _| 30.0);
+    study.sandbox.write("sexes", sexes);
+    study.count("");
+    let answer = study.ask("--sample-stats --sexes sexes", "1,8,9");
+    let flagged = Vec::from_iter(answer.lines().filter(|line| !line.ends_with(" .")));
+    assert_eq!(flagged, ["x0 . aneuploid"], "{answer}");
+    assert!(answer.contains("with0 M .") && answer.contains("without1 F ."), "{answer}");
+    assert!(study.sandbox.shell("cat said").contains("whose kit lacks Y"));
+}
+
+#[test]
 fn a_choice_of_samples_changes_no_line_of_their_statistics() {
     let mut study = Study::new(&[("1", 12_000)]);
     for number in 0..8 {

@@ -110,7 +110,7 @@ impl Figures {
                 format!("its sex is given as {given}, but its reads are a {whose}'s"),
             ));
         }
-        if let Some(chromosomes) = karyotype.oddity() {
+        if let Some(chromosomes) = karyotype.oddity(given_sex) {
             found.push(("aneuploid", format!("its reads show {chromosomes}")));
         }
         if !twins.is_empty() {
@@ -180,6 +180,9 @@ pub fn table(
         );
     } else if chosen.iter().any(is_checked) && chosen.iter().any(is_untold) {
         doubts.push("the sex could not be checked where SEX is missing, since the reads on X and Y show neither clearly");
+    }
+    if chosen.iter().any(|sample| karyotypes[*sample] == Karyotype::OneXAndYUnseen) {
+        doubts.push("many samples have one X and no reads on Y, as men have whose kit lacks Y; they get no SEX, and are aneuploid only if given as F");
     }
     let judge = |&sample: &usize| {
         let hers =
