@@ -30,6 +30,9 @@ const LOCK_TIMEOUT: Duration = Duration::from_secs(60);
 /// A file's time tells when it was last used. It is set seldom, since an upload of the file would
 /// take that for a change.
 const TOUCH_INTERVAL: Duration = Duration::from_secs(3600);
+/// So a file whose time is this recent may just have been found by a command that will open it again. It is not removed
+/// for the number of files.
+const MAYBE_IN_USE: Duration = TOUCH_INTERVAL.saturating_mul(2);
 /// Notes and proofs of earlier formats may be of a source that was written through a mapping afterwards.
 const NOTE_FORMAT: u32 = 3;
 const LOCK: &str = "lock";
@@ -202,9 +205,10 @@ impl Cache {
         let mut files = Vec::from_iter(entries.filter_map(describe));
         files.sort();
         let mut total_bytes = 0;
-        for (index, (_, bytes, path)) in files.into_iter().enumerate() {
+        for (index, (Reverse(touched), bytes, path)) in files.into_iter().enumerate() {
             total_bytes += bytes;
-            if index >= MAX_FILES || (index > 0 && total_bytes > MAX_BYTES) {
+            let is_idle = touched.elapsed().is_ok_and(|age| age > MAYBE_IN_USE);
+            if (index >= MAX_FILES && is_idle) || (index > 0 && total_bytes > MAX_BYTES) {
                 let _ = fs::remove_file(path);
             }
         }

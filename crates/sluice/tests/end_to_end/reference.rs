@@ -220,3 +220,19 @@ fn it_is_uploaded_again_whenever_the_workers_that_hold_it_are_down() {
         sandbox.restart();
     }
 }
+
+#[test]
+fn a_full_cache_keeps_the_reference_that_a_command_has_just_found() {
+    let mut sandbox = Sandbox::new();
+    let cache = sandbox.path("cache");
+    sandbox.set("SLUICE_CACHE", cache.display().to_string());
+    sandbox.write("ref.fa", ">c\nACGTACGT\n");
+    sandbox.write("ann.sam", "@SQ\tSN:c\tLN:8\nr\t0\tc\t1\t60\t4M\t*\t0\t0\tACGT\t*\n");
+    sandbox.shell(
+        "sluice cohort init ./study --reference ref.fa
+        rm ref.fa
+        touch -d '5 minutes ago' cache/*
+        touch $(printf 'cache/%064x ' {1..256})",
+    );
+    assert!(sandbox.shell("sluice cohort add ./study ann.sam 2>&1").contains("added 1 file"));
+}
