@@ -48,6 +48,10 @@ impl Bounds {
         self.max_af.is_some() || self.max_ac.is_some()
     }
 
+    pub fn only_upper(self) -> Bounds {
+        Bounds { min_af: None, min_ac: None, ..self }
+    }
+
     /// Refuses those that no allele could meet.
     pub fn check(&self) -> Result<()> {
         let refuse = |key| Err(Failure::Input(format!("--min-{key} is above --max-{key}")));

@@ -2,8 +2,8 @@
 //! its [repeat](crate::repeats).
 //!
 //! An answer about regions has a row for each spelling. If several spellings of one indel have rows, the question is put
-//! again about all of them together. A carrier keeps its line only if it passes then too, and gets that background. Its
-//! other columns stay those of its row.
+//! again about all of them together. A carrier keeps its line only if the indel is still rare or new then, and gets that
+//! background. Its other columns stay those of its row, and so does all else that decides about the line.
 
 use super::alleles::{AlleleKey, Findings, NamedAllele};
 use super::carriers::BACKGROUND_COLUMNS;
@@ -14,6 +14,7 @@ use super::names::SampleNames;
 use super::series::for_each_in;
 use super::spellings::{Amendment, all_spellings, for_each_row_of, totals_of};
 use super::{Query, Question};
+use crate::output::CallFilter;
 use crate::sites::change;
 use rustc_hash::{FxHashMap, FxHashSet};
 use sluice_mapreduce::{Holders, Reach, Result, disk};
@@ -204,13 +205,18 @@ impl Recheck<'_> {
             return Ok(frames);
         }
         let (alleles, amendments) = amended.into_iter().unzip();
+        // A carrier's call has passed in its own row. Only a new mutation needs the calls of all spellings together.
+        let calls = match self.query.comparison.parents {
+            Some(_) => self.query.filters.calls,
+            None => CallFilter::default(),
+        };
         let query = Query {
             regions: Vec::new(),
             names: Vec::new(),
             region_files: Vec::new(),
             alleles: Some(alleles),
             amendments,
-            filters: Filters { page: None, ..self.query.filters.clone() },
+            filters: Filters { bounds: self.query.filters.bounds.only_upper(), calls, page: None },
             ..self.query.clone()
         };
         let mut answers = self.holders.ask(Reach::Rows, query.selection())?;

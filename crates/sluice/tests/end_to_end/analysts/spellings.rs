@@ -126,3 +126,20 @@ fn filters_parents_and_the_background_take_every_spelling() {
         );
     }
 }
+
+#[test]
+fn a_background_or_a_bound_that_holds_drops_no_carrier_whose_own_call_passes() {
+    let (sandbox, genome) = with_reference();
+    amplify(&sandbox, &genome, "left", 1001, 1, [LEFT; 2]);
+    amplify(&sandbox, &genome, "plain", 1001, 0, [LEFT; 2]);
+    // Only one mate of each fragment reaches the first spelling.
+    amplify(&sandbox, &genome, "right", 1060, 1, [RIGHT; 2]);
+    sandbox.write("normals", "plain\n");
+    count(&sandbox, "study", "");
+    for more in ["", "--background normals", "--max-ac 6"] {
+        let carriers = sandbox.shell(&format!(
+            "sluice fetch ./study --carriers --min-depth 50 {more} | tail -n +2 | cut -f 2,5 | xargs"
+        ));
+        assert_eq!(carriers, "1080 left 1098 right\n", "{more}");
+    }
+}
