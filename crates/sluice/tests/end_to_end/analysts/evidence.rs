@@ -281,6 +281,19 @@ fn plink2_counts_a_mans_copies_on_x_as_sluice_does() {
 }
 
 #[test]
+fn an_autosome_that_is_called_23_keeps_its_name_in_a_pgen() {
+    let mut study = Study::new(&[("23", 1000), ("X", 2000)]);
+    let bull = study.founder(&[0, 0, 1]);
+    study.sequence("bull", &bull, |_, _| 30.0);
+    study.sandbox.write("sexes", "bull M\n");
+    study.sandbox.write("ploidy", "X 1 1000 M 1\n");
+    study.count("--genotypes --ploidy-file ploidy --sexes sexes");
+    study.sandbox.shell("sluice fetch ./study --format pgen -o files");
+    let names = study.sandbox.shell("grep -v '^#' files/variants.pvar | cut -f 1 | uniq");
+    assert_eq!(names, "23\nX\nPAR2\n");
+}
+
+#[test]
 fn thin_reads_of_a_long_genome_are_made_up_for_with_more_markers() {
     let mut study = Study::new(&[("1", 4_000_000)]);
     let [father, mother] = [(); 2].map(|()| study.founder(&[0, 0]));

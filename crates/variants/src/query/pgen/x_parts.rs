@@ -25,11 +25,16 @@ impl XPart {
         let Some(table) = row.cells.ploidy().filter(|table| table.goes_by_sex()) else {
             return XPart::Elsewhere;
         };
-        if !matches!(&*plain_name(row.contig), "X" | "23") {
-            return XPart::Elsewhere;
-        }
-        let is_early =
-            table.start_of_haploid_males(row.contig).is_none_or(|start| row.position < start);
+        let haploid_start = match &*plain_name(row.contig) {
+            "X" => table.start_of_haploid_males(row.contig),
+            // That is PLINK's number for a human X, but an autosome of cattle and dogs.
+            "23" => match table.start_of_haploid_males(row.contig) {
+                None => return XPart::Elsewhere,
+                start => start,
+            },
+            _ => return XPart::Elsewhere,
+        };
+        let is_early = haploid_start.is_none_or(|start| row.position < start);
         match (table.at(row.contig, row.position, "M"), is_early) {
             (2, true) => XPart::Par1,
             (2, false) => XPart::Par2,
