@@ -97,7 +97,15 @@ These ten, in this order, explain most of the design. They use today's names and
 - [Several disks in one worker](several-disks.md)
 - [Fast ports](fast-ports.md)
 - [Admitting a scheduler that has no log](admitting-a-scheduler.md), and [checking a right at every use](rights-at-every-use.md)
-- [Reading old formats through migrations](migrations.md)
+- [Reading old formats through migrations](migrations.md), [keeping what version 8 has confirmed](keeping-version-8.md), and [what version 7 did not record](guesses-about-version-7.md)
+- [One table names the reads](one-table-names-the-reads.md)
+- [A name may refuse, but only lanes may erase](only-lanes-may-erase.md)
+- [The last counts of a file](last-counts.md)
+- [A commit records what it counted](a-commit-records-what-it-counted.md)
+- [An error is not an answer](an-error-is-not-an-answer.md): the check of files that may have been rewritten
+- [A folder's log proves itself](a-log-that-proves-itself.md)
+- [Which copies count](which-copies-count.md)
+- [No verdict without evidence](verdicts-need-evidence.md): kinship and sex checks
 
 **The jobs**
 - [What the mappers of `variants` send](pileups.md), and [crowded windows](crowded-windows.md)
