@@ -17,6 +17,7 @@
 //! | `files` | hashes, copies, lazy adoptions and stand-ins |
 //! | [`persons`] | whose reads are |
 //! | `bounds` | the limits of requests |
+//! | `rules` | whether those of version 8 are still in force |
 
 #![allow(missing_docs, reason = "only the coordinator reads these tables, by their plain names")]
 
@@ -28,6 +29,7 @@ mod files;
 mod jobs;
 pub mod persons;
 mod rights;
+mod rules;
 mod state;
 
 pub use bounds::limits;
@@ -56,8 +58,8 @@ pub use jobs::rereads::FilesReread;
 pub use rights::access;
 pub use rights::known_workers::{KnownWorkers, Maintenance, Place, RosterChange, StatedSize};
 pub use rights::memos::{Doubt, Seen};
+pub use rules::Rules;
 pub use state::backup;
-pub use state::upgrade::Rules;
 
 use crate::blobs::BlobChange;
 use crate::bounds::limits::InputSize;

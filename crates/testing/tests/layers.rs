@@ -89,7 +89,7 @@ fn first_steps(text: &str) -> Vec<&str> {
 
 #[test]
 fn each_layer_of_the_catalog_uses_only_those_below_it() {
-    Layers::check("catalog", "bounds persons files rights cohort blobs datasets jobs state");
+    Layers::check("catalog", "rules bounds persons files rights cohort blobs datasets jobs state");
 }
 
 #[test]

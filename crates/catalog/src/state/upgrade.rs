@@ -4,27 +4,7 @@
 //! entries are therefore applied by its own rules, and must lead to the very state that they led to then. The catalog is
 //! upgraded once, before the first entry of a later version. That is the same place in the log on every scheduler.
 
-use crate::MetaState;
-use sluice_protocol::encoding::{Version, version_in_use};
-
-/// The rules by which a catalog checks and applies changes.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
-pub enum Rules {
-    /// Exactly those of version 8. They leave every newer field at its default.
-    Version8,
-    #[default]
-    Present,
-}
-
-impl Rules {
-    /// The last version that has [`Rules::Version8`].
-    pub const OLD_VERSION: Version = 8;
-
-    /// Those of a catalog that is being decoded. It is stored in version 8 for just as long as it has that one's rules.
-    pub(crate) fn of_stored() -> Rules {
-        if version_in_use() <= Rules::OLD_VERSION { Rules::Version8 } else { Rules::Present }
-    }
-}
+use crate::{MetaState, Rules};
 
 impl MetaState {
     /// The catalog to which the first entry of a log of version 8 is applied.

@@ -7,6 +7,7 @@
 use crate::disk::inbox::Inbox;
 use crate::disk::remote_ranges::RemoteRanges;
 use crate::files::held_chunks::HeldChunks;
+use crate::files::seen_objects::SeenObjects;
 use sluice_mapreduce::{Host, Result, remove_tree};
 use sluice_protocol::{BlobId, Failure, Program};
 use sluice_store::{Store, Use, Volume};
@@ -20,7 +21,7 @@ pub struct JobContext {
     pub inbox: Inbox,
     pub remote_ranges: RemoteRanges,
     pub held_chunks: HeldChunks,
-    pub seen_objects: crate::input::shared_input::SeenObjects,
+    pub seen_objects: SeenObjects,
     pub user: Arc<str>,
     program: Arc<Program>,
     store: Store,

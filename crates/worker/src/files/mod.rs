@@ -8,5 +8,6 @@ pub(crate) mod findings;
 pub(crate) mod held_chunks;
 pub(crate) mod mounts;
 pub(crate) mod plain;
+pub(crate) mod seen_objects;
 pub(crate) mod shortcut;
 pub(crate) mod storage_slots;

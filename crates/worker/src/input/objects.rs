@@ -2,7 +2,8 @@
 //!
 //! An object is hashed once, under its ETag. Every later read names that ETag, which so stands for the hash.
 
-use super::shared_input::{SeenObjects, SharedInput};
+use super::shared_input::SharedInput;
+use crate::files::seen_objects::SeenObjects;
 use crate::lock;
 use crate::worker::Worker;
 use sluice_mapreduce::folder::{HEAD_BYTES, is_input};

@@ -3,12 +3,13 @@
 //! is fetched by several requests at once, unless each needs a slot. Neither goes far beyond the split's end.
 
 use crate::files::plain::Plain;
+use crate::files::seen_objects::SeenObjects;
 use crate::files::storage_slots::StorageSlots;
 use crate::lock;
 use sluice_mapreduce::{Host, Result};
 use sluice_protocol::{Failure, PlainFile, StorageAccess};
 use sluice_storage::{Gate, Lease, Object, ReadAhead, is_s3};
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::VecDeque;
 use std::ops::Range;
 use std::sync::{Arc, Mutex};
 
@@ -20,11 +21,6 @@ const MARGIN_BYTES: u64 = 96 << 10;
 const HEAD_BYTES: u64 = FIRST_STEP_BYTES;
 const MAX_KNOWN_ETAGS: usize = 4096;
 const MAX_KNOWN_HEADS: usize = 64;
-
-/// The ETags of the objects that one job has found to be as they were listed. Each spares a request for every split.
-/// No other job may rely on them, since it may read nothing of an object, or only what is cached.
-#[derive(Default)]
-pub struct SeenObjects(Mutex<BTreeMap<PlainFile, Option<String>>>);
 
 /// The starts of the objects that were read last. Each split needs its file's header.
 static HEADS: Mutex<VecDeque<(PlainFile, Arc<Vec<u8>>)>> = Mutex::new(VecDeque::new());
