@@ -93,7 +93,7 @@ impl Snapshot<'_> {
 impl Cohort {
     /// Makes a cohort for a job that is [prepared to grow](sluice_mapreduce::Registry::prepare_to_grow). One that has
     /// the same options is left as it is, but takes a reference that has only [gained contigs](sluice_protocol::Descent),
-    /// or [one that it has had](crate::growth).
+    /// or one that it has had.
     pub fn init(&self, program: &Program, remarks: BTreeMap<String, String>) -> Result<Founding> {
         let (settings, spec, host) = self.settings_for(program)?;
         if log::latest(&self.place)?.is_some() {

@@ -4,7 +4,7 @@
 //!
 //! - Each member is in one batch at most, and its number is never used again.
 //! - Every member of a kept or a hidden version, of the head, and of a file of the data set is in a batch.
-//! - A member gives way only to one that serves [the same references](references).
+//! - A member gives way only to one that serves the same references.
 //! - What a store lets go of stays until the jobs over its data set that were accepted before have
 //!   ended. So a job may rely on any member or summary that it has seen, without pinning it.
 //! - When a file is erased, which takes a user's wish, every blob that was ever made of it is [unlinked](crate::blobs).

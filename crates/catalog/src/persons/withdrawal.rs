@@ -345,7 +345,7 @@ pub struct Held {
     /// The lanes that are theirs if they have any reads.
     pub presumed: Lanes,
     /// The lanes of files that have left before a sheet settled them, and that may be theirs: a trial said so, or their
-    /// own reads have the same name in a header. So are those that are [tied](super::former_files) to them. That is enough to report an output, and never to take a file.
+    /// own reads have the same name in a header. So are those that are tied to them. That is enough to report an output, and never to take a file.
     pub doubtful: Lanes,
     /// The contents of their files.
     pub contents: BTreeSet<sluice_protocol::ContentHash>,
