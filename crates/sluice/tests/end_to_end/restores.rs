@@ -247,3 +247,29 @@ fn a_lost_withdrawal_holds_in_a_data_set_that_is_made_again_of_her_new_files() {
     ));
     assert!(!counted.contains("bea"), "a withdrawn person is counted: {counted}");
 }
+
+#[test]
+#[should_panic(expected = "an output that lacks the withdrawn person is lost")]
+fn a_restore_brings_back_an_expired_subset_whose_file_has_a_withdrawn_relative() {
+    let sandbox = four_people();
+    sandbox.shell(
+        "{ grep -h '^@' reads/ann.sam; grep -h '^@RG' reads/bea.sam; grep -hv '^@' reads/{ann,bea}.sam; } > pair.sam
+         sluice data put cohort pair.sam reads/cleo.sam",
+    );
+    night(&sandbox, "");
+    let job = sandbox.ok(&format!("run {VARIANTS} --samples ann data:cohort"))["job"].to_string();
+    sandbox.shell("sluice admin backup before; sluice admin keep-outputs 1s");
+    until("it has expired", || !sandbox.shell("sluice data ls").contains(&format!("job-{job}")));
+    sandbox.ok("data withdraw cohort bea");
+    until("the erasure has ended", || {
+        let store = store(&sandbox);
+        store.files_to_erase == 0 && !store.summary_to_erase
+    });
+    night(&sandbox, "");
+
+    wipe_and_restore(&sandbox, "before");
+    // It would wait for the holders of the lost parts.
+    let fetch = format!("timeout 20 sluice fetch {job} -o back > /dev/null || echo lost");
+    let fetched = sandbox.shell(&fetch);
+    assert!(fetched.is_empty(), "an output that lacks the withdrawn person is lost");
+}
