@@ -5,6 +5,7 @@ Each page says how a bug showed, what caused it, how it was fixed and which test
 Each page is as it was written. [Rules](../README.md#all-entries) have since replaced many of these guards.
 
 - [--allow-absent left files out without naming their worker](allow-absent-omits-without-warning.md)
+- [A .pgen called an autosome PAR1](pgen-calls-an-autosome-par1.md)
 - [A .pgen made men haploid in the pseudoautosomal regions](pgen-makes-men-haploid-in-the-par.md)
 - [A BAM file that was named as a log was passed over](bam-named-as-a-log-is-passed-over.md)
 - [A BED file was read by its annotation columns](bed-is-read-by-its-annotation-columns.md)
@@ -22,6 +23,7 @@ Each page is as it was written. [Rules](../README.md#all-entries) have since rep
 - [A background command that failed at once now and then went unseen](quick-background-failure-went-unseen.md)
 - [A background job failed unseen after its script had ended](job-outlasts-its-script.md)
 - [A background job under `set -e` stayed stopped](background-job-under-set-e-stays-stopped.md)
+- [A background or an upper bound dropped the carrier of an indel](recheck-of-an-indel-drops-a-carrier.md)
 - [A backup from the middle of a lazy adoption brought a withdrawn person's file back](backup-of-a-first-night-brought-her-back.md)
 - [A backup of an empty cluster replaced the real one](backup-of-nothing-replaces-the-real-one.md)
 - [A backup replaced a link or a device](backup-to-a-pipe-is-not-a-backup.md)
@@ -118,6 +120,7 @@ Each page is as it was written. [Rules](../README.md#all-entries) have since rep
 - [A first delivery could not be completed on a store without conditions](first-s3-delivery-is-not-completed.md)
 - [A first night committed before its copies were compared](first-night-commits-before-copies-are-compared.md)
 - [A flood erased its author's own read from the audit log](flood-erases-own-read-from-audit.md)
+- [A folder forgot the version that a user had named, if that delivery failed](folder-forgets-a-named-version.md)
 - [A folder gave up the sum of two persons without asking](folder-did-not-ask-before-losing-a-sum.md)
 - [A folder left out another's reads with a withdrawn person's later file](late-file-lost-anothers-ungrouped-reads.md)
 - [A folder listed a counted file as set aside](folder-lists-a-counted-file-as-set-aside.md)
@@ -130,6 +133,7 @@ Each page is as it was written. [Rules](../README.md#all-entries) have since rep
 - [A forgotten worker's damaged copy stopped every night](a-forgotten-workers-damaged-copy-stopped-nights.md)
 - [A former holder, or the last rack, got no stand-in](stand-ins-found-no-target.md)
 - [A full audit log of different entries slowed every scheduler](full-audit-log-slows-every-scheduler.md)
+- [A full cache dropped the reference that a command had just found](full-cache-drops-a-reference-in-use.md)
 - [A further ALT in a cell of its own was dropped](further-alt-in-its-own-cell-was-dropped.md)
 - [A header with exchanged contigs gave false rows with regions](reordered-header-with-regions.md)
 - [A header with its contigs in another order gave false rows](header-with-its-contigs-in-another-order.md)
@@ -214,6 +218,8 @@ Each page is as it was written. [Rules](../README.md#all-entries) have since rep
 - [A night counted the old target of a link](night-counts-the-old-target-of-a-link.md)
 - [A night hung if its baseline lay in a store with other homes](baseline-in-another-store-hangs.md)
 - [A night on a store was not told that copies differ](night-was-not-told-that-copies-differ.md)
+- [A night on listed sites failed for reads on a decoy](listed-sites-failed-on-decoys.md)
+- [A night on listed sites made the next export a backup of those sites alone](listed-sites-narrowed-the-export.md)
 - [A night set a sample's only file aside, and listed her as withdrawn](bad-successor-withdraws-its-sample.md)
 - [A night that ends with status 1 counts as delivered](failed-night-counts-as-delivered.md)
 - [A night told an analyst whether a closed file exists](night-tells-whether-a-closed-file-exists.md)
@@ -228,6 +234,7 @@ Each page is as it was written. [Rules](../README.md#all-entries) have since rep
 - [A panic in one job would have stopped each leader in turn](panic-in-a-job-stopped-each-leader.md)
 - [A partial copy of an output on S3 passed as whole, and a whole output was refused](partial-copy-of-an-s3-output-passes-as-whole.md)
 - [A partial partition took time that grew with the square of the workers](partial-partition-stalls-a-job.md)
+- [A passing error of a disk hid a rewritten file](passing-disk-error-hides-a-rewritten-file.md)
 - [A pause in writing kept transfers from ever ending](a-pause-in-writing-breaks-transfers.md)
 - [A paused backup could replace a newer one](paused-backup-replaces-a-newer-one.md)
 - [A paused client spoiled another's output on S3](s3-paused-client-spoils-published-output.md)
@@ -251,6 +258,7 @@ Each page is as it was written. [Rules](../README.md#all-entries) have since rep
 - [A reader's night fails after a withdrawal from a shared file](readers-night-fails-after-a-withdrawal.md)
 - [A readmission after the upgrade leaves a file out](readmission-after-the-upgrade-leaves-a-file-out.md)
 - [A readmission and a withdrawal erased a third person's pileups](readmission-and-withdrawal-erase-a-relatives-pileups.md)
+- [A readmission destroyed a relative's counts for the other reference](readmission-dropped-a-spare.md)
 - [A readmission passed for a change](readmission-passed-for-a-change.md)
 - [A readmitted person cannot withdraw again](readmitted-person-cannot-withdraw-again.md)
 - [A readmitted person was listed as changed](readmitted-person-was-listed-as-changed.md)
@@ -288,6 +296,7 @@ Each page is as it was written. [Rules](../README.md#all-entries) have since rep
 - [A restart failed a night with an archived file](restart-fails-a-night-with-an-archived-file.md)
 - [A restart made a rotten adopted copy count again](restart-forgot-rot.md)
 - [A restore after a rename or a recount lost everybody's counts](restore-after-a-rename-loses-counts.md)
+- [A restore after a trial let a swapped sheet through](restore-after-a-trial-unsettles-the-record.md)
 - [A restore brings back a withdrawn person's replaced file](restore-brings-back-her-replaced-file.md)
 - [A restore deleted the options of a newer output](restore-deletes-options-of-newer-output.md)
 - [A restore deleted the stand-ins of a file that had been adopted again](a-restore-deleted-the-stand-ins-of-a-file-adopted-again.md)
@@ -361,6 +370,7 @@ Each page is as it was written. [Rules](../README.md#all-entries) have since rep
 - [A sparse CRAM was decoded with the wrong reference](sparse-cram-other-reference.md)
 - [A split was raced only once](two-hung-tries-of-one-split.md)
 - [A split went back for ever to a worker that could not fetch it](remote-read-across-a-cut-for-ever.md)
+- [A stale sheet still omitted a person if the backup had no sheet](stale-sheet-after-an-older-restore.md)
 - [A stand-in of version 6 outlived its removal](an-old-stand-in-outlived-its-removal.md)
 - [A stand-in outlived a removal after a restore](a-stand-in-outlived-a-removal-after-a-restore.md)
 - [A stand-in was sent to its own sender](stand-in-was-sent-to-its-sender.md)
@@ -370,6 +380,7 @@ Each page is as it was written. [Rules](../README.md#all-entries) have since rep
 - [A store stayed at one copy while an upload's third copies filled the disks](no-room-was-made-for-a-range.md)
 - [A store stays at two copies behind a cut](store-stays-at-two-copies-behind-a-cut.md)
 - [A store that lacked room deleted a sound copy, and kept a rotten one](cramped-store-kept-a-rotten-copy.md)
+- [A store was called full after a relabel had divided a sum](divided-sum-was-not-lacking.md)
 - [A store was called full though it lacked an added contig](store-was-called-full-without-a-contig.md)
 - [A stream program could fill its disk unseen](stream-write-refused-unseen.md)
 - [A stream program filled the disks](stream-fills-the-disks.md)
@@ -481,6 +492,7 @@ Each page is as it was written. [Rules](../README.md#all-entries) have since rep
 - [An adoption waited for a disk that nothing named](adoption-waits-for-an-unnamed-disk.md)
 - [An allele with a wrong `REF` got another's row](wrong-ref-gets-anothers-row.md)
 - [An analyst could export a folder that was closed to her](export-reads-a-closed-folder.md)
+- [An archived file whose copies once differed stopped all jobs for good](archived-file-with-a-differing-copy-stops-all-jobs.md)
 - [An earlier job by path keeps her pileups](earlier-job-by-path-keeps-her-pileups.md)
 - [An edit ended the comparison of lazily adopted copies](edit-ended-the-comparison-of-copies.md)
 - [An empty cluster overwrote the real logs](empty-cluster-overwrites-real-log.md)
@@ -498,6 +510,7 @@ Each page is as it was written. [Rules](../README.md#all-entries) have since rep
 - [An expired output keeps a withdrawn person in the trash](expired-output-keeps-her-in-the-trash.md)
 - [An expiry, a recount or a restore had a store unlink its batches](expired-version-is-deleted-for-good.md)
 - [An export after a readmission advised dropping a shared file](export-after-a-readmission-advises-a-drop.md)
+- [An export carried the counts of another reference](export-took-another-references-members.md)
 - [An export dropped a file that had been added to the folder again](export-drops-a-returned-file.md)
 - [An export kept the header's name of a withdrawn read group](export-keeps-a-header-name-of-version-7.md)
 - [An export lost a renamed file until the next night](export-drops-a-renamed-file-early.md)
@@ -542,6 +555,7 @@ Each page is as it was written. [Rules](../README.md#all-entries) have since rep
 - [An upload was counted twice beside its source after a `touch`](upload-counted-beside-its-touched-source.md)
 - [An upload with an adoption's token stored nothing](put-with-adoptions-token-stores-nothing.md)
 - [An uploaded file was counted twice beside the file that it came from](upload-counted-beside-its-source.md)
+- [Another copy excused any error of a live holder](another-copy-excuses-any-error.md)
 - [Another file with the same times was taken for the old one](another-file-with-the-same-times.md)
 - [Another person's withdrawal made an expiry final](anothers-withdrawal-made-an-expiry-final.md)
 - [Barcodes that a spreadsheet had rounded merged two people](rounded-barcodes-merged-two-people.md)
@@ -600,6 +614,7 @@ Each page is as it was written. [Rules](../README.md#all-entries) have since rep
 - [Many reducers dropped every worker](many-reducers-drop-every-worker.md)
 - [Mates that did not overlap lost bases](mates-that-do-not-overlap-lose-bases.md)
 - [Mates without names were confused between two files of one name](nameless-mates-of-namesakes.md)
+- [Men of a kit without Y were called aneuploid beside men of a kit with Y](men-of-a-kit-without-y-are-aneuploid.md)
 - [Men of an exome cohort were called aneuploid](men-of-exomes-are-aneuploid.md)
 - [Men were diploid on the X of NCBI's reference](men-were-diploid-on-an-accession.md)
 - [Mending one swap made all other files unknown](mending-a-swap-made-all-other-files-unknown.md)
@@ -701,6 +716,7 @@ Each page is as it was written. [Rules](../README.md#all-entries) have since rep
 - [The drain of a stand-in's holder never ended](the-drain-of-a-stand-ins-holder-never-ended.md)
 - [The first changes after a large whole output asked for `--since`](first-changes-after-a-large-output-fail.md)
 - [The first night after the upgrade recorded no sheet of read groups](upgrade-records-no-sheet-of-read-groups.md)
+- [The first night after the upgrade was removed for a person whom it lacked](first-night-is-said-to-hold-a-withdrawn-person.md)
 - [The first withdrawal after the upgrade emptied the old trash](first-erasure-empties-the-old-trash.md)
 - [The guards against unseen refused writes can harm a sound stream program](guards-of-the-disk-harm-sound-stream-programs.md)
 - [The header of a file that was only ever withheld stayed in the trash](withheld-files-header-stays-in-the-trash.md)
@@ -798,6 +814,7 @@ Each page is as it was written. [Rules](../README.md#all-entries) have since rep
 - [`kmers` counted the reference with the reads](kmers-counts-the-reference-with-the-reads.md)
 - [`kmers` found nothing in FASTA whose lines end in a carriage return](kmers-finds-nothing-after-a-carriage-return.md)
 - [`pipefail` turned a true condition false](pipefail-turned-conditions-false.md)
+- [`run --adopt` waited for its own adoption after a restore](run-adopt-waits-for-itself-after-a-restore.md)
 - [`run --help` gave every job the same description](run-help-misdescribes-jobs.md)
 - [`run` refused an `--adopt-list` from a pipe](adopt-list-is-read-twice.md)
 - [`set-aside.tsv` was read as data](list-of-bad-files-was-read-as-data.md)
