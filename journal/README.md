@@ -176,7 +176,7 @@ These ten, in this order, explain most of the design. They use today's names and
 - [Checking the promises](checking-the-promises.md), [those of version 6](checking-version-6.md) and [those of the cohort store](checking-nights.md)
 - [Tests that were made strict again](strict-tests.md)
 - [Checking the recorded persons, the blobs' labels and the declared copies](checking-the-recorded-persons.md)
-- [Checking the mechanisms of version 8](checking-version-8.md)
+- [Checking the mechanisms of version 8](checking-version-8.md), and [what the fixes of its bookkeeping cost](cost-of-the-bookkeeping-fixes.md)
 
 **Correctness in version 7**
 - [What the fixes of version 7 cost](against-df2fab9d.md): a night on 30,000 samples takes five times as long

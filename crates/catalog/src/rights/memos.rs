@@ -37,7 +37,7 @@ pub struct Memos {
     pub(crate) retired: BTreeSet<String>,
     /// The withdrawals that were recalled, for any later data set that gets their contents.
     #[serde(with = "sluice_protocol::encoding::since::Field::<9>")]
-    pub(crate) awaited: Vec<crate::datasets::consent::Awaited>,
+    pub(crate) awaited: Vec<super::lost_withdrawals::Awaited>,
     /// The ids of the data sets whose relabels the log has lost.
     #[serde(with = "sluice_protocol::encoding::since::Field::<9>")]
     pub(crate) lost_relabels: BTreeSet<String>,

@@ -3,5 +3,6 @@
 pub mod access;
 pub(crate) mod audit;
 pub(crate) mod known_workers;
+pub(crate) mod lost_withdrawals;
 pub(crate) mod memos;
 pub(crate) mod witnesses;

@@ -10,7 +10,6 @@ mod guesses;
 mod recall;
 mod recording;
 
-pub(crate) use recall::Awaited;
 pub use recording::Reads;
 
 use crate::blobs::Hidden;

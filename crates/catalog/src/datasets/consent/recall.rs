@@ -9,8 +9,8 @@
 
 use super::{ConsentChange, Step};
 use crate::persons::NameHash;
+use crate::rights::lost_withdrawals::{Awaited, Contest};
 use crate::{Change, DatasetEdit, Entry, MetaState, Rules, dataset_names};
-use serde::{Deserialize, Serialize};
 use sluice_protocol::{
     DataFile, Dataset, Edit, Fact, JobId, JobSpec, Lanes, Memo, Refusal, WithheldFile,
 };
@@ -18,29 +18,6 @@ use std::collections::{BTreeMap, BTreeSet};
 
 /// The files of each withdrawn name.
 type Recalled = BTreeMap<NameHash, Vec<WithheldFile>>;
-
-/// A withdrawal that the log has lost.
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-pub(crate) struct Awaited {
-    owner: String,
-    dataset: String,
-    label: NameHash,
-    files: Vec<WithheldFile>,
-    /// The id of the last data set in which it was made again.
-    made_in: Option<String>,
-    contest: Contest,
-}
-
-/// Whether a sheet may be of before a lost relabel, and so give the person of a lost withdrawal another's reads.
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-enum Contest {
-    /// No relabel was lost.
-    None,
-    /// It may, in the data set in which the withdrawal was last made again.
-    Open,
-    /// A sheet has been recorded there since.
-    Ended,
-}
 
 /// Version 7 gave a person all reads of a shared file that had no recorded line, though a line for any file may have
 /// given some to another. Which reads that person has there is therefore not known.
