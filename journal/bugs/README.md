@@ -211,6 +211,7 @@ Each page is as it was written. [Rules](../README.md#all-entries) have since rep
 - [A night advised removing an output that was removed](lost-output-is-to-be-removed-again.md)
 - [A night after a drop failed while disks were late](night-after-a-drop-fails-while-disks-are-late.md)
 - [A night after a failover counted a rewritten file's old content](night-after-a-failover-counts-old-content.md)
+- [A night asked about a job whose samples the catalog had forgotten](night-asks-about-a-forgotten-baseline.md)
 - [A night asks for an archived file from which somebody has withdrawn](night-asks-for-an-archived-shared-file.md)
 - [A night committed while an old batch had too few copies](night-commits-on-a-single-copy.md)
 - [A night counted a replaced object while S3 refused](night-counts-an-object-while-s3-refuses.md)

@@ -1167,7 +1167,7 @@ impl MetaState {
         self.access.forget(&Resource::Dataset(name.into()));
         self.receipts.note_removed(&entry);
         self.receipts.retire_token(&entry);
-        self.pass_provenance_on(&entry);
+        self.pass_samples_on(&entry);
         (!self.take_out_of_stores(&entry, why)).then_some(entry)
     }
 

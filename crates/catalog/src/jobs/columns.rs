@@ -137,21 +137,21 @@ impl MetaState {
         }
     }
 
-    /// Follows the removal of an output or of a data set. A delivered output leaves its provenance to its job, for as
-    /// long as its user's next changes may go by it.
-    pub(crate) fn pass_provenance_on(&mut self, removed: &Entry) {
+    /// Follows the removal of an output or of a data set. An output leaves its version or its provenance to its job,
+    /// for as long as its user's next changes may go by it.
+    pub(crate) fn pass_samples_on(&mut self, removed: &Entry) {
         if self.rules == Rules::Version8 {
             return;
         }
         if let Resource::Job(job) = Resource::in_catalog(&removed.dataset.name)
             && let Some(record) = self.jobs.get(&job)
-            && record.is_delivered
             && record.lineage.is_some()
             && !record.spec.program.labels.is_subset
-            && self.last_delivered(&record.spec.user, record.lineage, JobId(u64::MAX)) <= Some(job)
+            && self.may_be_baseline(job)
         {
             let provenance = removed.provenance.clone();
             self.jobs.entry(job).and_modify(|record| record.handover.provenance = provenance);
+            self.remember_version(job);
         }
         for job in self.surplus_provenances() {
             self.jobs.entry(job).and_modify(|record| record.handover.provenance = None);

@@ -52,6 +52,11 @@ impl JobRecord {
         self.tells_changes() && (self.is_delivered || self.handover.has_begun)
     }
 
+    /// Whether its samples are known without its output.
+    fn is_remembered(&self) -> bool {
+        self.handover.version.is_some() || self.handover.provenance.is_some()
+    }
+
     /// Whether its user is known to have exactly its cohort, once she has taken it in.
     fn is_settled(&self) -> bool {
         self.is_delivered && !self.handover.is_aside
@@ -105,6 +110,9 @@ fn files_of(store: &Store, members: &Members) -> FxHashSet<MemberKey> {
 pub(super) const START_AGAIN: &str =
     "or give --since none, and replace what you have by its samples";
 
+/// Stands for a job that has yet to be submitted.
+const NEXT: JobId = JobId(u64::MAX);
+
 impl MetaState {
     /// Whether no label differs between two jobs. One that has yet to end sets nothing aside that the other has counted.
     fn have_one_cohort(&self, one: &JobRecord, other: &JobRecord) -> bool {
@@ -152,6 +160,40 @@ impl MetaState {
             record.is_settled() && record.lineage == lineage && record.spec.user == user
         });
         delivered.max_by_key(|(_, record)| record.tells_changes()).map(|(job, _)| *job)
+    }
+
+    /// Whether a night need not allow for an earlier job, since its user has had a later one with the same options.
+    /// Changes take the place of any job, and a whole output only of another whole output.
+    fn is_replaced(&self, job: JobId, night: JobId) -> bool {
+        let record = &self.jobs[&job];
+        let last = self.last_delivered(&record.spec.user, record.lineage, night);
+        last.is_some_and(|last| {
+            job < last && (self.jobs[&last].tells_changes() || !record.tells_changes())
+        })
+    }
+
+    /// Whether a `--since` that has named this job [still holds](Self::last_choice).
+    fn is_chosen(&self, job: JobId, night: JobId) -> bool {
+        let (user, choice) = (&self.jobs[&job].spec.user, Some(Since::Job(job)));
+        let later = self.jobs.range(job..night).map(|(_, record)| record);
+        later.filter(|record| record.spec.changes == choice).any(|record| {
+            self.last_delivered(user, record.lineage, night).is_none()
+                && self.last_choice(user, record.lineage, night) == choice
+        })
+    }
+
+    /// Whether a night that is unfinished or yet to come may go by this job unasked. Its samples must then stay known,
+    /// whatever becomes of its output.
+    pub(super) fn may_be_baseline(&self, job: JobId) -> bool {
+        let Some(record) = self.jobs.get(&job) else { return false };
+        let unfinished = self.jobs.range(job..).filter(|(_, night)| {
+            night.end.is_none()
+                && night.spec.changes == Some(Since::LastDelivered)
+                && night.spec.user == record.spec.user
+        });
+        let may_have = record.is_delivered || record.handover.has_begun;
+        let mut nights = unfinished.map(|(night, _)| *night).chain([NEXT]);
+        nights.any(|night| may_have && !self.is_replaced(job, night) || self.is_chosen(job, night))
     }
 
     /// The `--since` that a user has last given with these options. It holds until such changes are known to have arrived.
@@ -211,8 +253,7 @@ impl MetaState {
                 );
             }
         }
-        let is_in_doubt =
-            |record: &JobRecord| record.handover.version.is_some() && !record.is_delivered;
+        let is_in_doubt = |record: &JobRecord| record.is_remembered() && !record.is_delivered;
         let in_doubt = self.jobs.iter().filter(move |(_, record)| is_in_doubt(record));
         last.into_values().chain(in_doubt.map(|(job, _)| *job))
     }
@@ -276,16 +317,11 @@ impl MetaState {
                     && (record.lineage == lineage
                         || is_first && is_alike && lineages.insert(record.lineage))
         };
-        // Whoever applies the changes with some options has the last that are settled, and nothing of an earlier job.
-        let mut settled = BTreeSet::new();
-        let mut is_replaced = |record: &JobRecord| {
-            let is_replaced = record.lineage.is_some_and(|own| settled.contains(&own));
-            settled
-                .extend(record.lineage.filter(|_| record.tells_changes() && record.is_settled()));
-            is_replaced
-        };
         let between = self.nights(&spec.user, name).rev().filter(|(other, record)| {
-            since < Some(*other) && *other < job && !is_replaced(record) && may_have(record)
+            since < Some(*other)
+                && *other < job
+                && may_have(record)
+                && !(record.lineage.is_some() && self.is_replaced(*other, job))
         });
         let undone = between.filter(|(other, _)| !self.is_harmless(since, *other, job, members));
         Ok((since, undone.map(|(other, _)| other).collect()))
@@ -488,20 +524,21 @@ impl MetaState {
         self.remember_version(job);
         let is_aside = self.is_aside(job);
         self.jobs.entry(job).and_modify(|record| record.handover.is_aside = is_aside);
-        let last = self.last_delivered(&spec.user, lineage, JobId(u64::MAX));
-        // The next changes may count from those before a whole output, so that replaces none.
-        let replaces_changes = last.is_some_and(|last| self.jobs[&last].tells_changes());
+        let is_surplus = |other: JobId, record: &JobRecord| match self.rules {
+            Rules::Version8 => record.lineage == lineage && self.is_replaced(other, NEXT),
+            Rules::Present => record.lineage.is_some() && !self.may_be_baseline(other),
+        };
+        let remembered = self.jobs.iter().filter(|(_, record)| record.is_remembered());
+        let own = remembered.filter(|(_, record)| record.spec.user == spec.user);
+        let surplus = own.filter(|(other, record)| is_surplus(**other, record));
+        let surplus = BTreeSet::from_iter(surplus.map(|(other, _)| *other));
         for (other, record) in &mut self.jobs {
-            let is_replaced = Some(*other) < last
-                && record.lineage == lineage
-                && record.spec.user == spec.user
-                && (replaces_changes || !record.tells_changes());
             let is_known = |kept: &DeliveredVersion| {
                 self.stores.contains_key(&kept.store)
                     || !kept.members.is_empty() && kept.is_recorded(&self.member_records)
             };
-            record.handover.version.take_if(|kept| is_replaced || !is_known(kept));
-            record.handover.provenance.take_if(|_| is_replaced);
+            record.handover.version.take_if(|kept| surplus.contains(other) || !is_known(kept));
+            record.handover.provenance.take_if(|_| surplus.contains(other));
         }
     }
 }

@@ -200,6 +200,34 @@ fn the_first_night_with_other_options_keeps_its_start_though_its_client_is_kille
 }
 
 #[test]
+fn a_night_keeps_the_start_that_was_named_though_that_output_is_gone() {
+    for undelivered in ["--reuse none", "--deliver changes --since none"] {
+        let sandbox = three_files();
+        sandbox.ok("data put cohort cohort/*.sam");
+        sandbox.ok(&format!("run {VARIANTS} {undelivered} data:cohort"));
+        let night = format!("run {VARIANTS} --deliver changes data:cohort");
+        sandbox.ok(&format!("{night} --since 1"));
+        sandbox.ok("data rm job-1");
+        sandbox.ok("data drop cohort one.sam");
+        assert_eq!(changes(&sandbox, &night), "job-1 S1 withdrawn");
+    }
+}
+
+#[test]
+fn no_night_asks_about_a_whole_output_that_a_later_one_has_replaced() {
+    let (sandbox, night) = after_a_night();
+    let whole = format!("run {VARIANTS} --min-alt-reads 2 --overwrite -o whole data:cohort");
+    sandbox.ok("data add cohort cohort/S4.sam");
+    sandbox.ok(&whole);
+    sandbox.ok("data drop cohort one.sam");
+    sandbox.ok(&whole);
+    sandbox.ok("data rm job-2");
+    sandbox.ok("data drop cohort S4.sam");
+    let told = changes(&sandbox, &format!("run {night} --min-alt-reads 2"));
+    assert_eq!(told, "job-1 S1 withdrawn S4 withdrawn");
+}
+
+#[test]
 fn a_withdrawal_is_not_lost_between_nights_with_other_filters() {
     let (sandbox, night) = after_a_night();
     sandbox.ok("data withdraw cohort S1");
