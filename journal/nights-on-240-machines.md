@@ -56,3 +56,14 @@ A second night added 60 files to that store in 2.4 s, and delivered its changes 
 
 Long transfers carried 64 MB/s through ports of 125 MB/s, and pieces of 335 kB held their slots for 11 to 18 ms. Is that the machines' limit, or ours? One host cannot say, since it has
 no such network. Thirty-two machines with four slots can: they time plain TCP between pairs, and then the same nights.
+
+| Plain TCP without TLS, 16 pairs of idle machines | Result |
+|---|---|
+| One stream | 58 to 79 MB/s for eight pairs, and 114 to 124 for the other eight |
+| Four streams between the same two | 96 to 124 MB/s for 14 pairs, and 67 and 68 for two |
+| A round trip | 0.9 to 3.8 ms |
+| 335 kB and a reply of one byte, on a connection that has idled for 20 ms | 5.2 to 13.6 ms |
+| The sender's core, during one stream | 11 to 54% |
+
+So the limit is mostly the network's. On two slow pairs the round trip rose to 19 and 28 ms under one stream, with the socket's window far from full, so the tunnels queue. Several streams would carry more, but a slot
+stands for one flow through the switch, so we did not try that.
