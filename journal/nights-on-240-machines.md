@@ -67,3 +67,8 @@ no such network. Thirty-two machines with four slots can: they time plain TCP be
 
 So the limit is mostly the network's. On two slow pairs the round trip rose to 19 and 28 ms under one stream, with the socket's window far from full, so the tunnels queue. Several streams would carry more, but a slot
 stands for one flow through the switch, so we did not try that.
+
+## After the work
+
+**The question.** The simulator says that shared copies, repair's half of the time, larger rounds and a price for transfers shorten the four nights. It was wrong about them before, and neither it nor 32 machines show
+the 138,000 transfers. So the same 240 machines run the four nights again, once with a first build, whose results guide the rest of the work, and then with the last in turn with the old one.
