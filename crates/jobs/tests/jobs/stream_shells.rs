@@ -325,23 +325,127 @@ n=0; eval "echo $((n += 1)) $(echo a >>g)"; cat g; echo $n"#;
     check(tested, &[IN_SH[0], IN_BASH[1]], is_same);
 }
 
-/// This is expected to fail, and so are the next two: see the known issues.
 #[test]
-#[should_panic = "Ok(\"end\\n\")"]
 fn a_failure_before_and_is_seen_in_a_script_from_standard_input() {
     check("echo 'cat absent && echo more; echo end' | bash", &IN_BASH[..1], has_failed);
 }
 
 #[test]
-#[should_panic = "Ok(\"\")"]
 fn a_failure_before_a_search_is_seen_in_eval() {
     check(r#"eval "zcat absent | grep -v '^#' | cut -f1""#, &IN_BASH[..1], has_failed);
 }
 
 #[test]
-#[should_panic = "Ok(\"\")"]
 fn a_failure_is_seen_in_a_posix_bash() {
     check("bash --posix -c 'zcat absent | cut -f1'", &IN_BASH[..1], has_failed);
+}
+
+#[test]
+fn a_failure_is_seen_in_text_that_the_script_does_not_contain() {
+    let careless = r#"echo 'cat absent && echo more; echo end' | sh
+eval "$(echo 'cat absent && echo more; echo end')"
+n=absent; eval "cat $n && echo more; echo end" >g 2>&1; cat g
+n=absent; eval "cat $n && echo $(echo a); echo more; echo end"
+c='cat absent'; eval "$c" && echo more; echo end
+c='cat absent'; eval "$c; echo more" || exit 1
+eval "$(echo 'g() { cat absent && echo more; echo end; }')"; g"#;
+    check(careless, &[IN_SH[0], IN_BASH[1]], has_failed);
+    let in_bash = r#". <(echo 'cat absent && echo more; echo end')
+g() { cat absent && echo more; echo end; }; export -f g; bash -c g"#;
+    check(in_bash, &IN_BASH[..1], has_failed);
+}
+
+/// The first three lines have what conda and module systems print.
+#[test]
+fn sound_text_that_the_script_does_not_contain_is_left_alone() {
+    let lines = r#"eval "$(echo 'A=1; export A; unalias x 2>/dev/null || true; if [ -e g ]; then echo g; fi; test 0')"; echo $A
+eval "$(printf %s 'g() { a=$(cat absent) || \return; echo a; }; h() { if ! cat absent; then echo no; fi; }')"; g || h
+eval "$(echo a=1)"; echo `cat absent || echo other`; x=$(cat absent) || echo none; trap 'cat absent || echo bye' EXIT
+eval set -- "$(getopt a: -a b)"; echo "$2"; [ -e g ] || eval 'echo a'; echo end
+n=absent; eval "cat $n || echo other; if cat $n; then echo yes; fi; echo end" 2>/dev/null
+c='cat absent'; eval "$c" || echo other; if eval "$c && echo more"; then echo yes; fi; eval "$(echo $c)" || echo again
+eval 'grep x f | cut -f1' || true; eval 'sort f | head -n 1'; sleep 0.1 & wait $!; echo $? $(echo a) $(echo b)
+echo '[ -e g ] || sort f | head -n 1; if [ -e g ]; then :; else sleep 0 & fi; wait; grep -q x f || exit 0' | bash
+echo 'g() { cat absent || echo other; }; g; cat absent && echo more' | sh || echo again
+echo 'set -o pipefail; cat f | wc -l & wait' | bash"#;
+    check(lines, &[IN_SH[0], IN_BASH[1]], is_same);
+}
+
+#[test]
+fn a_failure_is_seen_in_any_pipeline_that_no_command_follows() {
+    let careless = r#"eval "$(echo 'cat absent | head -n 1')"; echo end
+if \eval 'cat absent | sort'; then echo yes; fi
+for n in 1; do cat absent | grep -v '^#' | cut -f1; done | sort
+for n in 1; do cat absent | sort; done | sort | uniq
+echo a | while read -r n; do cat absent | head -n 1; done || echo no
+echo 'g() { for n in 1; do cat absent | sort; done | cat; }' >lib; . ./lib; g"#;
+    check(careless, &[IN_SH[0], IN_BASH[1]], has_failed);
+}
+
+#[test]
+fn a_shell_is_watched_however_it_is_started() {
+    let careless = r#"bash -eo posix -c 'cat absent | sort'
+POSIXLY_CORRECT=1 bash -c 'cat absent | sort'
+POSIXLY_CORRECT=1 sh -c 'cat absent | sort'
+env SHELLOPTS=posix bash -c 'cat absent | sort'
+export SHELLOPTS; sh -c 'cat absent | sort'
+env -i bash -c 'cat absent | sort'
+echo 'g() { cat absent | sort; }' >lib; BASH_ENV=lib bash -c g
+printf '%s\n' '#!/bin/bash --posix' 'cat absent; echo end' >g; chmod +x g; ./g"#;
+    check(careless, &IN_BASH[..1], has_failed);
+    let sound = r#"bash --posix -c 'echo $0 $1; shopt -o posix; printenv POSIXLY_CORRECT || echo none' a b
+POSIXLY_CORRECT=x bash -c 'shopt -o posix; printenv POSIXLY_CORRECT'; POSIXLY_CORRECT=y sh -c 'printenv POSIXLY_CORRECT'
+echo 'a=1; g() { echo g; }' >lib; BASH_ENV=lib bash -c 'echo $a; g; bash -c g'
+bash -c 'echo $0'; echo 'echo $1' | bash -s -- a; bash -O extglob -o nounset -c -- 'echo b'; bash -n f
+set -u; export SHELLOPTS; bash -c 'shopt -o nounset'; sh -c 'echo a | cat'
+gzip <f >f.gz; gunzip -c f.gz | wc -l; eval 'zgrep -c x f.gz' || echo none; POSIXLY_CORRECT=1 zgrep -c 7 f.gz"#;
+    check(sound, &IN_BASH[..1], is_same);
+}
+
+#[test]
+fn a_file_that_is_missing_from_a_substitution_fails_the_job() {
+    let careless = "echo \"$(<absent)\"\ng() { echo a $(<f) \"$(< \"$1\")\"; }; g absent";
+    check(careless, &IN_BASH[..1], has_failed);
+    let sound = r#"echo a >g; n=g; echo "$(<g)" $(<"$n") '$(<absent)' "${n:-$(<absent)}" "$(echo b >h; echo $(<h))"
+x=$(<absent) || echo none; [[ -f h && $(<h) ]] || echo no"#;
+    check(sound, &IN_BASH[..1], is_same);
+}
+
+#[test]
+fn a_form_whose_failures_cannot_be_seen_is_refused_unless_the_shell_is_lenient() {
+    let fixture = Fixture::new();
+    fixture.write("input", "one line\n");
+    for form in [
+        "bash -p -c 'echo a | cat'",
+        "echo 'echo a | cat & wait' | bash",
+        "eval \"$(echo 'echo a | cat &')\"; wait",
+        "g() { echo a | cat & wait; }; export -f g; bash -c g",
+        "trap : CHLD; eval 'echo a | cat'",
+        "true | tail -s 0.05 --pid=$$ -f /dev/null & exec echo a",
+    ] {
+        let options = ["stream", "--mapper", form, "--lenient-shell"];
+        assert_eq!(fixture.run(&options, &["input"], WHOLE).as_deref(), Ok(&b"a\n"[..]), "{form}");
+        let outcome = fixture.run(&options[..3], &["input"], WHOLE);
+        assert!(
+            matches!(&outcome, Err(Failure::Retryable(why)) if why.contains("failed since")),
+            "{form}: {outcome:?}"
+        );
+    }
+}
+
+/// This is expected to fail, and so is the next: see the known issues.
+#[test]
+#[should_panic = "Ok(\"end\\n\")"]
+fn a_job_that_is_never_waited_for_is_judged_beside_a_trap_that_kills() {
+    let line =
+        "trap 'kill -0 $$' EXIT; perl -e 'sleep 1 while -e qq(/proc/@ARGV); exit 3' $$ & echo end";
+    check(line, &IN_BASH[..1], has_failed);
+}
+
+#[test]
+#[should_panic = "Ok(\"end\\n\")"]
+fn a_failure_before_and_is_seen_in_the_text_of_a_trap() {
+    check("trap 'cat absent && echo more; echo end' EXIT", &IN_BASH[..1], has_failed);
 }
 
 #[test]

@@ -205,4 +205,5 @@ fi
 
 . "$BASH_ENV"
 set -o posix
+[[ ! -v __sluice_posixly ]] || { export POSIXLY_CORRECT=$__sluice_posixly && unset __sluice_posixly; }
 : __sluice_end

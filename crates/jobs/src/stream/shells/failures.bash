@@ -13,14 +13,20 @@ __sluice_fail() {
     builtin kill -KILL 0
 }
 
+# Takes the reason why the script cannot be watched.
+__sluice_decline() {
+    builtin printf 'failed since %.500s\n' "${1//$'\n'/ }" >/proc/1/fd/8
+    builtin kill -KILL 0
+}
+
 # Whether the status $1 of the command $2 means "no", rather than that something went wrong.
 __sluice_is_answer() {
-    local __words=$2
+    local __words=${2#\\}
     while [[ $__words == +([[:word:]])=*' '* && $__words != +([[:word:]])=?(\")'$('* ]]; do __words=${__words#* }; done
     [[ $__words != +([[:word:]])=?(\")'$('* ]] || __words=${__words#*'('}
     # A look at a file or for a program, whose complaint is thrown away.
     [[ $__words == *@('2> /dev/null'|'&> /dev/null'|'> /dev/null 2>&1')* &&
-        $__words == @(@(ls|stat|touch|mkdir|rmdir|rm|cd)' '|*' --'@(version|help)' ')* ]] && return 0
+        $__words == @(@(ls|stat|touch|mkdir|rmdir|rm|cd|unalias|unset|complete)' '|*' --'@(version|help)' ')* ]] && return 0
     # A program that is asked only to check a file.
     local __bare=$__words
     __sluice_drop_quotations __bare
@@ -124,6 +130,63 @@ __sluice_find() {
     __sluice_places[$__key]=$__sluice_where
 }
 
+# Finds the command $1 in the text $2 instead, which is as bash prints it.
+__sluice_find_in() {
+    local __sluice_file=
+    local -A __sluice_places=() __sluice_texts=([/]=$2)
+    __sluice_find "$1"
+}
+
+# Prints the text of the latest `eval` as a function, if its words can be expanded once more without running anything.
+__sluice_print_eval() {
+    local __words=${__sluice_eval#*eval } __tries __text
+    [[ $__sluice_eval && $__words != *'$('* && $__words != *'`'* && $__words != *[\<\>]'('* ]] || return 0
+    # Redirections follow the words, and are a syntax error in an array.
+    for __tries in 1 2 3 4 5 6 7; do
+        __text=$(set +eu; eval "set -- $__sluice_eval_arguments; __words=($__words)" && IFS=' ' && builtin printf %s "${__words[*]}") && break
+        __words=${__words% *}
+    done
+    BASH_ENV= /sluice/bash --pretty-print -O extglob /dev/stdin <<<"_() { $__text"$'\n}' || :
+}
+
+# Finds the command $1, also in *late* text, which the script does not contain: the functions that exist by now, and what
+# was last given to `eval`. The last command of that has the places of the `eval`.
+__sluice_find_late() {
+    __sluice_find "$1"
+    [[ ! $__sluice_where && $__sluice_has_late_text ]] || return 0
+    local __functions __inner
+    __functions=$(IFS=$'\n' && set -f && declare -f wait $(compgen -A function -X '__sluice_*'))
+    __sluice_find_in "$1" "$__functions"
+    [[ ! $__sluice_where && $1 != "$__sluice_eval" ]] || return 0
+    __sluice_find_in "$1" "$(__sluice_print_eval)"
+    [[ $__sluice_where == *l* ]] || return 0
+    __inner=${__sluice_where//l/}
+    __sluice_file=$__sluice_eval_file __sluice_find_late "$__sluice_eval"
+    __sluice_where+=$__inner
+}
+
+# Judges the status $1 of the command $2, which was not found in any text, and for which ERR was silent.
+# `tool || other` and `tool && next; other` run the same commands, so only the text could tell that it was tested.
+__sluice_judge_unplaced() {
+    local __line=${2%%$'\n'*} __before __written=${__sluice_script//[[:blank:]]/}
+    # Bash moves a here-document, and does not print what is in quotations or backticks in its own way.
+    [[ $__line != *'<<'* || ${__sluice_texts[/$__sluice_file]} != *"$__line"* ]] || return 0
+    __line=${__line//[[:blank:]]/} __written=${__written//\\$'\n'/}
+    if [[ $__written == *"$__line"* ]]; then
+        __before=${__written%%"$__line"*} __written=${__written:${#__before}+${#__line}}
+        [[ ${__written%%[$';\n']*} != *'||'* && ${__before##*[$';\n']} != ?(*[\'\"\`])@(if|elif|while|until|!)* ]] || return 0
+    fi
+    # A shell that has called this one gets the status of its last command.
+    [[ ! -v __sluice_is_ending || $BASHPID != "$$" || $__sluice_lax == *x* || ! /proc/$PPID/exe -ef /sluice/bash ]] || return 0
+    # So does the script, if `eval` has ended with it.
+    __sluice_find_in "$BASH_COMMAND" "${__sluice_texts[/$__sluice_file]//"$__sluice_eval"/}"
+    if [[ $__sluice_eval && ($__sluice_where || $BASH_COMMAND == "$2") ]]; then
+        __sluice_file=$__sluice_eval_file __sluice_find_late "$__sluice_eval"
+        [[ $__sluice_where != *[tol]* ]] || return 0
+    fi
+    __sluice_fail "$1" "$2" ', in text from a pipe or a substitution, where no test of that can be seen; put the text in a file'
+}
+
 # Whether the command $1 stands only before an untested `&&` in the script as it was written. Bash does not print
 # what is in quotations or backticks in its own way, and it moves a here-document.
 __sluice_is_written_before_and() {
@@ -137,9 +200,10 @@ __sluice_is_written_before_and() {
     done
 }
 
-# Judges the status $1 of the last command at the depth of calls $2. ERR is silent before `&&`, and all
-# through a block that is tested.
+# Judges the status $1 of the last command at the depth of calls $2. With $3, the statuses are as they were before that.
+# ERR is silent before `&&`, and all through a block that is tested.
 __sluice_judge_command() {
+    local __is_old=$3
     [[ $__sluice_lax != *e* && ! $__sluice_failed ]] || return 0
     # After a function, the status is that of its last command, and the place is that of the call.
     local __command=${__sluice_at_depth[$2]-}
@@ -149,8 +213,9 @@ __sluice_judge_command() {
     ! __sluice_is_answer "$1" "$__sluice_last" || __is_answer=yes
     # Under `set -e`, even a "no" ends a condition's substitution in dash, and not in bash.
     [[ ! $__is_answer || (${__sluice_is_dash-} && -o errexit && $BASHPID != "$$") ]] || return 0
-    __sluice_find "$__command"
-    # A status stays while a pipeline is started.
+    # A status stays while a pipeline or other text is started, and while a function or the script is left.
+    [[ ! $__is_old || (! $__sluice_is_piping && "${__sluice_last#\\} " != @(eval|.|source|return|exit)' '*) ]] || return 0
+    __sluice_find_late "$__command"
     [[ $__sluice_where != *p* || $1 != "${__sluice_judged##* }" ]] || return 0
     # After an error in arithmetic, bash leaves all loops and functions, and goes on without ERR.
     [[ $__sluice_where == *[bp]* || $__sluice_last != @(@(echo|printf|local)' '*'$(('*|+([![:space:]])=?(\")'$(('*'))'?(\")) ]] ||
@@ -162,6 +227,7 @@ __sluice_judge_command() {
         [[ $__command$__sluice_outer != *@('<<'|'`')* && ($__sluice_where || $BASH_COMMAND == "$__command") ]] || __sluice_fail "$1" "$__command && ..."
         return 0
     fi
+    [[ $__is_answer$__sluice_where || ! $__sluice_has_late_text ]] || { __sluice_judge_unplaced "$1" "$__command"; return 0; }
     # A tested function may pass the status on by hand.
     [[ $BASHPID != "$$" || $BASH_COMMAND != @('return '|?('local ')+([[:word:]])=)?(\")'$?'?(\") ]] || return 0
     [[ ${__sluice_where//p/} != +(a) ]] || __sluice_fail "$1" "$__command"
@@ -199,7 +265,7 @@ __sluice_judge_pipeline() {
         [[ ${*: -1} != @(0|141) && ${__sluice_recent[__at & 31]-} != false ]] &&
             __sluice_is_answer "$__status" "${__sluice_recent[__at & 31]-}" && continue
         __sluice_is_tested_no "$__status" "${__sluice_recent[__at & 31]-}" && continue
-        __sluice_find "$__sluice_last"
+        __sluice_find_late "$__sluice_last"
         # Without pipefail the script's test never sees this status, so it excuses only a "no".
         { [[ -o pipefail ]] || __sluice_is_answer "$__status" "${__sluice_recent[__at & 31]-}"; } &&
             [[ $__sluice_where == *[to]* || $__sluice_lax == *e* ]] ||
@@ -233,6 +299,12 @@ __sluice_leave_jobs() {
         read -r __job __line <<<"${__line#'['*']'?}"
         [[ ! -e /proc/$__job ]] || __left[__job]=${__line##*'  '}
     done <<<"$(builtin jobs -l)"
+    for __job in "${!__left[@]}"; do
+        # Bash tells the statuses at a pipeline's start only once its end is over, or with job control.
+        [[ ${__sluice_piped[__job]-} && -e /proc/$__job/exe && $__sluice_lax != *[ek]* ]] || continue
+        [[ ${1-} != exec && (${1-} != exit || $BASHPID == "$$") ]] ||
+            __sluice_decline "its background pipeline \`... ${__left[__job]}\` outlasts an exec or a subshell, where a failure in it could not be seen; wait for it"
+    done
     if [[ ${1-} == exit && ${#__left[@]} != 0 && ! -o monitor ]]; then
         exec {__gone}> >(trap '' HUP INT TERM; builtin read -r || :; builtin kill -CONT "${!__left[@]}")
         # Only with job control does bash notice, and then tell the status of each program in a pipeline.
@@ -286,72 +358,57 @@ wait() {
 # A missing program is no answer to a condition, unless the script shows that it is only trying.
 command_not_found_handle() {
     builtin printf '%s: line %s: %s: command not found\n' "$0" "${BASH_LINENO[0]}" "$1" >&2
-    __sluice_find "$__sluice_last" 2>/dev/null
+    __sluice_find_late "$__sluice_last" 2>/dev/null
     [[ /dev/stderr -ef /dev/null || $__sluice_lax == *e* ]] ||
         [[ $__sluice_where == +(o) ]] || __sluice_fail 127 "$1"
     return 127
 }
 
-# Whether the next command may end a pipeline after which no trap runs: the last of `eval`, or of a loop in a pipeline.
-# With pipefail, ERR runs there. But that is silent if the script tests the status, which must then not be changed.
-__sluice_may_end_unseen() {
-    [[ ! -o pipefail && $__sluice_lax != *[ep]* && $__sluice_judged != *[1-9]*' 0' && $__sluice_last != ?([efz])grep' '* &&
-        "$BASH_COMMAND " != @(set|shopt|builtin|command|eval|exec|read|test|[\[]|'[[')' '* && ${SHELLOPTS@a} != *x* ]] || return 1
-    # Any of the latest commands may be a stage that breaks the pipe.
-    local __back __stage=$BASH_COMMAND
-    for ((__back = 0; __back < 7; __back++)); do
-        [[ "$__stage " != @(@(head|cmp)' '*|*grep*' -'*([[:alpha:]])[qlm]*|sed*[![:alpha:]]q[![:alpha:]]*) ]] || return 1
-        [[ $__stage != *awk*exit*([ 0])[\;\}\'$'\n']* ]] || return 1
-        __stage=${__sluice_recent[(__sluice_steps - __back) & 31]-}
-    done
-    # Bash prints a space before the end of a block. The end of a substitution counts only after a block or our command.
-    local __depth __text __tested='*([\ \)\"])@( &&|; then|; do|[\)\"] ?([0-9&])[<>])'
-    local __end=$'((done|fi|esac|[[:space:]][}])[ )"]*| [)])( [0-9&]?[<>][^;|\n]*)?'
-    __sluice_find "$BASH_COMMAND"
-    __text=${__sluice_texts[/$__sluice_file]}
-    if [[ $__sluice_eval && ! $__sluice_where ]]; then
-        __sluice_find "$__sluice_eval"
-        [[ $__sluice_where == +([alpb]) && $__text != *"$__sluice_eval"$__tested* ]] || return 1
-    else
-        [[ $BASHPID != "$$" && $__sluice_where == +(l) && $__text == *"| $BASH_COMMAND"* && $__text != *"$BASH_COMMAND"$__tested* ]] || return 1
-    fi
-    if [[ ! ${__sluice_places[$__sluice_file |]+known} ]]; then
-        __sluice_places[$__sluice_file |]=$(
-            [[ ! $__text =~ $__end(' ||'|' &&'|'; then')|(done|fi|esac|' '[\}\)])'; do' ]] || builtin printf t
-            [[ ! $__text =~ (done|fi|esac)[^\;$'\n']*' '[\|\&]|'| '(while|until|for|if|case)' ' ]] || builtin printf p
-        )
-    fi
-    [[ $__sluice_eval || ${__sluice_places[$__sluice_file |]} == *p* ]] && [[ ${__sluice_places[$__sluice_file |]} != t* ]] || return 1
-    for ((__depth = $1 - 1; __depth > 0; __depth--)); do
-        __sluice_find "${__sluice_at_depth[__depth]-}"
-        [[ $__sluice_where == +([alpb]) && $__text != *"${__sluice_at_depth[__depth]-}"$__tested* || ! ${__sluice_at_depth[__depth]-} ]] || return 1
-    done
+# No command follows the last pipeline of `eval`, or of a loop in a pipeline, so DEBUG never has its statuses. A trap for
+# CHLD has. It is set only while a pipeline runs, since it could interrupt `wait`, or bash's parsing of a substitution.
+__sluice_listen() {
+    local IFS=' ' __state=
+    __sluice_is_piping=
+    builtin read -r __state </proc/self/stat || :
+    set -- ${__state##*') '}
+    # This is the mask of blocked signals. Bash blocks SIGCHLD just while it starts a pipeline.
+    ((${30-0} & 1 << 16)) || return 0
+    __sluice_is_piping=yes
+    [[ ! -o pipefail && $__sluice_lax != *[ep]* ]] || return 0
+    [[ $__sluice_trapper != "$BASHPID" ]] || __sluice_decline 'it has a trap for CHLD, which is needed to see a failure in this pipeline; write `set -o pipefail` first'
+    trap -- "${__sluice_traps[CHLD]}" CHLD
 }
 
-# Whether the text of the coming `eval` may have a condition, after which no command would run if pipefail made it false.
-__sluice_may_branch() {
-    local - __text="${BASH_COMMAND#eval} ${__sluice_arguments-if} " __name
-    set -f
-    # These texts may be long, and `*@(...)*` takes cubic time.
-    case $BASH_COMMAND in *'$('* | *'`'* | *'${'[![:word:]]* | *'${'*'['*) return 0 ;; esac
-    for __name in ${BASH_COMMAND//[![:word:]]/ }; do
-        [[ $__name == @([0-9]*|RANDOM) || -R $__name ]] || __text+="${!__name-} "
+# Takes PIPESTATUS and `$_`. They are those of an earlier command if the pipeline runs in the background.
+__sluice_hear() {
+    local IFS=' ' __sluice_judged=
+    trap - CHLD
+    unset __sluice_is_hearing
+    [[ ${*:1:$#-1} != *[1-9]*' '* || $__sluice_newest != "${!-}" ]] || __sluice_judge_pipeline "${@:1:$#-1}"
+    return 0
+}
+
+# `$(<file)` runs no command, and among arguments its status is dropped. So the file is looked at beforehand.
+__sluice_demand_contents() {
+    local __rest=${BASH_COMMAND%%$'\n'*} __head= __word __quotes
+    [[ $__rest != @(+([[:word:]])=?(\")'$(<'+([!\)])')'?(\")|'[['*' '@('&&'|'||')' '*) ]] || return 0
+    while [[ $__rest == *'$(<'*')'* ]]; do
+        __head+=${__rest%%'$(<'*} __rest=${__rest#*'$(<'}
+        __word=${__rest%%')'*} __quotes=${__head//[!\']/}
+        __rest=${__rest:${#__word}+1} __word=${__word# }
+        # It may be quoted, or be expanded only later or not at all.
+        [[ $((${#__quotes} % 2)) == 0 && $__head != *\\ && $__head != *'`'* && ${__head##*[\)\}]} != *[\$\<\>][\(\{]* ]] || continue
+        [[ $__word != *[\(\`\<\>\;\|\&]* && $__word != *'$'[?_]* ]] || continue
+        (set +u; eval "set -- ${__sluice_arguments-}; set -- $__word" || exit 0; [[ $# != 1 || ! $1 || (-r $1 && ! -d $1) ]]) ||
+            __sluice_fail 1 "\$(<$__word)"
     done
-    for __name in if while until eval; do
-        [[ $__text != *[![:word:]]$__name[![:word:]]* ]] || return 0
-    done
-    [[ $__text == *'&&'* || $__text == *'! '* ]]
 }
 
 # What is seldom needed before a command. It takes the depth of calls, and PIPESTATUS.
 __sluice_look() {
     [[ ! -v __sluice_is_over ]] || return 0
-    local IFS=' ' __is_new=
+    local IFS=' ' __is_new= __is_same= __has_job=
     set -- "${*:2}" "$1"
-    if [[ $__sluice_is_wary ]]; then
-        set +o pipefail && __sluice_is_wary=
-        [[ $1 != *[1-9]*' 0' ]] || __sluice_fail "${1% 0}" "$__sluice_last" ' or its pipeline'
-    fi
     if [[ $__sluice_local && $2 -lt ${__sluice_local%%:*} ]]; then
         __sluice_lax=${__sluice_lax//[ep]/}${__sluice_local#*:} __sluice_local=
     fi
@@ -364,7 +421,7 @@ __sluice_look() {
     fi
     if [[ $__sluice_pid != "$BASHPID" ]]; then
         __is_new=yes __sluice_pid=$BASHPID __sluice_jobs=() __sluice_newest=${!-} __sluice_outer=$__sluice_last
-        __sluice_first=$BASH_COMMAND && unset __sluice_is_ending
+        __sluice_is_wary=yes __sluice_first=$BASH_COMMAND && unset __sluice_is_ending
         trap -- "${__sluice_traps[EXIT]}; ${__sluice_traps[after EXIT]}" EXIT
     fi
     [[ ! -v __sluice_is_ending || $BASHPID == "$$" ]] || __sluice_failed=
@@ -377,11 +434,14 @@ __sluice_look() {
         # A job that ends at once never becomes `%+`. Process substitutions are not listed.
         __job=$(builtin jobs -l || :)
         if [[ $__job == *" $! "* ]]; then
-            __job=${__job#*" $! "} __job=${__job%%$'\n'*} __sluice_jobs[$!]=${__job##*'  '}
+            __job=${__job#*" $! "} __job=${__job%%$'\n'*} __sluice_jobs[$!]=${__job##*'  '} __has_job=yes
+            [[ ! $__sluice_is_piping || ! $__sluice_has_late_text || ${__sluice_piped[$!]-} || -o pipefail || $__sluice_lax == *[ep]* ]] ||
+                __sluice_decline "a failure before \`| $__sluice_last &\` could not be seen in text that the script does not contain; write \`set -o pipefail\` first"
         fi
     fi
     if [[ ${1##* } != @(0|141) ]]; then
-        [[ $__is_new && $1 == "$__sluice_judged" ]] || __sluice_judge_command "${1##* }" "$2"
+        [[ $1 != "$__sluice_judged" ]] || __is_same=yes
+        [[ $__is_same && $__is_new$__has_job ]] || __sluice_judge_command "${1##* }" "$2" "$__is_same"
     fi
     if [[ $1 == *[1-9]*' '* && $__sluice_lax != *p* && ($__sluice_lax != *e* || $BASH_COMMAND != *PIPESTATUS*) ]]; then
         __sluice_judge_pipeline $1
@@ -406,20 +466,22 @@ __sluice_look() {
         [[ $__sluice_where != *b* || $__sluice_where == +(b) ]] || __sluice_find "$__sluice_last | $BASH_COMMAND"
         if [[ $__sluice_where == *b* ]] || __sluice_feeds_a_job "$BASH_COMMAND"; then set -o pipefail && __sluice_lax+=B; fi
     fi
-    if [[ $__sluice_eval || $BASHPID != "$$" && $__sluice_has_loops ]] && __sluice_may_end_unseen "$2"; then
-        set -o pipefail && __sluice_is_wary=yes
-    fi
+    [[ $BASH_COMMAND != *'$(<'* || $__sluice_lax == *e* ]] || __sluice_demand_contents
     case "$BASH_COMMAND " in
-    'eval '*) __sluice_eval= && ! __sluice_may_branch && __sluice_eval=$BASH_COMMAND ;;
+    'eval "$__sluice_script" ') __sluice_is_wary=yes ;;
+    'eval '* | '\eval '* | 'builtin eval '* | 'command eval '* | [[:word:]]*=*[![:punct:]]' eval '*)
+        __sluice_is_wary=yes __sluice_has_late_text=yes __sluice_eval=$BASH_COMMAND
+        __sluice_eval_file=${BASH_SOURCE[2]-} __sluice_eval_arguments=${__sluice_arguments-}
+        ;;
     'local - '*) __sluice_local=${__sluice_local:-$2:${__sluice_lax//[!ep]/}} ;;
     *[\(\`]'set +o'[\)\`]*) __sluice_listed=${__sluice_lax//[!ep]/} ;;
     # This is near the end of what `set +o` prints.
     'set '[-+]'o vi ') __sluice_lax=${__sluice_lax//[ep]/}$__sluice_listed ;;
     'trap ' | 'trap -p '* | 'trap '*' DEBUG ' | 'trap '*' RETURN ')
-        builtin echo 'failed since it lists its traps or sets one for DEBUG or RETURN, which only a lenient shell may' >/proc/1/fd/8
-        builtin kill -KILL 0
+        __sluice_decline 'it lists its traps or sets one for DEBUG or RETURN, which only a lenient shell may'
         ;;
-    'exec '[![:digit:]\<\>\&\{]*) __sluice_leave_jobs ;;
+    'trap '*CHLD' '*) __sluice_trapper=$BASHPID ;;
+    'exec '[![:digit:]\<\>\&\{]*) __sluice_leave_jobs exec ;;
     'kill '*) [[ $__sluice_lax == *k* ]] || { __sluice_lax+=k && builtin echo kill >>/proc/2/fd/9; } ;;
     'set '*)
         [[ ! ${__sluice_is_dash-} || $BASH_COMMAND != *' -'@(*([a-z])x*|*([a-z])'o xtrace'*) ]] || __sluice_hide_from_trace
@@ -430,14 +492,18 @@ __sluice_look() {
         ;;
     esac
     __sluice_usual="2 0 $BASHPID ${!-}"
-    [[ $__sluice_judged == 0 && ! $__sluice_failed$__sluice_has_jobs$__sluice_eval$__sluice_local && $BASH_COMMAND != 'trap '* &&
-        ($BASHPID == "$$" || ! $__sluice_has_loops) ]] || __sluice_usual=
+    [[ $__sluice_judged == 0 && ! $__sluice_failed$__sluice_has_jobs$__sluice_local && $BASH_COMMAND != 'trap '* ]] || __sluice_usual=
 }
 
 # Runs before each command, with PIPESTATUS and then `$_`, which is thereby restored.
 __sluice_step() {
-    [[ ${BASH_SOURCE[1]-} != /sluice/scripts/* ]] || return 0
-    [[ "$# $1 $BASHPID ${!-}" == "$__sluice_usual" && $BASH_COMMAND != @(set|kill|trap|exec|eval|local)' '* && $BASH_COMMAND != *'set +o'* ]] ||
+    case ${__sluice_is_hearing+/sluice/scripts/}${BASH_SOURCE[1]-} in
+    /sluice/scripts/*) return 0 ;;
+    /dev/* | environment) __sluice_has_late_text=yes __sluice_is_wary=yes ;;
+    esac
+    [[ ! $__sluice_is_piping || $__sluice_trapper == "$BASHPID" ]] || trap - CHLD
+    [[ "$# $1 $BASHPID ${!-}" == "$__sluice_usual" && $BASH_COMMAND != @(set|kill|trap|exec|local)' '* &&
+        $BASH_COMMAND != *'set +o'* && $BASH_COMMAND != *'eval '* && $BASH_COMMAND != *'$(<'* ]] ||
         __sluice_look "${#FUNCNAME[@]}" "${@:1:$#-1}" || :
     case ${__sluice_is_dash-}:$BASH_COMMAND in
     # RETURN names the last command of our function for a test.
@@ -446,6 +512,9 @@ __sluice_step() {
     esac
     __sluice_last=$BASH_COMMAND __sluice_depth=${#FUNCNAME[@]} __sluice_file=${BASH_SOURCE[1]-} \
         __sluice_recent[++__sluice_steps % 32]=$BASH_COMMAND __sluice_at_depth[__sluice_depth]=$BASH_COMMAND
+    # That takes time. A pipeline that these begin is noticed at its next command.
+    [[ ! $__sluice_is_wary || (! $__sluice_has_late_text$__sluice_is_piping && $BASH_COMMAND == @(?('IFS= ')read|echo|printf|'['|'[['|for|case)' '*) ]] ||
+        __sluice_listen
 }
 
 # A subshell's status is often dropped. That of a whole script goes to its caller, which may test it, so
@@ -473,7 +542,8 @@ __sluice_exit() {
         __sluice_is_answer "$1" "$__command" || __sluice_fail "$1" "$__command"
     fi
     __sluice_reap ended
-    # The script's own trap may not return.
+    # BASH_COMMAND does not name the commands of the script's own trap, which may also not return.
+    __sluice_has_late_text= __sluice_is_wary=yes
     [[ $__sluice_lax != *x* ]] || __sluice_leave_jobs
     return "$1"
 }
@@ -484,8 +554,10 @@ __sluice_lax= __sluice_failed= __sluice_last= __sluice_depth= __sluice_file= __s
 __sluice_pid=$$ __sluice_newest= __sluice_jobs=() __sluice_script=${BASH_EXECUTION_STRING-}
 __sluice_judged= __sluice_steps=0 __sluice_recent=()
 __sluice_piped=() __sluice_at_depth=() __sluice_is_file= __sluice_outer= __sluice_first= __sluice_has_jobs=
-# `local` and `listed` have the e and p that a function's end or a saved listing restores. `is_wary` is like B, for the foreground.
-__sluice_local= __sluice_listed= __sluice_eval= __sluice_is_wary= __sluice_has_loops=
+# `local` and `listed` have the e and p that a function's end or a saved listing restores.
+__sluice_local= __sluice_listed= __sluice_has_late_text= __sluice_eval= __sluice_eval_file= __sluice_eval_arguments=
+# A shell `is_wary` if a pipeline may have no command after it. The `trapper` is the process whose script has a trap for CHLD.
+__sluice_is_wary= __sluice_is_piping= __sluice_trapper=
 declare -A __sluice_places=() __sluice_texts=()
 if [[ -v __sluice_command ]]; then
     __sluice_script=$__sluice_command
@@ -496,18 +568,20 @@ elif [[ -v BASH_EXECUTION_STRING && "$__sluice_script " == *[!\&\>\<\|]'&'[!\&\>
         -o ${SHELLOPTS//:/ -o } -O ${BASHOPTS//:/ -O } /sluice/command "$0" "$@"
 elif [[ -v BASH_EXECUTION_STRING ]]; then
     # Without traps, bash gives its process to a single program.
-    [[ $__sluice_script == @(*[$'\n;&|(`>']*|*( )@(.|source|eval)' '*) ]] ||
+    [[ $__sluice_script == @(*[$'\n;&|(`>']*|*( )@(.|source|eval)' '*) || -v __sluice_startup ]] ||
         declare -F -- "${__sluice_script%% *}" >/dev/null || return 0
 elif [[ -f $0 && ! $0 -ef /sluice/bash ]]; then
     __sluice_is_file=yes
     IFS= read -rd '' __sluice_script <"$0" || :
+else
+    __sluice_has_late_text=yes __sluice_is_wary=yes
 fi
 [[ $__sluice_script != *'|'* || "$__sluice_script " != *[!\&\>\|]'&'[!\&\>]* ]] || __sluice_has_jobs=yes
-[[ $__sluice_script != *'|'*done* && $__sluice_script != *'|'*fi* && $__sluice_script != *'|'*esac* ]] || __sluice_has_loops=yes
 # DEBUG runs before the first command of the EXIT trap too, but after its redirection.
 declare -A __sluice_traps=(
     [EXIT]='{ __sluice_exit "$?" && :; } 2>/dev/null${__sluice_is_ending=}'
     [after EXIT]='{ __sluice_leave_jobs exit || :; } 2>/dev/null${__sluice_is_over=}'
+    [CHLD]='{ __sluice_hear "${PIPESTATUS[@]}" "$_" || :; } 2>/dev/null${__sluice_is_hearing=}'
     [ERR]='{ __sluice_error "$?" "$_" && : "$_"; } 2>/dev/null'
 )
 set -o errtrace -o functrace
@@ -515,7 +589,7 @@ trap -- "${__sluice_traps[EXIT]}; ${__sluice_traps[after EXIT]}" EXIT
 trap -- "${__sluice_traps[ERR]}" ERR
 # A function's last pipeline leaves one status to its caller. This makes DEBUG look before that.
 trap '{ : "$_"; } 2>/dev/null' RETURN
-[[ $__sluice_script != *eval* ]] || __sluice_traps[DEBUG]='__sluice_arguments=${BASH_COMMAND/#eval */"$*"} '
+[[ $__sluice_script != *eval* && $__sluice_script != *'$(<'* ]] || __sluice_traps[DEBUG]='__sluice_arguments=${@@Q} '
 trap "{ ${__sluice_traps[DEBUG]-}"'__sluice_step "${PIPESTATUS[@]}" "$_"; } 2>/dev/null' DEBUG
 # At the end of `bash -c`, BASH_COMMAND is this once more.
 : __sluice_end

@@ -3,6 +3,7 @@
 //! `errexit` and `pipefail` cannot do that: they end a subshell whose status nobody reads, and turn a
 //! condition round. So bash gets traps, which either do nothing or end the whole try. `sh` has no such
 //! traps. It is therefore covered by a script that gives the user's scripts to bash, set up to match it.
+//! `bash` is covered too, so that it gets the traps however it is started.
 //!
 //! | A script has | Verdict |
 //! |---|---|
@@ -13,6 +14,10 @@
 //! | `tool \| sort \|\| other`, where `tool` fails | fails without `pipefail`, since only `sort` is tested |
 //! | `if tool`, where there is no such program | fails, unless its standard error goes to `/dev/null` |
 //! | `tool &` with no `wait` | fails if `tool` fails before the command has ended |
+//! | a program's failure in text from a pipe or a substitution, as `eval` or `bash` may get | fails unless it is in a function or ends a tested text, since no test there can be read |
+//! | `a \| b &` in text that the script does not contain | fails without `pipefail` |
+//! | `a \| b &`, if that outlasts an `exec`, or a subshell by a second | fails, since the status of `a` would be lost |
+//! | `bash -i` or `bash -p` | fails, since those get no traps |
 //! | `trap -p`, or a trap for `DEBUG` or `RETURN` | fails, since these traps do the watching |
 //! | syntax that only bash knows, or a kept complaint of the shell, in a script for dash | fails, since bash would differ |
 //!
@@ -24,12 +29,14 @@ use std::os::unix::fs::PermissionsExt;
 use std::path::{Path, PathBuf};
 use std::process::Command;
 
-/// Where a sandbox has bash itself. `/bin/bash` is covered if `/bin/sh` is a link to it.
+/// Where a sandbox has bash itself, since `/bin/bash` is covered.
 pub const BASH: &str = "/sluice/bash";
 /// What makes each bash set the traps.
 pub const VARIABLE: &str = "BASH_ENV=/sluice/scripts/failures.bash";
 
-const SCRIPTS: [(&str, &str); 4] = [
+const SCRIPTS: [(&str, &str); 6] = [
+    ("bash.bash", include_str!("bash.bash")),
+    ("as-asked.bash", include_str!("as-asked.bash")),
     ("command.bash", include_str!("command.bash")),
     ("failures.bash", include_str!("failures.bash")),
     ("as-sh.bash", include_str!("as-sh.bash")),
@@ -41,6 +48,8 @@ pub struct Shells {
     folder: TempFolder,
     /// The program that `/bin/sh` is.
     sh: PathBuf,
+    /// The one that `/bin/bash` is, which may be the same.
+    bash: PathBuf,
 }
 
 impl Shells {
@@ -54,7 +63,8 @@ impl Shells {
                 .and_then(|()| fs::set_permissions(&path, Permissions::from_mode(0o700)))
                 .map_err(disk(&path))?;
         }
-        Ok(Shells { folder, sh: fs::canonicalize("/bin/sh").unwrap_or_else(|_| "/bin/sh".into()) })
+        let real = |path: &str| fs::canonicalize(path).unwrap_or_else(|_| path.into());
+        Ok(Shells { folder, sh: real("/bin/sh"), bash: real("/bin/bash") })
     }
 
     /// Adds to the arguments of bubblewrap, after those for the system's folders.
@@ -66,9 +76,11 @@ impl Shells {
             bwrap.args(["--symlink", "sh", "/sluice/dash"]);
         }
         // A link cannot be covered, so its target is. In a sandbox, /bin is a mount of its own.
-        let in_bin = Path::new("/bin").join(self.sh.file_name().unwrap_or_default());
-        for path in [&self.sh, &in_bin].into_iter().filter(|path| path.exists()) {
-            bwrap.arg("--ro-bind").arg(self.folder.path().join("sh.bash")).arg(path);
+        for (program, cover) in [(&self.bash, "bash.bash"), (&self.sh, "sh.bash")] {
+            let in_bin = Path::new("/bin").join(program.file_name().unwrap_or_default());
+            for path in [program, &in_bin].into_iter().filter(|path| path.exists()) {
+                bwrap.arg("--ro-bind").arg(self.folder.path().join(cover)).arg(path);
+            }
         }
     }
 }

@@ -1,6 +1,7 @@
 #!/sluice/bash -p
 # Stands in for `sh`. The user's scripts go to bash, where their failures can be seen. Installed scripts,
 # and calls of the same program by another name, go to the real one.
+[[ ${0##*/} != bash ]] || . /sluice/scripts/bash.bash
 [[ ${0##*/} == @(sh|dash) ]] || exec -a "$0" /sluice/sh "$@"
 __sluice_arguments=("$@") __sluice_options= __sluice_text=
 while [[ $1 == [-+]* ]]; do
@@ -46,4 +47,6 @@ fi
 __sluice_names=
 [[ ${UID@a} == *x* ]] || __sluice_names+=' UID='
 [[ ${EUID@a} == *x* ]] || __sluice_names+=' EUID='
-exec /usr/bin/env BASH_ENV=/sluice/scripts/as-sh.bash $__sluice_names /sluice/bash "${__sluice_arguments[@]}"
+# With either of these variables, bash might read no BASH_ENV.
+exec /usr/bin/env -u SHELLOPTS -u POSIXLY_CORRECT ${POSIXLY_CORRECT+"__sluice_posixly=$POSIXLY_CORRECT"} \
+    BASH_ENV=/sluice/scripts/as-sh.bash $__sluice_names /sluice/bash "${__sluice_arguments[@]}"
