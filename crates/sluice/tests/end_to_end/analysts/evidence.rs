@@ -207,6 +207,24 @@ fn men_of_a_kit_without_y_are_not_aneuploid_beside_men_of_a_kit_with_y() {
 }
 
 #[test]
+fn a_single_man_whose_kit_lacks_y_is_not_aneuploid() {
+    let mut study = Study::new(&[("1", 20_000), ("X", 20_000), ("Y", 10_000)]);
+    for number in 0..8 {
+        let person = study.founder(&[0, 0, 1, 2 - number % 2]);
+        study.sequence(&format!("with{number}"), &person, |_, _| 30.0);
+    }
+    let person = study.founder(&[0, 0, 1, 2]);
+    study.sequence("without", &person, |contig, _| [30.0, 30.0, 0.0][contig]);
+    study.sandbox.write("sexes", "without M\n");
+    study.count("");
+    for options in ["", "--sexes sexes"] {
+        let answer = study.ask(&format!("--sample-stats {options}"), "1,8,9,10");
+        assert!(answer.contains("without . . it has one X and no reads on Y"), "{answer}");
+        assert!(answer.contains("with0 M . ."), "{answer}");
+    }
+}
+
+#[test]
 fn a_choice_of_samples_changes_no_line_of_their_statistics() {
     let mut study = Study::new(&[("1", 12_000)]);
     for number in 0..8 {

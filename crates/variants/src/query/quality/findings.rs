@@ -79,7 +79,7 @@ impl Figures {
         }
     }
 
-    /// Each flag that she gets, with its sentence.
+    /// The flags that she gets, and a sentence on each and on what stays open.
     fn findings(
         &self,
         usual_depth: f64,
@@ -116,7 +116,11 @@ impl Figures {
         if !twins.is_empty() {
             found.push(("duplicated", format!("it has the genotypes of {}", twins.join(" and "))));
         }
-        found.into_iter().unzip()
+        let (flags, mut sentences): (_, Vec<_>) = found.into_iter().unzip();
+        if karyotype == Karyotype::OneXAndYUnseen && karyotype.oddity(given_sex).is_none() {
+            sentences.push("it has one X and no reads on Y, so check whether its kit has Y".into());
+        }
+        (flags, sentences)
     }
 }
 
@@ -181,8 +185,12 @@ pub fn table(
     } else if chosen.iter().any(is_checked) && chosen.iter().any(is_untold) {
         doubts.push("the sex could not be checked where SEX is missing, since the reads on X and Y show neither clearly");
     }
-    if chosen.iter().any(|sample| karyotypes[*sample] == Karyotype::OneXAndYUnseen) {
-        doubts.push("many samples have one X and no reads on Y, as men have whose kit lacks Y; they get no SEX, and are aneuploid only if given as F");
+    let may_lack_y = |sample: &usize| {
+        karyotypes[*sample] == Karyotype::OneXAndYUnseen
+            && given_sex(&totals.names[*sample]) != Some("F")
+    };
+    if chosen.iter().any(may_lack_y) {
+        doubts.push("some samples have one X and no reads on Y, as men have whose kit lacks Y; they get no SEX, and are aneuploid only if given as F");
     }
     let judge = |&sample: &usize| {
         let hers =

@@ -23,8 +23,6 @@ const MIN_Y_READS: f64 = 40.0;
 /// So many plain samples outweigh what is assumed without any, and so many show how the depth on X varies.
 const MIN_WITNESSES: usize = 3;
 const MIN_WITNESSES_OF_SPREAD: usize = 8;
-/// Far fewer than this share of the people with one X have no Y. If more samples lack it, their kit may have missed it.
-const MAX_SHARE_WITHOUT_Y: f64 = 0.01;
 
 /// What a sample's reads show. The depths on X and Y are relative to that on the autosomes.
 #[derive(Clone, Copy)]
@@ -57,8 +55,7 @@ impl SexReads {
 pub enum Karyotype {
     Man,
     Woman,
-    OneXAndNoY,
-    /// It has no reads on Y, but nor have many others with one X.
+    /// It has no reads on Y, though other men have. A man whose kit lacks Y gives the same reads as a woman with one X.
     OneXAndYUnseen,
     SeveralXAndAY,
     Undecided,
@@ -76,7 +73,6 @@ impl Karyotype {
     /// Its chromosomes, if they are neither a man's nor a woman's. No kit explains a woman's single X.
     pub fn oddity(self, given_sex: Option<&str>) -> Option<&'static str> {
         match self {
-            Karyotype::OneXAndNoY => Some("one X and no Y"),
             Karyotype::OneXAndYUnseen if given_sex == Some("F") => Some("one X and no Y"),
             Karyotype::SeveralXAndAY => Some("more than one X, and a Y"),
             _ => None,
@@ -141,8 +137,6 @@ pub struct Yardstick {
     y_of_men: Option<f64>,
     /// What women have there, from misplaced reads.
     y_of_women: f64,
-    /// What one X without reads on Y means here.
-    without_y: Karyotype,
 }
 
 impl Yardstick {
@@ -158,13 +152,7 @@ impl Yardstick {
         let of_women = y_depths_with(CopiesOfX::Several);
         let y_of_women = if of_women.len() >= MIN_WITNESSES { median(of_women) } else { 0.0 };
         let y_spots = totals.spots[1].len() as f64;
-        let without_y = Karyotype::OneXAndNoY;
-        let mut yardstick = Yardstick { x, y_spots, y_of_men, y_of_women, without_y };
-        let lacking = cohort.iter().filter(|reads| yardstick.judge(reads) == without_y).count();
-        if lacking >= MIN_WITNESSES && lacking as f64 > MAX_SHARE_WITHOUT_Y * of_men.len() as f64 {
-            yardstick.without_y = Karyotype::OneXAndYUnseen;
-        }
-        yardstick
+        Yardstick { x, y_spots, y_of_men, y_of_women }
     }
 
     /// A sample's depth on Y as a share of a man's, if a man with this relative depth would stand out there.
@@ -181,7 +169,7 @@ impl Yardstick {
             None => Karyotype::Undecided,
             // Only other men can show that the reads would have reached Y.
             Some(CopiesOfX::One) if beside_men.is_some_and(|share| share < Y_DEPTHS[0]) => {
-                self.without_y
+                Karyotype::OneXAndYUnseen
             }
             Some(CopiesOfX::One) => Karyotype::Man,
             Some(CopiesOfX::Several) => {
