@@ -5,7 +5,7 @@
 
 use super::header::{Header, HeaderContig};
 use crate::options::MapOptions;
-use crate::reference::Reference;
+use crate::reference::{Contig, Reference};
 use crate::selection::plain_name;
 use rustc_hash::{FxHashMap, FxHashSet};
 use sluice_mapreduce::{Failure, Result};
@@ -32,7 +32,8 @@ impl Header {
                     .map_err(|why| bad(format!("a region is asked for, and {why}")))?;
             }
         }
-        match self.foreign_contig(reference).filter(|_| options.skips_unknown) {
+        let misspelt = self.foreign_contig(reference).filter(|_| options.skips_unknown);
+        match misspelt.or_else(|| self.contig_of_another_assembly(options, reference)) {
             None => Ok(()),
             Some(listed) => Err(bad(format!(
                 "little or nothing is left to count without its contigs that {} lacks, such as {}; spell them as \
@@ -41,6 +42,33 @@ impl Header {
                 listed.name.escape_ascii()
             ))),
         }
+    }
+
+    /// Its longest unknown contig, if what it shares with the reference is under a third of both, as `MT` is. Neither
+    /// the names nor the lengths of the others then need to be alike.
+    fn contig_of_another_assembly(
+        &self,
+        options: &MapOptions<'_>,
+        reference: &Reference,
+    ) -> Option<&HeaderContig> {
+        let is_unknown = |listed: &&HeaderContig| listed.namesake(reference).is_none();
+        let length_of = |listed: &HeaderContig| u128::from(listed.length);
+        let unknown: u128 = self.contigs.iter().filter(is_unknown).map(length_of).sum();
+        let shared = self.contigs.iter().map(length_of).sum::<u128>() - unknown;
+        if unknown <= 2 * shared {
+            return None;
+        }
+        let lacks = |contig: &Contig| self.contig_id(contig.name.as_bytes()).is_none();
+        let missing = reference.contigs().iter().filter(|contig| lacks(contig));
+        let missing: u128 = missing.map(|contig| u128::from(contig.length)).sum();
+        let loses_counts = || match options.regions {
+            Some(regions) => {
+                regions.iter().any(|region| lacks(&reference.contigs()[region.contig as usize]))
+            }
+            None => options.skips_unknown,
+        };
+        let longest = self.contigs.iter().filter(is_unknown).max_by_key(|listed| listed.length);
+        longest.filter(|_| missing > 2 * shared && loses_counts())
     }
 
     /// One of its unknown contigs, unless those can be decoys: it shares some contigs with the reference, and more of

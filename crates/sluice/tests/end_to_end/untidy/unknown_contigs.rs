@@ -216,6 +216,28 @@ fn a_file_with_accessions_for_contigs_does_not_become_an_empty_sample() {
 }
 
 #[test]
+fn a_file_of_another_assembly_that_shares_only_mt_does_not_become_an_empty_sample() {
+    let sandbox = Sandbox::new();
+    let [long, short] = [9000, 500].map(|length| "A".repeat(length));
+    sandbox.write("reference.fa", format!(">chr1\n{long}\n>MT\n{short}\n"));
+    sandbox.write("mt.fa", format!(">MT\n{short}\n"));
+    let mut text = "@SQ\tSN:NC_000001.10\tLN:9100\n@SQ\tSN:MT\tLN:500\n".to_owned();
+    for contig in ["NC_000001.10", "MT"] {
+        text += &format!("on-{contig}\t0\t{contig}\t100\t60\t2M\t*\t0\t0\tCA\tII\n");
+    }
+    sandbox.write("Bea.sam", text);
+    let run = "run variants --overwrite -o out Bea.sam";
+    for options in ["--skip-unknown", "--regions chr1:50-150", "--skip-unknown --regions chr1,MT"] {
+        sandbox.fails(&format!("{run} {REFERENCE} {options}"), "such as NC_000001.10");
+    }
+    sandbox.ok(&format!("cohort init study {REFERENCE} --skip-unknown"));
+    sandbox.fails("cohort add study Bea.sam", "such as NC_000001.10");
+    // Neither of these jobs lacks a count.
+    sandbox.ok(&format!("{run} {REFERENCE} --skip-unknown --regions MT"));
+    sandbox.ok(&format!("{run} --reference mt.fa --skip-unknown"));
+}
+
+#[test]
 fn a_job_that_takes_a_share_of_kept_pileups_warns_too() {
     let sandbox = Sandbox::with_cluster("--threads 1 --schedulers 1");
     write_files(&sandbox);
