@@ -18,6 +18,19 @@ Each cell has one more number, which is added up, kept in parts and copied from 
 | `--alleles` | The client asks for the other spellings, and repeats its question with each sample's sum. That works across windows, and on outputs of earlier releases. | Adding up on the holders. An ordinary part does not know whether another part has a row of the repeat. |
 | No store, so the thresholds hide reads. | The call is missing if the fewest and the most reads give different ones. | A refusal of the whole answer, as before. It remains for `--carriers`, whose list cannot say "unknown". That passes over only a sample that is `0/0` in any case, or nearly every such question would be refused. |
 
+## Carriers of an indel that is not listed
+
+A filter could [drop a carrier](bugs/split-spellings-lose-their-carrier.md) whose reads were split between two rows. The client can only add up rows that it knows of, and a row in which nobody passes sent it nothing.
+
+| Option | Outcome |
+|---|---|
+| Ask for all indels' sites first | Not built. It reads no sample, but the lines that it finds would have to be sorted into the answer. |
+| Give every line of an indel the joint call, also without a filter | Not built. The plain list of carriers would no longer be that of the rows, and would always need the reference. |
+| The holders also send an indel's lines that may only lack reads, with a mark | Chosen. The lines stay in order, and a filtered answer has only lines of the unfiltered one. |
+
+Each spelling's row is judged with the others' reads, since its depth is its own. The cells of many repeats are now fetched in one request, where each took its own.
+`--min-gq`, `--min-fraction` and the lower bounds now cost what the upper bounds did: the client reads every line, and asks which spellings of each indel have rows. That was not timed on a large cohort.
+
 ## What went wrong on the way
 
 - **`QS` was first left as a count.** `bcftools call -m` then turned `1/1` with a `PL` of 101,84,0 into `0/0`, since it drops an allele whose `QS` is 0. A night now reads its changed samples' pileups twice, in jobs with `--sites --genotypes`, to add up the shares. That was not timed.

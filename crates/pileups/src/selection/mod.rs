@@ -21,6 +21,7 @@ pub use subset::SampleChoice;
 pub use table::{
     Column as TableColumn, Row as TableRow, Shape as TableShape, Table as UsersTable,
     at as at_line, is_in_order, letters as title_letters, marks_a_missing_value, read_table,
+    read_wider_table,
 };
 
 use crate::bgzf::{UnzippedInParallel, is_named_as_gzip, lacks_end_marker};

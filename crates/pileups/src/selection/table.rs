@@ -84,8 +84,18 @@ pub fn read_table<T>(
     parse_table(path, &read_text(path, open_text(path)?)?, shape, None, parse)
 }
 
-/// The same for its [text](read_text), but a [titled](Row::Titled) row ends with its cell of a `further` column, which has no say in how the
+/// The same, but a [titled](Row::Titled) row ends with its cell of a `further` column, which has no say in how the
 /// table is read. If no title names that, it is the next one, provided that the others are in their plain order.
+pub fn read_wider_table<T>(
+    path: &Path,
+    shape: &Shape<'_>,
+    further: Column,
+    parse: impl Fn(Row<'_>) -> std::result::Result<Option<T>, String>,
+) -> Result<Table<T>> {
+    parse_table(path, &read_text(path, open_text(path)?)?, shape, Some(further), parse)
+}
+
+/// Does either of those with a table's [text](read_text).
 pub(super) fn parse_table<T>(
     path: &Path,
     text: &str,

@@ -10,8 +10,8 @@ use sluice_mapreduce::{Failure, Holders, Result, disk, is_standard_input, open_a
 use sluice_pileups::pileup::Change;
 use sluice_pileups::selection::plain_name;
 use sluice_pileups::selection::{
-    BYTE_ORDER_MARK, CONTIG, OR_SKIP, Regions, TableColumn, TableRow, TableShape, is_in_order,
-    open_text, read_table, unknown_contig, unreadable,
+    BYTE_ORDER_MARK, CONTIG, OR_SKIP, Regions, TableColumn, TableRow, TableShape, at_line,
+    is_in_order, open_text, read_wider_table, title_letters, unknown_contig, unreadable,
 };
 use smallvec::SmallVec;
 use std::fs::File;
@@ -187,17 +187,33 @@ impl Reader<'_> {
                 line.map(&mut visit).map_err(|why| row.number.refuse(path, &why))
             });
         }
-        let table = read_table(path, &TABLE, |row| {
-            let [contig, position, old, new] = cells_of(row).ok_or(
+        let table = read_wider_table(path, &TABLE, &[], |row| {
+            let (own @ [contig, position, old, new], rest) = cells_of(row).ok_or(
                 "expected CHROM, POS, REF and ALT, as four columns or as CHROM:POS:REF:ALT",
             )?;
-            if let Some(other) = further_allele(row) {
-                return Err(format!("{other} is a further allele; give each a line of its own"));
-            }
             let position = position.parse().map_err(|_| "POS is not a position, counted from 1")?;
-            self.parse(contig, position, old, new).map(Some)
+            let line = self.parse(contig, position, old, new)?;
+            Ok(Some((line, further_allele(own, rest).map(String::from))))
         })?;
-        table.rows.into_iter().for_each(|(_, line)| visit(line));
+        if let Some(title) = further_title(&table.titles) {
+            return Err(Failure::Input(format!(
+                "{}: the column {title:?} may have further alleles; give each a line of its own, or \
+                 give that column another title",
+                path.display()
+            )));
+        }
+        // A title says what else a column has.
+        let has_untitled_cells = table.titles.len() <= COLUMNS.len();
+        for (number, (line, further)) in table.rows {
+            if let Some(other) = further.filter(|_| has_untitled_cells) {
+                let why = format!(
+                    "{other} is a further allele; give each a line of its own. If it is a remark, \
+                     give the table titles, or remove that column"
+                );
+                return Err(at_line(path, number, &why));
+            }
+            visit(line);
+        }
         Ok(())
     }
 
@@ -259,41 +275,77 @@ fn normalized(letters: &str) -> SmallVec<[u8; 16]> {
     capitals.map(|letter| if b"ACGT".contains(&letter) { letter } else { b'N' }).collect()
 }
 
-/// The `CHROM`, `POS`, `REF` and `ALT` of a table's row.
-fn cells_of(row: TableRow<'_>) -> Option<[&str; 4]> {
+/// The `CHROM`, `POS`, `REF` and `ALT` of a table's row, and the cells that follow them.
+fn cells_of(row: TableRow<'_>) -> Option<([&str; 4], &[&str])> {
     let is_number = |cell: &str| cell.parse::<u64>().is_ok();
     match row {
-        TableRow::Titled(cells) => cells.try_into().ok().filter(|_| !cells.contains(&"")),
+        TableRow::Titled(cells) => {
+            let (own, rest) = cells.split_first_chunk()?;
+            (!own.contains(&"")).then_some((*own, rest))
+        }
         // The rows of a VCF without its header.
-        TableRow::Plain(&[contig, position, id, old, new, ..])
+        TableRow::Plain(&[contig, position, id, old, new, ref rest @ ..])
             if is_number(position) && !are_bases(id) && !is_number(id) && id != "-" =>
         {
-            Some([contig, position, old, new])
+            Some(([contig, position, old, new], rest))
         }
-        TableRow::Plain(&[contig, position, old, new, ..])
+        TableRow::Plain(&[contig, position, old, new, ref rest @ ..])
             if is_number(position) && !is_number(old) =>
         {
-            Some([contig, position, old, new])
+            Some(([contig, position, old, new], rest))
         }
-        TableRow::Plain(cells) => super::alleles::fields_of(cells.first()?),
+        TableRow::Plain(cells) => {
+            let (first, rest) = cells.split_first()?;
+            Some((super::alleles::fields_of(first)?, rest))
+        }
     }
 }
 
-/// Another allele that follows a row's first, as one word or as a further `ALT`. It may be meant, or be an annotation.
-fn further_allele(row: TableRow<'_>) -> Option<&str> {
-    let TableRow::Plain([first, rest @ ..]) = row else { return None };
-    let is_allele =
-        |[_, position, old, _]: &[&str; 4]| position.parse::<u32>().is_ok() && are_bases(old);
-    let allele_in = |word| super::alleles::fields_of(word).filter(is_allele);
-    let [_, own @ ..] = allele_in(first)?;
-    let [_, old, new] = own;
-    let is_new =
-        |word: &str| !new.split(',').chain([old]).any(|known| known.eq_ignore_ascii_case(word));
-    // A longer word is rather a gene, such as GAA.
-    let is_an_alt = |word: &&str| word.len() == 1 && "ACGTacgt".contains(word) && is_new(word);
-    let mut words = rest.iter().copied();
-    let whole = words.find(|word| allele_in(word).is_some_and(|[_, other @ ..]| other != own));
-    whole.or(rest.first().copied().filter(is_an_alt))
+/// Another allele in the cells that follow a row's own: as one word, as further columns, or as just an `ALT`. It may be
+/// meant, or be an annotation.
+fn further_allele<'c>([_, position, old, new]: [&str; 4], rest: &[&'c str]) -> Option<&'c str> {
+    let is_listed = |alt: &str| new.split(',').any(|known| known.trim().eq_ignore_ascii_case(alt));
+    let is_another = |[its_position, its_old, its_new]: [&str; 3]| {
+        let is_own = its_position == position
+            && its_old.eq_ignore_ascii_case(old)
+            && its_new.split(',').all(is_listed);
+        its_position.parse::<u32>().is_ok() && are_bases(its_old) && !is_own
+    };
+    let in_word = |word: &&str| {
+        super::alleles::fields_of(word).is_some_and(|[_, fields @ ..]| is_another(fields))
+    };
+    let in_columns =
+        |cells: &&[&str]| are_bases(cells[2]) && is_another([cells[0], cells[1], cells[2]]);
+    let has_only_bases = |word: &str| are_bases(word) && !word.contains(['N', 'n']);
+    // An indel begins as REF does. So most words that only have the letters of bases are none, such as the gene CAT.
+    let is_an_alt = |word: &&str| {
+        let fits = || {
+            word.len() == old.len()
+                || word.get(..1).zip(old.get(..1)).is_some_and(|(a, b)| a.eq_ignore_ascii_case(b))
+        };
+        fits() && !is_listed(word) && !word.eq_ignore_ascii_case(old)
+    };
+    let words_of = |cell: &'c str| cell.split([',', '/', ';']).map(str::trim);
+    let alt_in = |cell: &&'c str| {
+        words_of(cell).find(is_an_alt).filter(|_| words_of(cell).all(has_only_bases))
+    };
+    let whole = rest.iter().copied().flat_map(words_of).find(in_word);
+    let spread = || rest.windows(3).find(in_columns).map(|cells| cells[0]);
+    whole.or_else(spread).or_else(|| rest.iter().find_map(alt_in))
+}
+
+/// A second title for `ALT`, such as `ALT2` or `other alt`.
+fn further_title(titles: &[String]) -> Option<&String> {
+    let is_of_alt = |title: &&String| {
+        let mut name = title_letters(title);
+        for part in ["2nd", "3rd", "secondary", "second", "third", "other", "further", "allele"] {
+            name = name.replace(part, "");
+        }
+        COLUMNS[3].contains(&name.trim_end_matches(|sign| matches!(sign, '0'..='9' | 'b' | 's')))
+    };
+    let is_own = |title: &&String| COLUMNS[3].contains(&title_letters(title).as_str());
+    let own = titles.iter().find(is_own)?;
+    titles.iter().filter(is_of_alt).find(|title| *title != own)
 }
 
 /// The path of a file that can be opened twice. A pipe is given a `copy`, which also serves if the question is asked

@@ -313,6 +313,11 @@ impl FetchOptions {
         }
         let shows_names = self.carriers || self.by_name || self.by_region || self.gaps.is_some();
         names.retain(|(_, name)| shows_names && !name.is_empty());
+        let goes_by_reads = self.calls.min_gq > 0
+            || self.calls.min_fraction > 0.0
+            || self.bounds.are_given()
+            || comparison.is_given();
+        let rechecks_indels = question == Question::Carriers && alleles.is_none() && goes_by_reads;
         Ok(Query {
             question,
             regions,
@@ -323,7 +328,12 @@ impl FetchOptions {
             samples,
             frequencies,
             has_own_sums,
-            filters: Filters { bounds: self.bounds, calls: self.calls, page: None },
+            filters: Filters {
+                bounds: self.bounds,
+                calls: self.calls,
+                rechecks_indels,
+                page: None,
+            },
             comparison,
             skips_unknown: self.skip_unknown,
         })

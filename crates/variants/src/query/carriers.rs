@@ -15,7 +15,7 @@ use rayon::iter::{IntoParallelRefIterator, IntoParallelRefMutIterator, ParallelI
 use rustc_hash::{FxHashMap, FxHashSet};
 use serde::{Deserialize, Serialize};
 use sluice_mapreduce::{Failure, Result};
-use sluice_pileups::pileup::Counts;
+use sluice_pileups::pileup::{Change, Counts};
 use std::io::{self, Write};
 
 /// One thread makes a frame of about so many lines.
@@ -99,6 +99,7 @@ fn trios_among<'n>(
     known: &FxHashSet<&str>,
     warnings: &mut Vec<String>,
 ) -> Result<Vec<[&'n str; 3]>> {
+    pedigree.check_columns(|name| known.contains(name))?;
     let (mut trios, mut orphans) = (Vec::new(), Vec::new());
     for &child in samples {
         match pedigree.parents_of(child) {
@@ -136,7 +137,7 @@ impl Compared {
         self.chosen <= columns && all.all(|column| *column < columns)
     }
 
-    /// Whether a carrier gets its line.
+    /// Whether a sample's parents let it have a line.
     fn passes(&self, plan: &Plan, row: &Row<'_>, sample: usize) -> bool {
         let Some(trios) = &self.trios else { return true };
         let Ok(place) = trios.binary_search_by_key(&sample, |[child, ..]| *child) else {
@@ -156,8 +157,7 @@ impl Compared {
             [1, 1 | 2, 0] => &[father],
             _ => &[father, mother],
         };
-        row.genotype_of(sample).is_some_and(|genotype| genotype.count().copies > 0)
-            && sources.iter().all(lacks_it)
+        sources.iter().all(lacks_it)
     }
 
     /// The background's samples with any depth, their reads for the allele, their depth, and its highest fraction.
@@ -202,6 +202,7 @@ fn empty_frame(plan: &Plan) -> Frame {
         columns.extend(["background_samples", "background_reads", "background_depth"].map(integer));
         columns.push(("background_max_fraction".into(), Kind::Float));
     }
+    columns.extend(plan.filters.rechecks_indels.then(|| integer("passes_alone")));
     Frame::new(columns)
 }
 
@@ -213,11 +214,22 @@ fn push<'a>(
     lines: impl Iterator<Item = Line<'a>>,
 ) -> io::Result<()> {
     let filter = &plan.filters.calls;
+    let is_too_rare = row.cohort.is_some_and(|cohort| !plan.filters.bounds.take(cohort));
+    let needs_a_call = plan.compared.as_ref().is_some_and(|compared| compared.trios.is_some());
     let passes = |Line { counts, genotype, .. }: &Line<'_>| {
         let quality = genotype.as_ref().and_then(|genotype| genotype.quality);
-        filter.trusts(counts, quality) && filter.has_fraction(counts)
+        let is_called = || genotype.as_ref().is_some_and(|genotype| genotype.count().copies > 0);
+        !is_too_rare
+            && filter.trusts(counts, quality)
+            && filter.has_fraction(counts)
+            && (!needs_a_call || is_called())
     };
-    let mut lines = lines.filter(passes).peekable();
+    // Reads at other spellings can mend each of those failures but a low depth.
+    let is_rechecked = plan.filters.rechecks_indels && !matches!(row.change, Change::Snv(_));
+    let may_pass = |line: &Line<'_>| {
+        passes(line) || is_rechecked && line.counts.site.depth >= filter.min_depth
+    };
+    let mut lines = lines.filter(may_pass).peekable();
     if lines.peek().is_none() {
         return Ok(());
     }
@@ -236,9 +248,9 @@ fn push<'a>(
     after.extend(name.map(|name| name.map_or(Value::Missing, Value::Text)));
     after.extend(plan.compared.iter().flat_map(|compared| compared.background_of(row)));
 
-    for (number, Line { sample, counts: Counts { site, allele, .. }, genotype }) in
-        lines.enumerate()
-    {
+    for (number, line) in lines.enumerate() {
+        let passes_alone = plan.filters.rechecks_indels.then(|| passes(&line));
+        let Line { sample, counts: Counts { site, allele, .. }, genotype } = line;
         let share = |frame: &mut Frame, values: &[Value<'_>]| match number {
             0 => frame.push(values.iter().copied()),
             _ => frame.repeat(values.len()),
@@ -252,6 +264,7 @@ fn push<'a>(
             frame.push([Value::Text(name), quality]);
         }
         share(frame, &after);
+        frame.push(passes_alone.map(|passes| Value::Integer(passes.into())));
     }
     Ok(())
 }

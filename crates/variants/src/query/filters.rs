@@ -15,6 +15,9 @@ use std::io;
 pub struct Filters {
     pub bounds: Bounds,
     pub calls: CallFilter,
+    /// Whether the client [judges an indel's carriers again](super::split_indels). Those who may only lack reads then
+    /// get a line too, and a last column says whether each line passes as it is.
+    pub rechecks_indels: bool,
     /// Present if the question is asked a stretch of the genome at a time.
     pub page: Option<Page>,
 }
@@ -42,10 +45,6 @@ pub struct Bounds {
 impl Bounds {
     pub fn are_given(&self) -> bool {
         *self != Bounds::default()
-    }
-
-    pub fn has_upper(&self) -> bool {
-        self.max_af.is_some() || self.max_ac.is_some()
     }
 
     pub fn only_upper(self) -> Bounds {
@@ -78,6 +77,12 @@ impl Filters {
     pub fn pass_all(&self) -> bool {
         let has_list = self.page.as_ref().is_some_and(|page| page.list.is_some());
         !self.bounds.are_given() && self.calls.passes_all() && !has_list
+    }
+
+    /// Whether a row with this count is read.
+    pub fn take(&self, cohort: AlleleCount) -> bool {
+        let bounds = if self.rechecks_indels { self.bounds.only_upper() } else { self.bounds };
+        bounds.take(cohort)
     }
 
     /// Whether an earlier answer to the same question has had the header.

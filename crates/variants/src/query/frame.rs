@@ -202,9 +202,9 @@ impl Frame {
         Some(text)
     }
 
-    /// An empty one with the same columns.
-    pub fn without_lines(&self) -> Frame {
-        Frame::new(self.columns.iter().cloned())
+    /// An empty one with all of its columns but the last.
+    pub fn without_last_column(&self) -> Frame {
+        Frame::new(self.columns[..self.columns.len().saturating_sub(1)].iter().cloned())
     }
 
     /// Each row's values.

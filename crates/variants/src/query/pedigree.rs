@@ -5,8 +5,8 @@ use sluice_mapreduce::{Failure, Result};
 use sluice_pileups::selection::{
     TableColumn, TableRow, TableShape, at_line, read_table, title_letters,
 };
-use std::collections::BTreeMap;
-use std::path::Path;
+use std::collections::{BTreeMap, BTreeSet};
+use std::path::{Path, PathBuf};
 
 const COLUMNS: [TableColumn; 3] = [
     &[
@@ -43,6 +43,7 @@ const NOBODY: [&str; 14] =
     ["", "0", "0.0", "-9", "-1", ".", "-", "?", "NA", "N/A", "#N/A", "None", "null", "unknown"];
 /// A longer line of ancestors means that somebody is their own.
 const MAX_GENERATIONS: usize = 64;
+const ADVICE: &str = "use the titles sample, father and mother, or else a PED file's six columns";
 
 fn is_nobody(name: &str) -> bool {
     NOBODY.iter().any(|word| word.eq_ignore_ascii_case(name))
@@ -89,7 +90,66 @@ fn doubt_of_titles(titles: &[String]) -> Option<String> {
 
 /// Each person's father and mother, where they are known.
 #[derive(Clone, Serialize, Deserialize)]
-pub struct Pedigree(BTreeMap<String, [Option<String>; 2]>);
+pub struct Pedigree {
+    parents: BTreeMap<String, [Option<String>; 2]>,
+    doubts: Doubts,
+}
+
+/// A line without titles that lacks a PED file's sex and phenotype, so that nothing in it shows what its cells are.
+struct ShortLine {
+    family: String,
+    /// Whether no cell says that somebody is unknown, or gives a sex.
+    has_only_names: bool,
+}
+
+impl ShortLine {
+    fn of(row: TableRow<'_>) -> Option<ShortLine> {
+        let TableRow::Plain(cells @ [family, _, father, mother, rest @ ..]) = row else {
+            return None;
+        };
+        let has_sex = matches!(rest, ["0" | "1" | "2", ..]);
+        let has_only_names = !has_sex && ![father, mother].contains(&&"0");
+        let is_whole = has_sex && cells.len() >= 6;
+        (!is_whole).then(|| ShortLine { family: (*family).into(), has_only_names })
+    }
+}
+
+/// What only the cohort's names can tell of a table that was read as a PED file.
+#[derive(Clone, Default, Serialize, Deserialize)]
+struct Doubts {
+    path: PathBuf,
+    /// The first line with its people, if no other line names any of them. It may have titles that we do not know.
+    top: Option<(u64, Vec<String>)>,
+    /// The families that are not named after one of the table's people, each with its first line.
+    families: BTreeMap<String, u64>,
+}
+
+/// A sample, its parents, and what else its line shows.
+type Entry = (String, [Option<String>; 2], Option<ShortLine>, MayBeTitles);
+
+impl Doubts {
+    fn of(path: &Path, rows: &[(u64, Entry)]) -> Doubts {
+        fn people_in((_, (child, parents, ..)): &(u64, Entry)) -> impl Iterator<Item = &String> {
+            parents.iter().flatten().chain([child])
+        }
+        let mut doubts =
+            Doubts { path: path.to_string_lossy().as_ref().into(), ..Doubts::default() };
+        let mut people = BTreeSet::from_iter(rows.iter().skip(1).flat_map(people_in));
+        if let [first @ (line, (_, _, Some(short), _)), _, ..] = rows
+            && short.has_only_names
+            && !people_in(first).any(|name| people.contains(name))
+        {
+            doubts.top = Some((*line, people_in(first).cloned().collect()));
+        }
+        people.extend(rows.iter().take(1).flat_map(people_in));
+        for (line, (_, _, short, _)) in rows {
+            if let Some(short) = short.as_ref().filter(|short| !people.contains(&short.family)) {
+                doubts.families.entry(short.family.clone()).or_insert(*line);
+            }
+        }
+        doubts
+    }
+}
 
 impl Pedigree {
     pub fn read(path: &Path) -> Result<Pedigree> {
@@ -105,28 +165,30 @@ impl Pedigree {
                 (_, [Some(father), Some(mother)]) if father == mother => {
                     Err(format!("{father} is both the father and the mother"))
                 }
-                (Some(child), parents) => Ok(Some((child, parents, may_be_titles(row)))),
+                (Some(child), parents) => {
+                    Ok(Some((child, parents, ShortLine::of(row), may_be_titles(row))))
+                }
             }
         })?;
         let top = table.rows.first().filter(|(_, (.., titles))| *titles != MayBeTitles::Nowhere);
         let later = table.rows.iter().find(|(_, (.., titles))| *titles == MayBeTitles::Anywhere);
         if let Some((line, _)) = top.or(later) {
-            let why = "this may be a line of titles; use sample, father and mother, or else a PED file's six columns";
-            return Err(at_line(path, *line, why));
+            return Err(at_line(path, *line, &format!("this may be a line of titles; {ADVICE}")));
         }
         if let Some(why) = doubt_of_titles(&table.titles) {
             return Err(Failure::Input(format!("{}: {why}", path.display())));
         }
+        let doubts = Doubts::of(path, &table.rows);
         let mut people = BTreeMap::new();
-        for (line, (child, parents, _)) in table.rows {
+        for (line, (child, parents, ..)) in table.rows {
             if people.get(&child).is_some_and(|earlier| *earlier != parents) {
                 return Err(at_line(path, line, &format!("{child} had other parents before")));
             }
             people.insert(child, parents);
         }
-        let pedigree = Pedigree(people);
+        let pedigree = Pedigree { parents: people, doubts };
         let refuse = |why: String| Failure::Input(format!("{}: {why}", path.display()));
-        if pedigree.0.is_empty() {
+        if pedigree.parents.is_empty() {
             return Err(refuse("this file names no sample".into()));
         }
         pedigree.generations().map_err(|name| {
@@ -135,14 +197,32 @@ impl Pedigree {
         Ok(pedigree)
     }
 
+    /// Fails if the cohort's samples show that the table's columns may be others than those of a PED file.
+    pub fn check_columns(&self, is_sample: impl Fn(&str) -> bool) -> Result<()> {
+        let Doubts { path, top, families } = &self.doubts;
+        if let Some((line, people)) = top
+            && !people.iter().any(|name| is_sample(name))
+        {
+            let why = format!("this may be a line of titles, since it names no sample; {ADVICE}");
+            return Err(at_line(path, *line, &why));
+        }
+        match families.iter().find(|(family, _)| is_sample(family)) {
+            Some((family, line)) => {
+                let why = format!("the sample {family} stands in the place of a family; {ADVICE}");
+                Err(at_line(path, *line, &why))
+            }
+            None => Ok(()),
+        }
+    }
+
     /// Those who have a line.
     pub fn people(&self) -> impl Iterator<Item = &str> {
-        self.0.keys().map(String::as_str)
+        self.parents.keys().map(String::as_str)
     }
 
     /// A person's father and mother.
     pub fn parents_of(&self, name: &str) -> [Option<&str>; 2] {
-        self.0.get(name).map_or([None; 2], |parents| parents.each_ref().map(Option::as_deref))
+        self.parents.get(name).map_or([None; 2], |parents| parents.each_ref().map(Option::as_deref))
     }
 
     /// The length of each one's longest line of ancestors, or else somebody whose line has no end.

@@ -80,7 +80,7 @@ impl Piece<'_> {
         let lists = |contig: &str, row: &SummedRow| {
             plan.filters.list((contig, row.position()), &row.letters, &row.allele.change)
         };
-        let takes = |cohort| plan.filters.bounds.take(cohort);
+        let takes = |cohort| plan.filters.take(cohort);
         let sieve = Sieve { lists: &lists, takes: None, thresholds: plan.thresholds.as_ref() };
         // Alleles that are named may have no row, or reads elsewhere that only the client has added up.
         if plan.alleles.is_some() && (plan.amends_cohort || plan.needs_cohort()) {
@@ -294,7 +294,7 @@ impl Run<'_> {
                     row.called().for_each(|called| sum.add(called));
                     sum
                 });
-                if !plan.filters.bounds.take(cohort) {
+                if !plan.filters.take(cohort) {
                     return Ok(());
                 }
                 row.cohort = Some(cohort);

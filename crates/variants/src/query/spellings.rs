@@ -466,6 +466,8 @@ pub(super) fn for_each_row_of(
             question: question.clone(),
             alleles: Some(list.into()),
             samples: samples.clone(),
+            // The user's own question has refused unknown samples, unless she has them skipped.
+            skips_unknown: true,
             ..Query::default()
         };
         let mut answers = holders.ask(reach, query.selection())?;

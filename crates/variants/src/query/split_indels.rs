@@ -1,9 +1,12 @@
-//! Keeps an indel from looking new, rare or absent from the background only because others' reads show it elsewhere in
-//! its [repeat](crate::repeats).
+//! Judges the carriers of an indel by the reads of all of its spellings in a [repeat](crate::repeats).
 //!
-//! An answer about regions has a row for each spelling. If several spellings of one indel have rows, the question is put
-//! again about all of them together. A carrier keeps its line only if the indel is still rare or new then, and gets that
-//! background. Its other columns stay those of its row, and so does all else that decides about the line.
+//! An answer about regions has a row for each spelling. In one of them, a carrier may fall short of a filter, and the indel
+//! may look new, rare or absent from the background. So the holders also send the lines that may only lack reads. If
+//! several spellings of an indel have rows, the question is put again, and each of those rows takes the others' reads. A
+//! carrier then keeps one line, the first of hers that passes so, with that call, frequency and background.
+//!
+//! A job that lists the indel has added up its reads in the first row. Lines keep their calls then, and only the upper
+//! bounds, the parents and the background go by that row.
 
 use super::alleles::{AlleleKey, Findings, NamedAllele};
 use super::carriers::BACKGROUND_COLUMNS;
@@ -15,10 +18,11 @@ use super::series::for_each_in;
 use super::spellings::{Amendment, all_spellings, for_each_row_of, totals_of};
 use super::{Query, Question};
 use crate::output::CallFilter;
+use crate::repeats::are_cut_between;
 use crate::sites::change;
 use rustc_hash::{FxHashMap, FxHashSet};
 use sluice_mapreduce::{Holders, Reach, Result, disk};
-use sluice_pileups::pileup::{Change, Elsewhere};
+use sluice_pileups::pileup::{Change, Counts, Elsewhere};
 use sluice_pileups::reference::Reference;
 use std::fs::File;
 use std::io::{BufWriter, Write};
@@ -36,13 +40,20 @@ pub(super) fn recheck(
     query: &Query,
     answers: Vec<PathBuf>,
 ) -> Result<Vec<PathBuf>> {
-    let compares = query.comparison.is_given() || query.filters.bounds.has_upper();
-    if !compares || query.alleles.is_some() {
+    if !query.filters.rechecks_indels {
         return Ok(answers);
     }
     let path = holders.scratch().join("rechecked");
     let out = BufWriter::new(File::create(&path).map_err(disk(&path))?);
-    let mut check = Recheck { holders, query, reference: ReferenceState::Unopened, out, path };
+    let mut check = Recheck {
+        holders,
+        query,
+        reference: ReferenceState::Unopened,
+        counts_mates_once: false,
+        served: FxHashSet::default(),
+        out,
+        path,
+    };
     let mut frames = Vec::new();
     let mut indels = FxHashSet::default();
     for_each_in(&answers, |frame: Frame| {
@@ -70,8 +81,8 @@ fn indel_of(line: &[Value<'_>]) -> Option<NamedAllele> {
     Some(NamedAllele { contig: contig.into(), position, reference: reference.into(), change })
 }
 
-fn sample_of(line: &[Value<'_>]) -> Option<String> {
-    if let Some(Value::Text(sample)) = line.get(4) { Some((*sample).into()) } else { None }
+fn sample_of<'v>(line: &[Value<'v>]) -> &'v str {
+    if let Some(Value::Text(sample)) = line.get(4) { sample } else { "" }
 }
 
 /// It is opened only for an answer that has an indel.
@@ -85,6 +96,10 @@ struct Recheck<'a> {
     holders: &'a mut dyn Holders,
     query: &'a Query,
     reference: ReferenceState,
+    /// This is known once the reference is open.
+    counts_mates_once: bool,
+    /// The carriers who have got their line, each with the indel's first spelling.
+    served: FxHashSet<(AlleleKey, String)>,
     out: BufWriter<File>,
     path: PathBuf,
 }
@@ -92,50 +107,120 @@ struct Recheck<'a> {
 /// The spellings of one indel that have rows, from left to right. The first stands for all.
 type Family = Vec<NamedAllele>;
 
+/// How the lines of a family's spelling are judged. Each has the first spelling.
+enum Judged {
+    /// By the row of that.
+    AsListed(AlleleKey),
+    /// By their own row, with the reads of the others.
+    Jointly(AlleleKey),
+}
+
+/// What the question has given when it was put again.
+#[derive(Default)]
+struct Verdicts {
+    spellings: FxHashMap<AlleleKey, Judged>,
+    frames: Vec<Frame>,
+}
+
 impl Recheck<'_> {
     fn pass_on(&mut self, frames: Vec<Frame>, indels: &FxHashSet<NamedAllele>) -> Result<()> {
-        let mut homes = FxHashMap::<AlleleKey, AlleleKey>::default();
-        let mut joint = Vec::new();
-        let mut waiting = Vec::new();
-        let mut cells = 0;
-        for family in self.families(indels)? {
-            let Some(amendment) = self.amendment_of(&family)? else { continue };
-            homes.extend(family.iter().map(|spelling| (spelling.key(), family[0].key())));
-            cells += amendment.cells.len() + family[0].reference.len();
-            waiting.push((family[0].clone(), amendment));
-            if cells >= CELLS_AT_ONCE {
-                joint.extend(self.ask_again(std::mem::take(&mut waiting))?);
-                cells = 0;
-            }
-        }
-        joint.extend(self.ask_again(waiting)?);
-
+        let families = self.families(indels)?;
+        let verdicts = self.judge(&families)?;
         let mut passing = FxHashMap::default();
-        for frame in &joint {
+        for frame in &verdicts.frames {
             for line in frame.lines().map_err(disk(&self.path))? {
                 passing.insert((indel_of(&line).map(|indel| indel.key()), sample_of(&line)), line);
             }
         }
+        // Only a family that these frames go on with can meet the same carrier again.
+        self.served.retain(|(first, _)| verdicts.spellings.contains_key(first));
         let renewed =
             if self.query.comparison.background.is_empty() { 0 } else { BACKGROUND_COLUMNS };
-        for mut frame in frames {
-            if !homes.is_empty() {
-                let mut kept = frame.without_lines();
-                for line in frame.lines().map_err(disk(&self.path))? {
-                    let Some(home) = indel_of(&line).and_then(|indel| homes.get(&indel.key()))
-                    else {
-                        kept.push(line);
-                        continue;
-                    };
-                    if let Some(together) = passing.get(&(Some(home.clone()), sample_of(&line))) {
-                        kept.push(line[..line.len() - renewed].iter().copied());
-                        kept.push(together[together.len() - renewed..].iter().copied());
+        for frame in &frames {
+            let mut kept = frame.without_last_column();
+            for line in frame.lines().map_err(disk(&self.path))? {
+                let Some((last, line)) = line.split_last() else { continue };
+                let passes_alone = matches!(last, Value::Integer(1));
+                let key = indel_of(line).map(|indel| indel.key());
+                let sample = sample_of(line);
+                match key.as_ref().and_then(|key| verdicts.spellings.get(key)) {
+                    Some(Judged::Jointly(first)) => {
+                        if let Some(joint) = passing.get(&(key, sample))
+                            && self.served.insert((first.clone(), sample.into()))
+                        {
+                            kept.push(joint.iter().copied());
+                        }
                     }
+                    _ if !passes_alone => {}
+                    Some(Judged::AsListed(first)) => {
+                        if let Some(joint) = passing.get(&(Some(first.clone()), sample)) {
+                            kept.push(line[..line.len() - renewed].iter().copied());
+                            kept.push(joint[joint.len() - renewed..].iter().copied());
+                        }
+                    }
+                    None => kept.push(line.iter().copied()),
                 }
-                frame = kept;
             }
-            frame.write(&mut self.out).map_err(disk(&self.path))?;
+            kept.write(&mut self.out).map_err(disk(&self.path))?;
         }
+        Ok(())
+    }
+
+    fn judge(&mut self, mut families: &[Family]) -> Result<Verdicts> {
+        let mut verdicts = Verdicts::default();
+        // The first family shows how many cells a row has.
+        let mut row_cells = CELLS_AT_ONCE;
+        while !families.is_empty() {
+            let mut cells = 0;
+            let has_room = |family: &&Family| {
+                let each = row_cells + family[0].reference.len() + CELLS_AT_ONCE / INDELS_AT_ONCE;
+                cells += family.len() * each;
+                cells <= CELLS_AT_ONCE
+            };
+            let count = families.iter().take_while(has_room).count().max(1);
+            let some;
+            (some, families) = families.split_at(count);
+            let rows = self.cells_of(&some.concat())?;
+            row_cells = rows.values().next().map_or(0, Vec::len);
+            self.judge_by_cells(some, &rows, &mut verdicts)?;
+        }
+        Ok(verdicts)
+    }
+
+    fn judge_by_cells(
+        &mut self,
+        families: &[Family],
+        rows: &FxHashMap<AlleleKey, Vec<Counts>>,
+        verdicts: &mut Verdicts,
+    ) -> Result<()> {
+        let (mut listed, mut unlisted) = (Vec::new(), Vec::new());
+        for family in families {
+            let own = family.iter().map(|spelling| rows.get(&spelling.key()).map(Vec::as_slice));
+            let Some(own) = Option::<Vec<_>>::from_iter(own) else { continue };
+            let mut of_job = own[0].iter().map(|cell| cell.elsewhere);
+            let judged = if of_job.clone().all(|reads| reads == Elsewhere::NotSought) {
+                let amendments = (0..own.len()).map(|place| self.amendment_of(&own, place));
+                unlisted.extend(family.iter().cloned().zip(amendments));
+                Judged::Jointly
+            } else if self.query.amends_cohort()
+                && of_job.any(|reads| matches!(reads, Elsewhere::Reads(_)))
+            {
+                listed.push((family[0].clone(), Amendment::default()));
+                Judged::AsListed
+            } else {
+                // Nothing is compared, or the job has withheld its calls.
+                continue;
+            };
+            let spellings = family.iter().map(|spelling| (spelling.key(), judged(family[0].key())));
+            verdicts.spellings.extend(spellings);
+        }
+        let Filters { bounds, calls, .. } = self.query.filters;
+        let of_unlisted = Filters { bounds, calls, ..Filters::default() };
+        verdicts.frames.extend(self.ask_again(unlisted, of_unlisted)?);
+        // A carrier's call has passed in its own row. Only a new mutation needs the family's calls in the first.
+        let calls = self.query.comparison.parents.as_ref().map_or(CallFilter::default(), |_| calls);
+        let of_listed = Filters { bounds: bounds.only_upper(), calls, ..Filters::default() };
+        verdicts.frames.extend(self.ask_again(listed, of_listed)?);
         Ok(())
     }
 
@@ -143,14 +228,15 @@ impl Recheck<'_> {
     fn families(&mut self, indels: &FxHashSet<NamedAllele>) -> Result<Vec<Family>> {
         if !indels.is_empty() && matches!(self.reference, ReferenceState::Unopened) {
             let opened = options_of(self.holders).and_then(|options| {
+                self.counts_mates_once = options.pileup.count_mates_once;
                 Reference::of_user(&options.reference, options.prepared.0.reference)
             });
             self.reference = match opened {
                 Ok(reference) => ReferenceState::Open(Box::new(reference)),
                 Err(failure) => {
                     self.holders.warn(&format!(
-                        "an indel may seem new or rare since others' reads show it at another position, which only the \
-                         job's reference can tell ({failure}); put it on this machine"
+                        "an indel may seem new or rare, or lack a carrier, since reads show it at another position, which \
+                         only the job's reference can tell ({failure}); put it on this machine"
                     ));
                     ReferenceState::Lacking
                 }
@@ -168,55 +254,55 @@ impl Recheck<'_> {
         Ok(families)
     }
 
-    /// What the other rows add to a family's first. There is nothing to go by if the job has withheld its calls.
-    fn amendment_of(&mut self, family: &Family) -> Result<Option<Amendment>> {
-        let mut cells = Vec::new();
-        let mut of_job = Vec::new();
+    /// The cells of some rows, for the samples that an amendment has.
+    fn cells_of(&mut self, alleles: &[NamedAllele]) -> Result<FxHashMap<AlleleKey, Vec<Counts>>> {
         let everyone = &SampleNames::default();
+        let samples = if self.query.amends_cohort() { everyone } else { &self.query.samples };
+        let mut rows = FxHashMap::default();
         for_each_row_of(
             self.holders,
             Reach::Rows,
             Question::Rows,
-            everyone,
-            family,
+            samples,
+            alleles,
             |key, row| {
-                cells.resize(row.counts.len(), Elsewhere::Reads(0));
-                if key == family[0].key() {
-                    of_job.extend(row.counts.iter().map(|cell| cell.elsewhere));
-                } else {
-                    cells
-                        .iter_mut()
-                        .zip(row.counts)
-                        .for_each(|(sum, cell)| sum.add(cell.allele_reads()));
-                }
+                rows.insert(key, row.counts.to_vec());
             },
         )?;
-        Ok(if of_job.iter().all(|own| *own == Elsewhere::NotSought) {
-            Some(Amendment { cells, share: None })
-        } else {
-            // A job that lists the indel has added up its reads already.
-            of_job.iter().any(|own| matches!(own, Elsewhere::Reads(_))).then(Amendment::default)
-        })
+        Ok(rows)
     }
 
-    fn ask_again(&mut self, amended: Vec<(NamedAllele, Amendment)>) -> Result<Vec<Frame>> {
+    /// What a family's other `rows` add to the one at a `place`.
+    fn amendment_of(&self, rows: &[&[Counts]], place: usize) -> Amendment {
+        let (first, last) = (rows[0], rows[rows.len() - 1]);
+        let cell = |sample: usize| {
+            let mut sum = Elsewhere::Reads(0);
+            let others = rows[..place].iter().chain(&rows[place + 1..]);
+            others.for_each(|row| sum.add(row[sample].allele_reads()));
+            let may_be_doubled = self.counts_mates_once
+                && sum.reads() > 0
+                && are_cut_between(first[sample].site, last[sample].site);
+            if may_be_doubled { Elsewhere::Uncalled(sum.reads()) } else { sum }
+        };
+        Amendment { cells: (0..first.len()).map(cell).collect(), share: None }
+    }
+
+    fn ask_again(
+        &mut self,
+        amended: Vec<(NamedAllele, Amendment)>,
+        filters: Filters,
+    ) -> Result<Vec<Frame>> {
         let mut frames = Vec::new();
         if amended.is_empty() {
             return Ok(frames);
         }
         let (alleles, amendments) = amended.into_iter().unzip();
-        // A carrier's call has passed in its own row. Only a new mutation needs the calls of all spellings together.
-        let calls = match self.query.comparison.parents {
-            Some(_) => self.query.filters.calls,
-            None => CallFilter::default(),
-        };
         let query = Query {
             regions: Vec::new(),
-            names: Vec::new(),
             region_files: Vec::new(),
             alleles: Some(alleles),
             amendments,
-            filters: Filters { bounds: self.query.filters.bounds.only_upper(), calls, page: None },
+            filters,
             ..self.query.clone()
         };
         let mut answers = self.holders.ask(Reach::Rows, query.selection())?;

@@ -115,3 +115,54 @@ fn no_column_of_a_pedigree_shifts_or_vanishes() {
         sandbox.ok(&format!("{ask} -o found --overwrite"));
     }
 }
+
+#[test]
+fn an_allele_in_further_columns_is_not_dropped() {
+    let sandbox = study("");
+    for list in [
+        "c,100,A,G,C\n",
+        "c 100 A G 0.1 C 0.2\n",
+        "c\t100\tA\tG\tT,C\n",
+        "c,100,A,G,AT\n",
+        "c,100,A,C,c,200,A,C\n",
+        "c,100,A,C,c:200:A:C\n",
+        "c\t100\trs1\tA\tG\tC\n",
+        "#CHROM,POS,REF,ALT\nc,100,A,G,C\n",
+    ] {
+        refuses(&sandbox, list, "is a further allele");
+    }
+    for title in ["ALT2", "alt.1", "second alt", "other_alt_allele"] {
+        let list = format!("CHROM,POS,REF,ALT,gene,{title}\nc,100,A,G,x,C\n");
+        refuses(&sandbox, &list, "may have further alleles");
+    }
+    for list in [
+        "c,100,A,C,CAT,0.1,C\nc,200,A,C,TTN,c:200:A:C,A\n",
+        "c\t100\tA\tC\tcobalamin G disease\nc\t200\tA\tC\tN/A\n",
+        "c\t100\t.\tA\tC\t50\tPASS\tAA=T;AC=1\nc\t200\t.\tA\tC\t.\t.\t.\n",
+        "CHROM,POS,REF,ALT,ancestral,alt_reads\nc,100,A,C,T,7\nc,200,A,C,G,9\n",
+    ] {
+        assert_eq!(listed(&sandbox, list, ""), "Ann@100 Bea@200", "{list}");
+    }
+}
+
+#[test]
+fn titles_of_a_pedigree_are_no_row_though_none_is_known() {
+    let sandbox = study("");
+    let ask = "fetch study --carriers --de-novo --pedigree table";
+    for (table, reason) in [
+        ("offspring,sire,dam,herd\nAnn,Bea,Cleo,Ann\n", "line 1: this may be a line of titles"),
+        ("Kind Vater Mutter Haus Art Jahr\nAnn Bea Cleo Ann 1 2\n", "line 1: this may be"),
+        ("#offspring,sire,dam,herd\nAnn,Bea,Cleo,F\n", "line 2: the sample Ann stands in"),
+    ] {
+        sandbox.write("table", table);
+        sandbox.fails(&format!("{ask} -o none"), reason);
+    }
+    for table in [
+        "g x y z 1 2\nf Ann Bea Cleo 2 2\n",
+        "g x 0 0\nAnn Ann Bea Cleo\n",
+        "f Ann Bea Cleo\ng x y z\n",
+    ] {
+        sandbox.write("table", table);
+        sandbox.ok(&format!("{ask} -o found --overwrite"));
+    }
+}

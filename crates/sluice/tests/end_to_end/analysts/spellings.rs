@@ -143,3 +143,63 @@ fn a_background_or_a_bound_that_holds_drops_no_carrier_whose_own_call_passes() {
         assert_eq!(carriers, "1080 left 1098 right\n", "{more}");
     }
 }
+
+/// Gives a sample two lanes, in each of which half of the fragments have the deletion at one of its ends.
+fn split_between_spellings(sandbox: &Sandbox, genome: &str, sample: &str, firsts: [usize; 2]) {
+    amplify(sandbox, genome, "one", firsts[0], 1, [LEFT; 2]);
+    amplify(sandbox, genome, "two", firsts[1], 1, [RIGHT; 2]);
+    sandbox.shell(&format!(
+        "{{ cat one.sam; grep -v ^@ two.sam; }} >{sample}.sam; rm one.sam two.sam"
+    ));
+}
+
+#[test]
+fn a_carrier_whose_reads_are_split_between_spellings_passes_by_all_of_them() {
+    let (sandbox, genome) = with_reference();
+    split_between_spellings(&sandbox, &genome, "kid", [1001, 1002]);
+    amplify(&sandbox, &genome, "left", 1001, 1, [LEFT; 2]);
+    amplify(&sandbox, &genome, "right", 1001, 1, [RIGHT; 2]);
+    sandbox.write("genes.bed", "c\t1000\t1200\tGENE\n");
+    count(&sandbox, "study", "");
+    let carriers = |options: &str, columns: &str| {
+        sandbox.shell(&format!(
+            "sluice fetch ./study --carriers {options} | tail -n +2 | cut -f {columns} | xargs"
+        ))
+    };
+    let all = "1080 kid 0/1 3 1080 left 0/1 3 1098 right 0/1 3\n";
+    for options in ["--min-fraction 0.4", "--min-ac 3", "--min-fraction 0.4 --max-ac 3"] {
+        assert_eq!(carriers(options, "2,5,11,13"), all, "{options}");
+    }
+    for (options, due) in [
+        ("--samples kid,nobody --skip-unknown", "1080 kid\n"),
+        ("--regions c:1090-1100", "1098 kid 1098 right\n"),
+        ("--min-ac 4", "\n"),
+    ] {
+        assert_eq!(carriers(&format!("--min-fraction 0.4 {options}"), "2,5"), due, "{options}");
+    }
+    let named = carriers("--min-fraction 0.4 --samples kid --regions genes.bed", "5,13-");
+    assert_eq!(named, "kid GENE\n");
+    assert_eq!(carriers("--min-fraction 0.6", "5"), "\n");
+}
+
+#[test]
+fn a_new_indel_is_found_at_any_spelling_where_the_family_has_the_depth() {
+    let (sandbox, genome) = with_reference();
+    split_between_spellings(&sandbox, &genome, "kid", [1001, 1002]);
+    // Only one mate of each of their fragments reaches the first spelling.
+    amplify(&sandbox, &genome, "dad", 1060, 0, [LEFT; 2]);
+    amplify(&sandbox, &genome, "mum", 1060, 0, [LEFT; 2]);
+    sandbox.write("trio.ped", "f kid dad mum 1 2\n");
+    count(&sandbox, "study", "");
+    for (options, due) in [
+        ("--min-depth 50", "1098 kid\n"),
+        ("--min-depth 50 --min-fraction 0.4", "1098 kid\n"),
+        ("--min-fraction 0.4", "1080 kid\n"),
+        ("--min-depth 90", "\n"),
+    ] {
+        let found = sandbox.shell(&format!(
+            "sluice fetch ./study --carriers --de-novo --pedigree trio.ped {options} | tail -n +2 | cut -f 2,5 | xargs"
+        ));
+        assert_eq!(found, due, "{options}");
+    }
+}

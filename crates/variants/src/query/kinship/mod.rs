@@ -51,6 +51,10 @@ pub(super) fn ask(
 ) -> Result<Vec<Frame>> {
     let (genotypes, chance) = &ask_for_genotypes(holders, query, pages)?;
     let names = Vec::from_iter(genotypes.names.iter().map(String::as_str));
+    if let Some(pedigree) = pedigree {
+        let known = FxHashSet::from_iter(names.iter().copied());
+        pedigree.check_columns(|name| known.contains(name))?;
+    }
     let mut chosen = FxHashSet::from_iter(query.chosen_among(&query.samples, &names)?);
     old.iter().for_each(|name| _ = chosen.remove(name.as_str()));
     let is_chosen = Vec::from_iter(names.iter().map(|name| chosen.contains(name)));
