@@ -99,6 +99,7 @@ Each page is as it was written. [Rules](../README.md#all-entries) have since rep
 - [A few unshifted reads stopped a night](a-few-unshifted-reads-stop-a-night.md)
 - [A file from a killed bgzip was taken for whole](killed-bgzip-is-taken-whole.md)
 - [A file of another assembly became a sample without depth](foreign-file-became-an-empty-sample.md)
+- [A file of another assembly that shared `MT` became an empty sample](other-assembly-with-mt-became-an-empty-sample.md)
 - [A file of which only stand-ins were left could not be got back](file-with-only-stand-ins-cannot-be-got.md)
 - [A file that all workers had in place of the client's was counted](no-worker-has-the-clients-file.md)
 - [A file that came back went by its header in an export](returned-file-went-by-its-header.md)
@@ -116,6 +117,7 @@ Each page is as it was written. [Rules](../README.md#all-entries) have since rep
 - [A file with accessions for contigs became an empty sample](accessions-became-an-empty-sample.md)
 - [A file's last copy stayed in the trash](last-stand-in-stays-in-the-trash.md)
 - [A file's name forged lines of the log](forged-lines-in-log-and-listing.md)
+- [A filter lost a carrier whose reads were split between an indel's spellings](split-spellings-lose-their-carrier.md)
 - [A finished wave could be lost with the leader](finished-wave-was-not-yet-logged.md)
 - [A first delivery could not be completed on a store without conditions](first-s3-delivery-is-not-completed.md)
 - [A first night committed before its copies were compared](first-night-commits-before-copies-are-compared.md)
@@ -362,6 +364,7 @@ Each page is as it was written. [Rules](../README.md#all-entries) have since rep
 - [A shipped script that quoted a lack of room failed its job](shipped-script-quotes-a-lack-of-room.md)
 - [A short outage of S3 ended a command](short-s3-outage-fails-a-delivery.md)
 - [A silent sender idles its slot](silent-sender-idles-its-slot.md)
+- [A single man whose kit lacks Y was called aneuploid](single-man-without-y-was-aneuploid.md)
 - [A site that was not shifted left was called 0/0](unshifted-site-is-called-reference.md)
 - [A skipped transfer read its bytes twice](skipped-transfer-reads-twice.md)
 - [A small reference that could not be saved failed its task](small-cache-fails-tasks.md)
@@ -490,6 +493,7 @@ Each page is as it was written. [Rules](../README.md#all-entries) have since rep
 - [An adoption missed a linked disk that was mounted during its walk](linked-mount-returns-during-a-walk.md)
 - [An adoption took the name of another's reference](adoption-takes-anothers-reference-name.md)
 - [An adoption waited for a disk that nothing named](adoption-waits-for-an-unnamed-disk.md)
+- [An allele in further columns was dropped](allele-in-further-columns-was-dropped.md)
 - [An allele with a wrong `REF` got another's row](wrong-ref-gets-anothers-row.md)
 - [An analyst could export a folder that was closed to her](export-reads-a-closed-folder.md)
 - [An archived file whose copies once differed stopped all jobs for good](archived-file-with-a-differing-copy-stops-all-jobs.md)
@@ -765,6 +769,7 @@ Each page is as it was written. [Rules](../README.md#all-entries) have since rep
 - [Third copies left no room for second ones](third-copies-left-no-room-for-second-ones.md)
 - [Three failures that the years left without a cause](left-by-the-years.md)
 - [Titles after a `#` were ignored](titles-after-a-hash-are-ignored.md)
+- [Titles of which none was known shifted a pedigree's columns](unknown-titles-shifted-a-pedigree.md)
 - [Tokens were forgotten too soon](forgotten-tokens.md)
 - [Tracing cut a stream program's calls short](tracing-cut-calls-short.md)
 - [Two bad mounts condemned a sound file](two-bad-mounts-condemn-a-file.md)
@@ -810,6 +815,7 @@ Each page is as it was written. [Rules](../README.md#all-entries) have since rep
 - [`cluster up` advised deleting the data](cluster-up-advises-deleting-the-data.md)
 - [`data add` of equal files made earlier backups lose them](adding-equal-files-voids-the-backup.md)
 - [`errexit` cut sound `stream` scripts short](errexit-cut-sound-scripts-short.md)
+- [`eval`, a piped script and `bash --posix` hid a failure from `stream`](eval-and-posix-bash-hid-a-failure.md)
 - [`init` overwrote credentials that were in use](init-overwrites-credentials-in-use.md)
 - [`kmers` counted the reference with the reads](kmers-counts-the-reference-with-the-reads.md)
 - [`kmers` found nothing in FASTA whose lines end in a carriage return](kmers-finds-nothing-after-a-carriage-return.md)
