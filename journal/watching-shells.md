@@ -25,7 +25,7 @@ that we know the two to read differently. That is a list, and no proof that they
 - `PIPESTATUS` stays unchanged while the next pipeline starts. Judging each value only once missed two equal failures in a row.
 - `pipefail` at the time of `wait` has no effect, since a job keeps the option that it began with. It is now on just while a background pipeline
   starts, and `wait` keeps the resulting status from the script.
-- `bash -c` forgets a finished background job at once. A text with `&` is run from a file.
+- `bash -c` forgets a finished background job at once. A text with `&`, `eval` or `.` is run from a file.
 
 ## What it costs
 

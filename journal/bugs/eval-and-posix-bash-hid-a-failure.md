@@ -2,7 +2,7 @@
 
 **Found by** an independent test of `stream`.
 
-**How it showed.** `eval "zcat absent | grep -v '^#' | cut -f1"`, `echo 'cat absent && echo more; echo end' | bash` and `bash --posix -c 'zcat absent | cut -f1'` committed a short output. A review of the fix found the same under `env -i bash`, an exported `SHELLOPTS` and a `BASH_ENV` of the script's own.
+**How it showed.** `eval "zcat absent | grep -v '^#' | cut -f1"`, `echo 'cat absent && echo more; echo end' | bash` and `bash --posix -c 'zcat absent | cut -f1'` committed a short output. A review of the fix found the same under `env -i bash`, an exported `SHELLOPTS` and a `BASH_ENV` of the script's own, and for a background pipeline in a sourced file.
 
 **Cause.** No trap ran after such a pipeline. A failed command whose text was not found passed for a tested one. And those shells never read the file that sets the traps.
 

@@ -348,6 +348,7 @@ n=absent; eval "cat $n && echo more; echo end" >g 2>&1; cat g
 n=absent; eval "cat $n && echo $(echo a); echo more; echo end"
 c='cat absent'; eval "$c" && echo more; echo end
 c='cat absent'; eval "$c; echo more" || exit 1
+printf 'g() { cat absent \174 sort \46 wait; }' >lib; . ./lib; g; echo end
 eval "$(echo 'g() { cat absent && echo more; echo end; }')"; g"#;
     check(careless, &[IN_SH[0], IN_BASH[1]], has_failed);
     let in_bash = r#". <(echo 'cat absent && echo more; echo end')
@@ -418,7 +419,7 @@ fn a_form_whose_failures_cannot_be_seen_is_refused_unless_the_shell_is_lenient()
     for form in [
         "bash -p -c 'echo a | cat'",
         "echo 'echo a | cat & wait' | bash",
-        "eval \"$(echo 'echo a | cat &')\"; wait",
+        "eval \"$(echo 'echo a X cat Y' | tr XY '|&')\"; wait",
         "g() { echo a | cat & wait; }; export -f g; bash -c g",
         "trap : CHLD; eval 'echo a | cat'",
         "true | tail -s 0.05 --pid=$$ -f /dev/null & exec echo a",

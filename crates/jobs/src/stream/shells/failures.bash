@@ -169,6 +169,8 @@ __sluice_find_late() {
 # `tool || other` and `tool && next; other` run the same commands, so only the text could tell that it was tested.
 __sluice_judge_unplaced() {
     local __line=${2%%$'\n'*} __before __written=${__sluice_script//[[:blank:]]/}
+    # These stand for the commands of an EXIT trap that the script has set last of all.
+    [[ $2 != @(': __sluice_end'|'eval "$__sluice_script"'|'trap '*) ]] || return 0
     # Bash moves a here-document, and does not print what is in quotations or backticks in its own way.
     [[ $__line != *'<<'* || ${__sluice_texts[/$__sluice_file]} != *"$__line"* ]] || return 0
     __line=${__line//[[:blank:]]/} __written=${__written//\\$'\n'/}
@@ -404,6 +406,15 @@ __sluice_demand_contents() {
     done
 }
 
+# Notes whether the file $1, which the script may have sourced, can start a pipeline in the background.
+__sluice_enter() {
+    [[ ! ${__sluice_entered[/$1]-} && -f $1 ]] || return 0
+    local __text=
+    __sluice_entered[/$1]=yes
+    IFS= builtin read -rd '' __text <"$1" || :
+    [[ $__text != *'|'* || "$__text " != *[!\&\>\|]'&'[!\&\>]* ]] || __sluice_has_jobs=yes __sluice_usual=
+}
+
 # What is seldom needed before a command. It takes the depth of calls, and PIPESTATUS.
 __sluice_look() {
     [[ ! -v __sluice_is_over ]] || return 0
@@ -500,6 +511,8 @@ __sluice_step() {
     case ${__sluice_is_hearing+/sluice/scripts/}${BASH_SOURCE[1]-} in
     /sluice/scripts/*) return 0 ;;
     /dev/* | environment) __sluice_has_late_text=yes __sluice_is_wary=yes ;;
+    "$__sluice_file") ;;
+    *) __sluice_enter "${BASH_SOURCE[1]-}" ;;
     esac
     [[ ! $__sluice_is_piping || $__sluice_trapper == "$BASHPID" ]] || trap - CHLD
     [[ "$# $1 $BASHPID ${!-}" == "$__sluice_usual" && $BASH_COMMAND != @(set|kill|trap|exec|local)' '* &&
@@ -558,18 +571,21 @@ __sluice_piped=() __sluice_at_depth=() __sluice_is_file= __sluice_outer= __sluic
 __sluice_local= __sluice_listed= __sluice_has_late_text= __sluice_eval= __sluice_eval_file= __sluice_eval_arguments=
 # A shell `is_wary` if a pipeline may have no command after it. The `trapper` is the process whose script has a trap for CHLD.
 __sluice_is_wary= __sluice_is_piping= __sluice_trapper=
-declare -A __sluice_places=() __sluice_texts=()
+declare -A __sluice_places=() __sluice_texts=() __sluice_entered=([/$0]=yes)
 if [[ -v __sluice_command ]]; then
     __sluice_script=$__sluice_command
     unset __sluice_command
-elif [[ -v BASH_EXECUTION_STRING && "$__sluice_script " == *[!\&\>\<\|]'&'[!\&\>]* ]]; then
-    # With -c, bash soon forgets a background job that has ended.
-    __sluice_command=$__sluice_script BASH_ENV=${BASH_SOURCE[-1]} exec /sluice/bash +B \
-        -o ${SHELLOPTS//:/ -o } -O ${BASHOPTS//:/ -O } /sluice/command "$0" "$@"
 elif [[ -v BASH_EXECUTION_STRING ]]; then
     # Without traps, bash gives its process to a single program.
     [[ $__sluice_script == @(*[$'\n;&|(`>']*|*( )@(.|source|eval)' '*) || -v __sluice_startup ]] ||
         declare -F -- "${__sluice_script%% *}" >/dev/null || return 0
+    # With -c, bash soon forgets a background job that has ended. Other text that it takes in may start one too.
+    case " $__sluice_script $(declare -fx) " in
+    *[!\&\>\<\|]'&'[!\&\>]* | *'eval '* | *'source '* | *[[:space:]\;\(]'. '*)
+        __sluice_command=$__sluice_script BASH_ENV=${BASH_SOURCE[-1]} exec /sluice/bash +B \
+            -o ${SHELLOPTS//:/ -o } -O ${BASHOPTS//:/ -O } /sluice/command "$0" "$@"
+        ;;
+    esac
 elif [[ -f $0 && ! $0 -ef /sluice/bash ]]; then
     __sluice_is_file=yes
     IFS= read -rd '' __sluice_script <"$0" || :
