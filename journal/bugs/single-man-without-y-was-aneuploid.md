@@ -10,4 +10,4 @@
 
 **Cost.** Without `--sexes`, a woman with one X gets that sentence and no flag.
 
-**Test.** `a_single_man_whose_kit_lacks_y_is_not_aneuploid`, in `end_to_end/analysts/`.
+**Test.** `a_single_man_whose_kit_lacks_y_is_not_aneuploid`, in `end_to_end/analysts/`. `sexes_are_told_however_well_x_and_y_are_captured` expected the flag for such a sample without a given sex. It now gives her as a woman, and expects the same flags.

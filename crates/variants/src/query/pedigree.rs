@@ -107,8 +107,9 @@ impl ShortLine {
         let TableRow::Plain(cells @ [family, _, father, mother, rest @ ..]) = row else {
             return None;
         };
-        let has_sex = matches!(rest, ["0" | "1" | "2", ..]);
-        let has_only_names = !has_sex && ![father, mother].contains(&&"0");
+        let has_sex = matches!(rest, ["0" | "1" | "2" | "-9" | "M" | "F" | "male" | "female", ..]);
+        let is_unknown = |parent: &str| !parent.is_empty() && is_nobody(parent);
+        let has_only_names = !has_sex && !is_unknown(father) && !is_unknown(mother);
         let is_whole = has_sex && cells.len() >= 6;
         (!is_whole).then(|| ShortLine { family: (*family).into(), has_only_names })
     }

@@ -154,7 +154,7 @@ fn strangers_who_share_a_few_genes_haplotypes_are_no_relatives() {
 /// Makes 40 sound samples, of which the first man is listed as a woman, and two that are not sound. Returns the flags.
 fn flags_of_a_capture(depth: impl Fn(usize, usize) -> f64 + Copy) -> String {
     let mut study = Study::new(&[("1", 100_000), ("X", 60_000), ("Y", 60_000)]);
-    let mut sexes = String::from("p0 F\n");
+    let mut sexes = String::from("p0 F\nx0 F\n");
     for number in 0..40 {
         let person = study.founder(&[0, 0, 1, 2 - number % 2]);
         study.sequence(&format!("p{number}"), &person, depth);
