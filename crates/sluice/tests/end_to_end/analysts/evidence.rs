@@ -154,7 +154,7 @@ fn strangers_who_share_a_few_genes_haplotypes_are_no_relatives() {
 /// Makes 40 sound samples, of which the first man is listed as a woman, and two that are not sound. Returns the flags.
 fn flags_of_a_capture(depth: impl Fn(usize, usize) -> f64 + Copy) -> String {
     let mut study = Study::new(&[("1", 100_000), ("X", 60_000), ("Y", 60_000)]);
-    let mut sexes = String::from("p0 F\n");
+    let mut sexes = String::from("p0 F\nx0 F\n");
     for number in 0..40 {
         let person = study.founder(&[0, 0, 1, 2 - number % 2]);
         study.sequence(&format!("p{number}"), &person, depth);
@@ -204,6 +204,24 @@ fn men_of_a_kit_without_y_are_not_aneuploid_beside_men_of_a_kit_with_y() {
     assert_eq!(flagged, ["x0 . aneuploid"], "{answer}");
     assert!(answer.contains("with0 M .") && answer.contains("without1 F ."), "{answer}");
     assert!(study.sandbox.shell("cat said").contains("whose kit lacks Y"));
+}
+
+#[test]
+fn a_single_man_whose_kit_lacks_y_is_not_aneuploid() {
+    let mut study = Study::new(&[("1", 20_000), ("X", 20_000), ("Y", 10_000)]);
+    for number in 0..8 {
+        let person = study.founder(&[0, 0, 1, 2 - number % 2]);
+        study.sequence(&format!("with{number}"), &person, |_, _| 30.0);
+    }
+    let person = study.founder(&[0, 0, 1, 2]);
+    study.sequence("without", &person, |contig, _| [30.0, 30.0, 0.0][contig]);
+    study.sandbox.write("sexes", "without M\n");
+    study.count("");
+    for options in ["", "--sexes sexes"] {
+        let answer = study.ask(&format!("--sample-stats {options}"), "1,8,9,10");
+        assert!(answer.contains("without . . it has one X and no reads on Y"), "{answer}");
+        assert!(answer.contains("with0 M . ."), "{answer}");
+    }
 }
 
 #[test]
