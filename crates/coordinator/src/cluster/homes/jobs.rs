@@ -28,8 +28,8 @@ pub(super) struct StoreJob {
 pub(super) struct Rounds {
     night: JobId,
     since: Time,
-    /// How many layers the store had then.
-    older_layers: usize,
+    /// The first member that it has begun.
+    first: MemberId,
 }
 
 impl Rounds {
@@ -82,8 +82,7 @@ impl Cluster {
         if let Source::Files(Some(night)) = source
             && !state.rounds.is_some_and(|rounds| rounds.is_running(&self.meta))
         {
-            state.rounds =
-                Some(Rounds { night, since: self.now, older_layers: state.layers.len() });
+            state.rounds = Some(Rounds { night, since: self.now, first });
         }
         let lanes = self.meta.lanes_of_keys(store, files, source);
         self.begin_store_job(flow, store, &members.clone().into(), lanes, None);
@@ -186,9 +185,14 @@ impl Cluster {
     pub(super) fn lacks_only_rounds(&self, id: RangeId, worker: NodeId) -> bool {
         let Some(state) = self.homes.stores.get(&id.store) else { return false };
         state.rounds.is_some_and(|rounds| {
+            let own = state.layers.iter().filter(|layer| {
+                layer.members().iter().next().is_some_and(|member| member >= rounds.first)
+            });
+            let blobs = own.filter_map(|layer| layer.blob(id.range));
+            let lacking = blobs.filter(|part| !self.replicas.is_held_by(part.blob, worker));
             rounds.is_running(&self.meta)
                 && self.now - rounds.since < MAX_WAIT_FOR_ROUNDS
-                && self.lacks(id, worker) <= state.layers.len().saturating_sub(rounds.older_layers)
+                && self.lacks(id, worker) <= lacking.count()
         })
     }
 

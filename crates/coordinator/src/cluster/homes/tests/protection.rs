@@ -108,3 +108,19 @@ fn a_blob_is_sent_by_a_slow_holder_only_if_all_are_slow() {
         assert_eq!(Vec::from_iter(rig.cluster.senders_to(blob, other)), senders);
     }
 }
+
+#[test]
+fn the_third_copy_of_an_earlier_batch_waits_for_no_nights_commit() {
+    let mut rig = Rig::filled(3, 3);
+    rig.stop(2);
+    let earlier = rig.append("earlier");
+    let inputs = vec![sluice_protocol::Input::Dataset("cohort".into())];
+    let spec =
+        sluice_protocol::JobSpec::new("night", sluice_protocol::Program::new("job", ""), inputs);
+    rig.change(sluice_catalog::Change::Submit { spec: spec.into(), unix_ms: 0 });
+    rig.start(2);
+    rig.makers = 3;
+    rig.append_for("tonight", Some(JobId(1)));
+    rig.wait(crate::tuning::MAX_WAIT_FOR_ROUNDS.as_secs() / 2);
+    assert!(earlier.iter().all(|part| rig.workers[2].blobs.contains(&part.blob)));
+}

@@ -242,11 +242,16 @@ impl Rig {
 
     /// Adds a file to the data set, and a batch of it to the store.
     pub fn append(&mut self, name: &str) -> Vec<BasePart> {
+        self.append_for(name, None)
+    }
+
+    /// The same as a round of a night.
+    pub fn append_for(&mut self, name: &str, night: Option<JobId>) -> Vec<BasePart> {
         self.edit(vec![file(name)], Vec::new());
         let flow = Flow::Job(JobId(self.cluster.fresh_id()));
         let (files, blank) = (keys(name), Members::default());
         let (first, blobs) = (
-            self.cluster.begin_append(flow, STORE, &files, Source::Files(None)).start,
+            self.cluster.begin_append(flow, STORE, &files, Source::Files(night)).start,
             self.make(flow),
         );
         self.change(
