@@ -1,5 +1,6 @@
 //! What a version's changes are counted from: every version that their user [may have](crate::deliveries).
 
+use crate::deliveries::Deliveries;
 use crate::manifest::{Manifest, Version, VersionId};
 use crate::register::{Register, Scope};
 use crate::{Cohort, Snapshot, log};
@@ -29,6 +30,9 @@ impl Cohort {
     ) -> Result<Vec<Baseline>> {
         let manifest = &snapshot.manifest;
         let own = manifest.deliveries_of(self.user);
+        if since == Since::LastDelivered && own.delivered.is_none() {
+            self.check_nobody_has_left(snapshot, register, &own)?;
+        }
         let had = match since {
             Since::Start => return Ok(vec![Baseline::Empty]),
             Since::Version(id) => vec![id],
@@ -53,6 +57,37 @@ impl Cohort {
         let is_first = since == Since::LastDelivered && own.delivered.is_none();
         let start = is_first.then_some(Ok(Baseline::Empty));
         start.into_iter().chain(had.iter().map(recall)).collect()
+    }
+
+    /// A user without deliveries may be new, or may be an earlier one under another name. Her first changes would list every
+    /// sample in either case, which is enough unless one has left that the earlier user has.
+    fn check_nobody_has_left(
+        &self,
+        snapshot: &Snapshot<'_>,
+        register: &Register,
+        own: &Deliveries,
+    ) -> Result<()> {
+        let manifest = &snapshot.manifest;
+        let others = &BTreeSet::from_iter(manifest.handed_out()) - &own.versions().collect();
+        let gone_from =
+            |id: &VersionId| manifest.versions[id].members.difference(&manifest.current);
+        if others.iter().all(|id| gone_from(id).is_empty()) {
+            return Ok(());
+        }
+        let whole = snapshot.register(&Scope::whole())?;
+        let columns = whole.files.values().flat_map(|entry| &entry.columns);
+        let present = BTreeSet::from_iter(columns.map(|column| name_hash(column)));
+        let has_lost_some = |id: &&VersionId| {
+            let gone = gone_from(id);
+            let mut labels = gone.iter().flat_map(|member| &register.former[&member].labels);
+            labels.any(|label| !present.contains(label))
+        };
+        let Some(id) = others.iter().rfind(has_lost_some) else { return Ok(()) };
+        Err(Failure::Input(format!(
+            "no changes are recorded for your user name, and samples have left since version {id}, which another \
+             user has had; if you carry on from that user, give that --user, or --since {id}; if you have \
+             nothing yet, give --since none"
+        )))
     }
 
     /// The warning for a user's first changes, if she may have meant to carry on from somebody else's.

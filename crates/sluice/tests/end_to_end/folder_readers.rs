@@ -28,7 +28,7 @@ fn anothers_delivery_takes_no_change_from_the_nightly_reader() {
     sandbox.ok("cohort add study cohort/S3.sam");
     sandbox.ok("cohort withdraw study S2");
     assert_eq!(changes(&sandbox, "--user bob --since none"), "S1 added S3 added");
-    assert_eq!(changes(&sandbox, "--user carol"), "S1 added S3 added");
+    assert_eq!(changes(&sandbox, "--user carol --since none"), "S1 added S3 added");
     assert_eq!(changes(&sandbox, "--user alice"), "S2 withdrawn S3 added");
     assert_eq!(changes(&sandbox, "--user bob"), "");
     assert_eq!(sandbox.ok("cohort ls study --user alice")["delivered"], 4);
@@ -69,4 +69,16 @@ fn a_sample_has_not_changed_for_being_copied_after_the_reference_has_grown() {
     // The other's header has her name, so his member is copied without it.
     sandbox.ok("cohort withdraw study S1");
     assert_eq!(changes(&sandbox, ""), "S1 withdrawn");
+}
+
+#[test]
+fn a_reader_who_gets_another_name_misses_no_withdrawal() {
+    let sandbox = study("");
+    changes(&sandbox, "--user alice");
+    sandbox.ok("cohort add study cohort/S3.sam");
+    assert_eq!(changes(&sandbox, "--user bob"), "S1 added S2 added S3 added");
+    sandbox.ok("cohort withdraw study S2");
+    sandbox.fails("cohort update study --overwrite -o night --user robert", "--since 2");
+    assert_eq!(changes(&sandbox, "--user robert --since 2"), "S2 withdrawn");
+    assert_eq!(changes(&sandbox, "--user robert"), "");
 }
