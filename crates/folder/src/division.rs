@@ -13,7 +13,11 @@ impl Cohort {
     /// Refuses the withdrawal that has led to this whole register, if the others' records in the files that it has
     /// `kept` could not be copied.
     pub(crate) fn check_can_divide(&self, after: &Register, kept: &BTreeSet<String>) -> Result<()> {
-        let shared = Members::from_iter(kept.iter().map(|name| after.files[name].member_id()));
+        let members_of = |name: &String| {
+            let spares = after.spares_of(name).iter().map(|spare| spare.member);
+            Members::from_iter(spares.chain([after.files[name].member_id()]))
+        };
+        let shared = kept.iter().fold(Members::default(), |all, name| all.union(&members_of(name)));
         if shared.is_empty() {
             return Ok(());
         }
@@ -25,9 +29,9 @@ impl Cohort {
             self.open_job(snapshot, &snapshot.settings()?, after.rules(), after.description()?)?;
         let ledger = reader.join(LEDGER, manifest.layers_of(&shared))?;
         let summed = indivisible(&*job, ledger.part(), &shared)?;
-        let files = after.files.iter().filter(|(_, entry)| summed.contains(entry.member_id()));
-        let names = Vec::from_iter(files.map(|(name, _)| name.as_str()).take(MAX_NAMED_FILES));
-        let more = match summed.len() - names.len() {
+        let files = Vec::from_iter(kept.iter().filter(|name| members_of(name).intersects(&summed)));
+        let names = Vec::from_iter(files.iter().map(|name| name.as_str()).take(MAX_NAMED_FILES));
+        let more = match files.len() - names.len() {
             0 if names.is_empty() => return Ok(()),
             0 => String::new(),
             count => format!(" and {count} more"),

@@ -46,6 +46,9 @@ pub struct Manifest {
     pub next_member: MemberId,
     /// The members of the cohort's present files.
     pub current: Members,
+    /// The further members that those files have, [for other references](crate::register::Spare).
+    #[serde(default)]
+    pub spares: Members,
     /// The members that have had a withdrawn person's reads or name. No version with any of them can be read.
     pub erased: Members,
     /// The members that lacked the reads on a new contig when the reference last grew.
@@ -204,7 +207,7 @@ impl Manifest {
     /// Those that they must keep.
     pub fn needed(&self) -> Members {
         let summed = self.versions.values().filter(|version| version.has_sums());
-        summed.fold(self.current.clone(), |all, version| all.union(&version.members))
+        summed.fold(self.current.union(&self.spares), |all, version| all.union(&version.members))
     }
 
     pub fn layers_of<'a>(&'a self, members: &Members) -> Vec<&'a Layers> {

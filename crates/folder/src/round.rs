@@ -175,6 +175,7 @@ impl Round<'_> {
         let Register { persons, numbering, .. } = register;
         let entered = Vec::from_iter(files);
         let present = persons.present_lanes().clone();
+        persons.release_ungrouped_reads(&entered, numbering);
         persons.edit([], &entered, numbering);
         persons.screen(&persons.present_lanes().difference(&present), numbering);
         let naming = Naming { sheet: (!sheet.0.is_empty()).then(|| sheet.clone()), chosen: None };

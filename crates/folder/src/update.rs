@@ -162,6 +162,10 @@ impl<'a> Night<'a> {
         if !erased.is_empty() {
             return self.copy(&erased).map(|()| None);
         }
+        let erased = manifest.spares.intersection(&manifest.erased);
+        if !erased.is_empty() {
+            return self.copy(&erased).map(|()| None);
+        }
         let summary_key = spec_of(&*self.job)?.summary_key.id().0;
         let head =
             manifest.head().filter(|(_, head)| head.summary_key == summary_key && !self.afresh);
@@ -354,20 +358,26 @@ impl<'a> Night<'a> {
     }
 
     /// Gives the files of some members new ones, which are copies without what is withdrawn, and under the present names.
+    /// The copies of spares are spares.
     fn copy(&self, members: &Members) -> Result<()> {
         let Snapshot { manifest, reader } = self.snapshot;
         let originals = Members::from_iter(members.iter().take(MAX_BATCH_MEMBERS));
         let register = self.snapshot.register(&Scope::whole())?;
         let files =
             register.files.iter().filter(|(_, entry)| originals.contains(entry.member_id()));
-        let files = BTreeMap::from_iter(
+        let mut files = BTreeMap::from_iter(
             files.map(|(name, entry)| (entry.member_id(), entry.as_file(name))),
         );
+        let are_spares = originals.intersects(&manifest.spares);
+        if are_spares {
+            let spares = register.files_of_spares(&originals).into_iter();
+            files.extend(spares.map(|(id, name)| (id, register.files[name].as_file(name))));
+        }
         let mut first = 0;
         let ticket = self.cohort.ticket(self.snapshot, |next| {
             first = next.next_member;
             next.next_member += files.len() as MemberId;
-            originals.difference(&next.current).is_empty()
+            originals.difference(&next.current).difference(&next.spares).is_empty()
         })?;
         let Some(ticket) = ticket else { return Ok(()) };
         let keys = files.values().filter_map(MemberKey::of).map(|key| key.0).collect();
@@ -391,6 +401,14 @@ impl<'a> Night<'a> {
         let mut ledger = Vec::new();
         let kept = match copy_range(&order, LEDGER, &mut ledger)? {
             Some(Review::Carved(kept)) => kept,
+            // No job could use one that has a single sum for several of its file's samples.
+            Some(Review::Indivisible(members)) if are_spares => {
+                let dropped = self.cohort.edit(&Scope::default(), |register, _| {
+                    register.drop_spares(&members);
+                    Ok(Some(()))
+                });
+                return dropped.map(drop);
+            }
             Some(Review::Indivisible(members)) => return Err(self.lack_of(&members)?),
             _ => unreachable!("the ledger's task reports what is kept"),
         };
@@ -403,10 +421,12 @@ impl<'a> Night<'a> {
         let edit = |register: &mut Register| {
             for (((original, file), copy), kept) in files.iter().zip(first..).zip(&kept) {
                 let member = register.files.get(&file.name).and_then(|entry| entry.member.as_ref());
-                if member.is_none_or(|(id, _)| id != original) {
+                let columns = Vec::from_iter(kept.labels.iter().cloned());
+                if member.is_some_and(|(id, _)| id == original) {
+                    register.give_copy(&file.name, copy, columns);
+                } else if !register.replace_spare(&file.name, *original, copy, &columns) {
                     return Ok(false);
                 }
-                register.give_copy(&file.name, copy, kept.labels.iter().cloned().collect());
             }
             Ok(true)
         };

@@ -244,6 +244,9 @@ pub struct Transcript {
     pub stored: Vec<StoredFile>,
     /// Its batches, each with its members and its blob of each range.
     pub batches: Vec<(Members, Vec<BasePart>)>,
+    /// The further members that it keeps of those files, for jobs with other references.
+    #[serde(with = "since::Field::<9>")]
+    pub spares: Vec<StoredFile>,
 }
 
 impl Transcript {
@@ -255,6 +258,7 @@ impl Transcript {
         self.roll.others.extend(page.roll.others);
         self.stored.extend(page.stored);
         self.batches.extend(page.batches);
+        self.spares.extend(page.spares);
         page.revision == self.revision
     }
 }
@@ -274,6 +278,30 @@ pub struct StoreOutline {
     pub next_member: MemberId,
     /// Whether some output has just its present files.
     pub is_summed: bool,
+    /// See [`Descent::own`](crate::Descent::own).
+    #[serde(with = "since::Field::<9>")]
+    pub descent: Option<u64>,
+}
+
+/// How jobs find a store that was made for a shorter reference than its latest job's. They use the store of their own
+/// reference or of a shorter one, so a store that was made anew for the longer one would not serve them all.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct StoreOrigin {
+    /// See [`CohortSpec::key`](crate::CohortSpec::key).
+    pub key: ContentHash,
+    /// See [`Descent::own`](crate::Descent::own).
+    pub descent: u64,
+}
+
+impl crate::CohortUse {
+    /// Has a store that is made for this job serve the jobs that an earlier one did.
+    pub fn descend_from(&mut self, origin: StoreOrigin) {
+        if let crate::CohortUse::Fit(cohort) = self {
+            let cohort = std::sync::Arc::make_mut(cohort);
+            cohort.key = origin.key;
+            cohort.descent.own = Some(origin.descent);
+        }
+    }
 }
 
 /// What a store has of one file.
@@ -287,6 +315,9 @@ pub struct StoredFile {
     pub mark: u64,
     /// Whether they should be made again, if the file comes back.
     pub is_wanted: bool,
+    /// Stand for the reference genomes that they are known to serve.
+    #[serde(with = "since::Field::<9>")]
+    pub references: BTreeSet<u64>,
 }
 
 /// See [`Carry::Put`].
@@ -306,4 +337,7 @@ pub struct ImportedBatch {
     pub carved: Members,
     /// The length and the hash of its blob of each range.
     pub blobs: Vec<(u64, ContentHash)>,
+    /// Whether its members are [spares](Transcript::spares), and so supersede none.
+    #[serde(with = "since::Field::<9>")]
+    pub has_spares: bool,
 }

@@ -173,6 +173,9 @@ pub struct Withdraw {
     /// The unread files that cannot be read. Each stays, in case it has another's reads without a group.
     #[serde(with = "crate::encoding::since::Field::<9>")]
     pub unreadable: BTreeSet<String>,
+    /// Whether an export or an import passes it on. Its user has then not been asked about any loss of others' counts here.
+    #[serde(with = "crate::encoding::since::Field::<9>")]
+    pub is_carried: bool,
 }
 
 /// See [`Consent::Relabel`].

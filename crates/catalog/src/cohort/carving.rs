@@ -48,12 +48,13 @@ impl Store {
 
     /// A batch has each file once, so a spare comes after its file's original.
     fn spares_to_carve(&self) -> BTreeMap<MemberKey, MemberId> {
-        let mut spares = self.references.uncarved_spares();
-        for (key, _) in
-            self.carvings.originals.values().filter_map(|original| original.next.as_ref())
-        {
-            spares.remove(key);
-        }
+        let mut by_file = self.references.uncarved_spares();
+        let originals = self.carvings.originals.iter();
+        let due =
+            originals.filter_map(|(listed, original)| Some((listed, &original.next.as_ref()?.0)));
+        due.clone().for_each(|(listed, _)| _ = by_file.remove(listed));
+        let mut spares = BTreeMap::from_iter(by_file.into_values());
+        due.for_each(|(_, next)| _ = spares.remove(next));
         spares
     }
 
@@ -82,11 +83,15 @@ impl Store {
         self.carvings.indivisible.extend(keys);
     }
 
-    /// The key that a file has in the data set, given that or the one for which it is to be carved.
-    pub(super) fn listed_key(&self, key: MemberKey) -> MemberKey {
-        let mut all = self.carvings.originals.iter();
-        let found = all.find(|(_, it)| it.next.as_ref().is_some_and(|(next, _)| *next == key));
-        found.map_or(key, |(listed, _)| *listed)
+    /// The keys that files have in the data set, by those for which they are to be carved.
+    pub(super) fn listed_keys(&self) -> FxHashMap<MemberKey, MemberKey> {
+        let spares = self.references.uncarved_spares().into_iter();
+        let of_spares = spares.map(|(listed, (next, _))| (next, listed));
+        // Of several with one key, the first original counts.
+        let originals = self.carvings.originals.iter().rev();
+        let of_originals =
+            originals.filter_map(|(listed, original)| Some((original.next.as_ref()?.0, *listed)));
+        of_spares.chain(of_originals).collect()
     }
 
     /// Follows an append of files as they were before a withdrawal marked them.
@@ -182,10 +187,8 @@ impl Store {
         let earlier = earlier.map(|original| (original.member, original.withdrawn.clone()));
         let (member, withdrawn) = earlier.or_else(|| Some((self.member_of(old)?, marks(old))))?;
         let all = &withdrawn | &marks(new);
-        let mut marked = new.clone();
-        marked.labels.withdrawn = all.iter().copied().collect();
         let is_due = all != withdrawn || all == marks(new);
-        let next = MemberKey::of(&marked).zip(is_due.then_some(all));
+        let next = MemberKey::with_marks(new, &all).zip(is_due.then_some(all));
         Some(Original { member, withdrawn, next })
     }
 
@@ -203,7 +206,7 @@ impl Store {
         for (key, spare) in self.spares_to_carve() {
             if let Some(copy) = carved.remove(&key) {
                 self.units.inherit(copy, spare);
-                self.references.replace_spare(spare, copy, key);
+                self.references.replace_spare(spare, copy);
             }
         }
         let mut originals = std::mem::take(&mut self.carvings.originals);

@@ -1,7 +1,7 @@
 //! The changes to a store. Each is checked when it is applied, since the job that proposes it began
 //! with an earlier state. One that is refused has no effect, and so has none that is repeated.
 
-use super::imports::as_append;
+use super::imports::{as_append, keys_of, members_of};
 use super::lifetime::Release;
 use super::{
     Batch, BatchId, Index, MAX_STORES, MemberKey, Placement, Reference, Store, StoreId, Units,
@@ -75,7 +75,7 @@ pub enum StoreChange {
     Sums { job: JobId, blobs: Vec<BasePart>, under: Vec<BlobId> },
     /// Takes some layers out of the index, and perhaps adds one.
     Index { dropped: Vec<BlobId>, added: Option<Arc<Index>> },
-    /// Adds a batch that a client has made. Its members supersede any that their files had.
+    /// Adds a batch that a client has made. Its members supersede any that their files had, unless they are spares.
     Import { batch: Box<sluice_protocol::ImportedBatch>, blobs: Vec<BasePart> },
     /// Records that the members for these files cannot be carved without losing others' records.
     #[serde(with = "since::Variant::<9>")]
@@ -347,7 +347,12 @@ impl MetaState {
 
     /// Makes a change that has passed its check.
     pub(crate) fn change_store(&mut self, id: StoreId, change: &StoreChange) {
-        if let StoreChange::Import { batch, blobs } = change {
+        if let StoreChange::Import { batch, blobs } = change
+            && batch.has_spares
+        {
+            let blob = blobs.first().map(|part| part.blob);
+            self.record_member_lanes(id, &members_of(batch), &keys_of(batch), blob);
+        } else if let StoreChange::Import { batch, blobs } = change {
             let store = self.stores.get(&id).filter(|_| self.rules() == Rules::Present);
             let reference = store.map(|store| Reference::of(&store.spec));
             self.change_store(id, &as_append(batch, blobs, reference));
@@ -469,7 +474,12 @@ impl MetaState {
                     store.index.push(added.clone());
                 }
             }
-            StoreChange::Import { batch, .. } => store.note_import(batch),
+            StoreChange::Import { batch, blobs } => {
+                if batch.has_spares {
+                    store.add_imported_spares(batch, blobs);
+                }
+                store.note_import(batch);
+            }
             StoreChange::Strike(members) => store.strike(members),
             StoreChange::Abandon(members) => store.abandon_originals(members),
             StoreChange::Indivisible(keys) => store.note_indivisible(keys),

@@ -103,6 +103,7 @@ impl Store {
     /// Keeps no spared members any longer, and has these lanes erased. The other forgotten members have no known lanes.
     pub(crate) fn let_go_of_spared_members(&mut self, lanes: &Lanes) {
         self.withdraw_lanes(lanes);
+        self.finds.replaced.clear();
         let is_unknown = |member: &MemberId| !self.erasures.lanes.contains_key(member);
         self.finds.forgotten = self.finds.forgotten.iter().filter(is_unknown).collect();
     }
@@ -282,7 +283,8 @@ impl MetaState {
             return found;
         };
         let Some(entry) = self.datasets.get(&store.dataset) else { return found };
-        let listed = keys.iter().map(|key| store.listed_key(*key));
+        let listed_keys = store.listed_keys();
+        let listed = keys.iter().map(|key| *listed_keys.get(key).unwrap_or(key));
         let mut sought = FxHashMap::from_iter(listed.zip(0..));
         let lacking =
             store.files.lacking_places().filter_map(|place| entry.dataset.files.get(place));

@@ -8,6 +8,7 @@ use crate::MetaState;
 use rustc_hash::{FxHashMap, FxHashSet};
 use serde::{Deserialize, Serialize};
 use sluice_protocol::{DataFile, JobId, Location, MemberId, Members};
+use std::collections::BTreeSet;
 use xxhash_rust::xxh3::xxh3_128;
 
 /// Stands for a file's name and its verified content.
@@ -21,6 +22,13 @@ impl MemberKey {
         let content = file.labels.countable(content);
         let name = xxh3_128(file.name.as_bytes()).to_le_bytes();
         Some(MemberKey(std::array::from_fn(|at| name[at] ^ content.0[at])))
+    }
+
+    /// The key that it would have under other marks.
+    pub(super) fn with_marks(file: &DataFile, marks: &BTreeSet<u64>) -> Option<MemberKey> {
+        let mut marked = file.clone();
+        marked.labels.withdrawn = marks.iter().copied().collect();
+        MemberKey::of(&marked)
     }
 }
 

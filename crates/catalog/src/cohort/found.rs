@@ -15,13 +15,17 @@
 //!
 //! A rename or a recount there has given a file a new member, and the old one may be gone with the rest of its batch.
 //! The new one is then taken in as its *successor*, by the file's key. The next night judges it like any other.
+//!
+//! Nothing says with which reference a successor or a carved member was counted. So all further members that the lost
+//! history has made of such a file are taken in too, as [spares](Store::spares).
 
 use super::{Batch, MemberKey, Store, StoreChange};
 use crate::hash_of;
 use rustc_hash::{FxHashMap, FxHashSet};
 use serde::{Deserialize, Serialize};
+use sluice_protocol::encoding::since;
 use sluice_protocol::{BasePart, BatchLabel, BlobId, MemberId, Members};
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 impl MemberKey {
@@ -37,6 +41,12 @@ pub(super) struct Finds {
     carved: BTreeMap<MemberId, [u8; 16]>,
     /// These, and the [spared](Store::keep_spared_members) ones.
     pub forgotten: Members,
+    /// The files that have got a lost history's member in place of their own, until the next purge.
+    #[serde(with = "since::Field::<9>")]
+    pub replaced: BTreeSet<MemberKey>,
+    /// This history had made no member from this one on when that last happened.
+    #[serde(with = "since::Field::<9>")]
+    first_later_member: MemberId,
 }
 
 impl Batch {
@@ -116,7 +126,8 @@ impl Store {
         let successors = Members::from_iter(wanted.map(|(member, _)| member));
         let gain = members.intersection(missed).len()
             + self.wanted_carved(&label).len()
-            + successors.len();
+            + successors.len()
+            + self.siblings(&label, &self.used).len();
         (StoreChange::Found { members, label, blobs, successors }, gain)
     }
 
@@ -135,6 +146,46 @@ impl Store {
             (is_needed && !self.used.contains(member)).then_some((member, (key, predecessor)))
         };
         newest.into_iter().filter_map(with_predecessor).collect()
+    }
+
+    /// Whether a lost history may have further members that it wants, though it can read all of its own.
+    pub fn seeks_spares(&self) -> bool {
+        !self.finds.replaced.is_empty()
+    }
+
+    /// The members of a batch, besides the `known` ones, whose files have got another member of a lost history.
+    fn siblings(&self, label: &BatchLabel, known: &Members) -> BTreeMap<MemberId, MemberKey> {
+        let is_sibling = |(member, key): &(MemberId, MemberKey)| {
+            self.finds.replaced.contains(key)
+                && *member < self.finds.first_later_member
+                && !known.contains(*member)
+                && self.files.current_member(key).is_some()
+        };
+        let all = label.files.iter().map(|(member, key)| (*member, MemberKey(*key)));
+        all.filter(is_sibling).collect()
+    }
+
+    /// Makes spares of the siblings among the `forgotten` members of the batch that it has just taken in.
+    fn take_siblings(&mut self, label: &BatchLabel, forgotten: &Members) {
+        let siblings = self.siblings(label, &self.used.difference(forgotten));
+        let members = Members::from_iter(siblings.keys().copied());
+        let Some(batch) = self.batches.pop_if(|_| !siblings.is_empty()) else { return };
+        let files = batch.files().map(|(member, key)| *siblings.get(&member).unwrap_or(key));
+        let named = self.new_batch(&batch.members, files.collect(), &batch.blobs);
+        self.batches.push(named);
+        let carved = self.finds.carved.extract_if(.., |member, _| members.contains(*member));
+        let carved = Members::from_iter(carved.map(|(member, _)| member));
+        self.carvings.carved = self.carved().union(&carved);
+        self.finds.forgotten = self.finds.forgotten.difference(&members);
+        let mut uncarved = BTreeMap::from_iter(self.references.uncarved_spares().into_values());
+        for (member, key) in siblings {
+            let current = self.files.current_member(&key).expect("a sibling's file has one");
+            self.units.inherit(member, current);
+            match uncarved.remove(&key) {
+                Some(spare) => self.references.replace_spare(spare, member),
+                None => self.references.add_spare(member, key),
+            }
+        }
     }
 
     /// The carved members of a batch for whose files it has yet to carve one.
@@ -173,7 +224,10 @@ impl Store {
         let (own, marks) = (self.marks(members), &label.marks);
         let agrees = |(member, mark)| own.get(&member).is_none_or(|own| own == mark);
         let possible = Members::from_iter(self.predecessors(label).into_keys());
-        !(own.is_empty() && self.wanted_carved(label).is_empty() && successors.is_empty())
+        let wants_some = !self.wanted_carved(label).is_empty()
+            || !successors.is_empty()
+            || !self.siblings(label, &self.used).is_empty();
+        (!own.is_empty() || wants_some)
             && successors.difference(&possible.intersection(members)).is_empty()
             && members.len() == marks.len()
             && members.iter().zip(marks).all(agrees)
@@ -211,6 +265,12 @@ impl Store {
             (carved.keys().copied().collect(), Vec::from_iter(carved.into_values()));
         self.take_carved(&carved, &keys);
         let superseded = self.take_successors(&heirs, label);
+        let taken = carved.union(successors);
+        for (_, key) in label.files.iter().filter(|(member, _)| taken.contains(*member)) {
+            self.finds.replaced.insert(MemberKey(*key));
+            self.finds.first_later_member = self.next_member;
+        }
+        self.take_siblings(label, &forgotten);
         self.prune_originals(&Default::default());
         superseded
     }

@@ -24,6 +24,7 @@ impl Store {
             id: self.id.0,
             program: self.spec.program.clone(),
             key: cohort_of(&self.spec)?.key,
+            descent: cohort_of(&self.spec)?.descent.own,
             ranges: (*self.ranges).clone(),
             next_member,
             is_summed: self.lacking_files() == 0
@@ -31,25 +32,67 @@ impl Store {
         })
     }
 
-    /// What it has of each of these hashed files for its own job, besides the `lost` members.
-    pub fn stored_files(&self, files: &[&DataFile], lost: &Members) -> Vec<StoredFile> {
+    /// What it has of each of these hashed files for its own job, and then their spares, all without the `lost` members.
+    pub fn stored_files(
+        &self,
+        files: &[&DataFile],
+        lost: &Members,
+    ) -> (Vec<StoredFile>, Vec<StoredFile>) {
         let originals = BTreeMap::from_iter(self.to_carve());
-        let spares = self.own_spares(lost);
-        let source = |file: &&DataFile| {
+        let own_spares = self.own_spares(lost);
+        let mut spares = self.references.whole_spares();
+        let mut sources = Vec::new();
+        for file in files {
             let key = MemberKey::of(file).expect("a data set's hashed file has a key");
-            let own = spares.get(&key).copied().or_else(|| self.member_of(file));
-            let member = own.or(originals.get(&key).copied());
-            (key, member.filter(|member| !lost.contains(*member)))
-        };
-        let sources = Vec::from_iter(files.iter().map(source));
-        let marks = self.marks(&sources.iter().filter_map(|(_, member)| *member).collect());
-        let stored = |(key, member): (MemberKey, Option<MemberId>)| StoredFile {
-            key: key.0,
-            member,
-            mark: member.map_or(0, |member| marks[&member]),
-            is_wanted: member.is_some_and(|member| self.to_renew.contains(member)),
-        };
-        sources.into_iter().map(stored).collect()
+            let current = self.member_of(file);
+            let own = own_spares.get(&key).copied().or(current).or(originals.get(&key).copied());
+            let mut others = spares.remove(&key).unwrap_or_default();
+            others.extend(current);
+            others.retain(|member| Some(*member) != own && !lost.contains(*member));
+            sources.push((key, own.filter(|member| !lost.contains(*member)), others));
+        }
+        let members = sources.iter().flat_map(|(_, own, others)| own.iter().chain(others));
+        let marks = self.marks(&members.copied().collect());
+        let mut own_members = Vec::new();
+        let mut other_members = Vec::new();
+        for (key, own, others) in sources {
+            let stored = |member: MemberId| {
+                // All members that were carved here for one file have one mark.
+                let is_ambiguous = !others.is_empty()
+                    && self.carved().contains(member)
+                    && !self.finds.marks.contains_key(&member);
+                let mark = marks[&member];
+                let references = self.references.served_by(member).into_iter();
+                StoredFile {
+                    key: key.0,
+                    member: Some(member),
+                    mark: if is_ambiguous { hash_of(&(mark, member)).id().0 } else { mark },
+                    is_wanted: self.to_renew.contains(member),
+                    references: references.map(|Reference(number)| number).collect(),
+                }
+            };
+            own_members.push(own.map_or(StoredFile { key: key.0, ..Default::default() }, stored));
+            other_members.extend(others.iter().copied().map(stored));
+        }
+        (own_members, other_members)
+    }
+
+    /// Takes in an imported batch of spares.
+    pub(super) fn add_imported_spares(&mut self, batch: &ImportedBatch, blobs: &[BasePart]) {
+        let members = members_of(batch);
+        let added = self.new_batch(&members, keys_of(batch), blobs);
+        self.add_batch(added);
+        self.blank = self.blank.union(&batch.blank.intersection(&members));
+        let mut served = BTreeMap::<_, Vec<_>>::new();
+        for (member, file) in members.iter().zip(&batch.files) {
+            self.references.add_spare(member, MemberKey(file.key));
+            for &number in &file.references {
+                served.entry(Reference(number)).or_default().push(member);
+            }
+        }
+        for (reference, members) in served {
+            self.references.note_served(reference, &Members::from_iter(members));
+        }
     }
 
     /// Follows the append of an imported batch.
@@ -68,6 +111,11 @@ impl Store {
 /// The keys of an imported batch's files.
 pub fn keys_of(batch: &ImportedBatch) -> Vec<MemberKey> {
     batch.files.iter().map(|file| MemberKey(file.key)).collect()
+}
+
+/// Its members.
+pub(super) fn members_of(batch: &ImportedBatch) -> Members {
+    Members::from(batch.first..batch.first.saturating_add(batch.files.len() as MemberId))
 }
 
 /// The part of an import that any new batch takes.

@@ -44,14 +44,19 @@ struct Spare {
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 enum SpareState {
     Ready,
-    /// It was made under these marks, and its file has gained others.
-    Uncarved(BTreeSet<u64>),
+    /// It was made under the `own` marks, and its file has gained others. Its copy will have both, and this `key`. That is
+    /// not its file's if it lacks somebody who was readmitted, and the copy then rests.
+    Uncarved {
+        own: BTreeSet<u64>,
+        marks: BTreeSet<u64>,
+        key: MemberKey,
+    },
     /// It was made under these marks, and its file has lost some. It serves again if those persons are withdrawn again.
     Resting(BTreeSet<u64>),
 }
 
 impl References {
-    fn served_by(&self, member: MemberId) -> BTreeSet<Reference> {
+    pub fn served_by(&self, member: MemberId) -> BTreeSet<Reference> {
         let served = self.served.iter().filter(|(_, members)| members.contains(member));
         served.map(|(reference, _)| *reference).collect()
     }
@@ -96,21 +101,47 @@ impl References {
         ready.map(|(member, spare)| (*member, spare.key))
     }
 
-    /// One for each file that has any.
-    pub fn uncarved_spares(&self) -> BTreeMap<MemberKey, MemberId> {
-        let uncarved =
-            self.spares.iter().filter(|(_, spare)| matches!(spare.state, SpareState::Uncarved(_)));
-        uncarved.map(|(member, spare)| (spare.key, *member)).collect()
+    /// One for each file that has any, by that file's key, and after the key for which it is to be carved.
+    pub fn uncarved_spares(&self) -> BTreeMap<MemberKey, (MemberKey, MemberId)> {
+        let uncarved = |(member, spare): (&MemberId, &Spare)| match spare.state {
+            SpareState::Uncarved { key, .. } => Some((spare.key, (key, *member))),
+            SpareState::Ready | SpareState::Resting(_) => None,
+        };
+        self.spares.iter().filter_map(uncarved).collect()
+    }
+
+    /// The spares that have all reads of their files that are counted now, by those files.
+    pub fn whole_spares(&self) -> FxHashMap<MemberKey, Vec<MemberId>> {
+        let mut whole = FxHashMap::<_, Vec<_>>::default();
+        for (member, spare) in &self.spares {
+            let is_whole = match spare.state {
+                SpareState::Ready => true,
+                SpareState::Uncarved { key, .. } => key == spare.key,
+                SpareState::Resting(_) => false,
+            };
+            if is_whole {
+                whole.entry(spare.key).or_default().push(*member);
+            }
+        }
+        whole
+    }
+
+    /// Keeps a member that was made for a file as that is now.
+    pub fn add_spare(&mut self, member: MemberId, key: MemberKey) {
+        self.spares.insert(member, Spare { key, state: SpareState::Ready });
     }
 
     /// Puts a carved copy in the place of a spare.
-    pub fn replace_spare(&mut self, original: MemberId, copy: MemberId, key: MemberKey) {
-        self.spares.remove(&original);
-        self.spares.insert(copy, Spare { key, state: SpareState::Ready });
+    pub fn replace_spare(&mut self, original: MemberId, copy: MemberId) {
+        let Some(mut spare) = self.spares.remove(&original) else { return };
+        if let SpareState::Uncarved { marks, key, .. } = spare.state {
+            spare.state =
+                if key == spare.key { SpareState::Ready } else { SpareState::Resting(marks) };
+        }
+        self.spares.insert(copy, spare);
     }
 
-    /// Follows an edit, which may have marked some files anew. A spare that lacks a readmitted person serves no job,
-    /// and leaves once it has somebody to erase.
+    /// Follows an edit, which may have marked some files anew.
     pub fn follow_marks(&mut self, removed: &[(usize, DataFile)], added: &[DataFile]) {
         if self.spares.is_empty() {
             return;
@@ -121,21 +152,23 @@ impl References {
             Some((MemberKey::of(old)?, (old, *new, MemberKey::of(new)?)))
         }));
         let marks = |file: &DataFile| BTreeSet::from_iter(file.labels.withdrawn.iter().copied());
-        self.spares.retain(|_, spare| {
-            let Some(&(old, new, key)) = edits.get(&spare.key) else { return true };
+        for spare in self.spares.values_mut() {
+            let Some(&(old, new, key)) = edits.get(&spare.key) else { continue };
             let own = match &spare.state {
                 SpareState::Ready => marks(old),
-                SpareState::Uncarved(own) | SpareState::Resting(own) => own.clone(),
+                SpareState::Uncarved { own, .. } | SpareState::Resting(own) => own.clone(),
             };
-            let state = match (own.is_subset(&marks(new)), own.is_superset(&marks(new))) {
-                (true, true) => SpareState::Ready,
-                (true, false) => SpareState::Uncarved(own),
-                (false, true) => SpareState::Resting(own),
-                (false, false) => return false,
+            let all = &own | &marks(new);
+            let state = if all != own {
+                let key = MemberKey::with_marks(new, &all).expect("the file has a key");
+                SpareState::Uncarved { own, marks: all, key }
+            } else if own == marks(new) {
+                SpareState::Ready
+            } else {
+                SpareState::Resting(own)
             };
             *spare = Spare { key, state };
-            true
-        });
+        }
     }
 }
 

@@ -592,3 +592,62 @@ fn a_rolled_back_night_that_was_never_delivered_outlasts_its_cancellation() {
     meta.apply(&end(JobId(2), Ending::Cancelled));
     assert!(!is_unlinked(&meta), "the lost history's output is deleted");
 }
+
+/// After the backup, version 8 has given a file a new member, and has merged its batch. The old one is unlinked.
+#[test]
+#[should_panic(expected = "the file's counts are not found")]
+fn a_restored_store_finds_the_member_that_version_8_has_made_in_place_of_its_own() {
+    let append = |meta: &mut MetaState, first: u32| {
+        let files = Vec::from_iter(MemberKey::of(&meta.datasets[NAME].dataset.files[0]));
+        let part = |id| BasePart { blob: BlobId(id), bytes: 1, hash: ContentHash::default() };
+        let blobs = Vec::from_iter((0..2).map(|range| part(u64::from(10 + 10 * first + range))));
+        let (blank, units, reference, night) = Default::default();
+        let change = StoreChange::Append { first, files, blank, blobs, units, reference, night };
+        meta.apply(&change.of(StoreId(1)));
+    };
+    let mut backup = with_files(1, 1);
+    backup.apply(&StoreChange::Open(spec(0)).of(StoreId(1)));
+    append(&mut backup, 0);
+    let mut later = backup.clone();
+    append(&mut later, 1);
+    let batch = later.stores[&StoreId(1)].batches()[1].clone();
+    let mut label = later.stores[&StoreId(1)].label(&batch.members);
+    let meta = restored(backup);
+    let gain = |label| {
+        let lost = Members::from(0..1);
+        let found = (batch.members.clone(), label);
+        meta.stores[&StoreId(1)].finding(found, batch.blobs.clone(), &lost, &lost).1
+    };
+    assert_eq!(gain(label.clone()), 1);
+    // That version's labels name no files.
+    label.files.clear();
+    assert!(gain(label) == 1, "the file's counts are not found");
+}
+
+/// The losing side's output lies in a trash, and the winning side has restarted since.
+#[test]
+#[should_panic(expected = "another person's output is unlinked")]
+fn a_withdrawal_after_a_clone_spares_an_expired_output_of_the_other_side() {
+    let with_file = |name: &str| {
+        let mut meta = MetaState::default();
+        let hash = Some(ContentHash::of(name.as_bytes()));
+        let files = vec![DataFile::new(name.into(), 1, hash, Location::Adopted(Vec::new()))];
+        let dataset = Dataset { name: NAME.into(), files, copies: Copies::Default }.into();
+        let (owner, token, absences) = Default::default();
+        meta.apply(&Change::Add { dataset, owner, token, absences });
+        meta
+    };
+    let lanes_of = |meta: &MetaState| meta.datasets[NAME].persons().present_lanes().clone();
+    let label = BlobLabel { owner: OwnerId(1), lanes: Some(lanes_of(&with_file("ann"))) };
+    let mut winner = with_file("bea");
+    winner.apply(&COLD_START);
+    let output = Sighting {
+        blob: BlobId(10),
+        label: Some(&label),
+        is_in_trash: true,
+        ..Sighting::default()
+    };
+    assert_ne!(winner.fate(&output), Fate::Unlink);
+    winner.erase_withdrawn(&lanes_of(&winner));
+    assert!(winner.fate(&output) != Fate::Unlink, "another person's output is unlinked");
+}

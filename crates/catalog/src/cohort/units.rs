@@ -151,7 +151,9 @@ impl MetaState {
         let mut forfeits = Forfeits::new();
         let files = entry.files_named(files);
         for store in self.stores_of(&entry.dataset.name) {
-            let uncarved = BTreeMap::from_iter(store.uncarved());
+            let listed = store.listed_keys();
+            let uncarved = store.uncarved().map(|(key, member)| (listed[&key], member));
+            let uncarved = BTreeMap::from_iter(uncarved);
             let forfeit = |file: &&DataFile| {
                 let Parting { leaving, staying } = entry.persons().parting(ruling, file);
                 match leaving.is_empty() {

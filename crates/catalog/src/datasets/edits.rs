@@ -436,10 +436,15 @@ impl MetaState {
         dropped.extend(paths.map(name_hash));
         dropped.drain(..dropped.len().saturating_sub(MAX_REMEMBERED_DROPS));
         self.remember_dropped_labels(name);
+        let rules = self.rules();
         self.change_persons(name, |persons, entry, numbering| {
+            let added = Vec::from_iter(added);
+            if rules == crate::Rules::Present {
+                persons.release_ungrouped_reads(&added, numbering);
+            }
             let removed = entry.latest_edit().map_or(&[][..], |(removed, _)| removed);
             let removed = removed.iter().map(|(_, file)| file.name.as_str());
-            persons.edit(removed, &Vec::from_iter(added), numbering)
+            persons.edit(removed, &added, numbering)
         });
         self.blobs.commit_files(added);
         self.edit_stores(name);

@@ -73,9 +73,9 @@ impl Entry {
             page.unhashed_files = (places.len() - hashed.len()) as u64;
             let carried = |file| persons.carried(file).expect("each file has a record");
             page.roll.files = hashed.iter().copied().map(carried).collect();
-            page.stored = match store {
+            (page.stored, page.spares) = match store {
                 Some(Surveyed { store, lost, .. }) => store.stored_files(&hashed, lost),
-                None => vec![Default::default(); hashed.len()],
+                None => (vec![Default::default(); hashed.len()], Vec::new()),
             };
             places.end
         } else if from < first_batch {

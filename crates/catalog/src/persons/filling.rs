@@ -59,6 +59,32 @@ impl Persons {
         editor.finish()
     }
 
+    /// Prepares for files that may come back under new names. A sheet that has named only a file's read groups has left
+    /// its other reads to go by the file's name, and so they do again, unless somebody is known by the old one.
+    pub fn release_ungrouped_reads(&mut self, files: &[&DataFile], numbering: &mut Numbering) {
+        let goes_by_old_name = |file: &&DataFile| {
+            let Known::Own(place) = self.known(file) else { return None };
+            let record = self.record(place);
+            let rest = record.lane(FilePart::Rest).filter(|rest| !self.is_withheld(rest))?;
+            let is_by_name = rest.holder == rest.declared
+                && rest.reads == Presence::Presumed
+                && rest.holder.is_some_and(|name| !self.has_column(name));
+            (is_by_name && rest.is_settled() && record.name != name_hash(&file.name))
+                .then_some(place)
+        };
+        let places = Vec::from_iter(files.iter().filter_map(goes_by_old_name));
+        if places.is_empty() {
+            return;
+        }
+        let mut editor = Editor::new(self, numbering);
+        for place in places {
+            editor.change(place, |record, _| {
+                record.lanes.last_mut().expect("a file has a rest").basis = Basis::Header;
+            });
+        }
+        editor.finish();
+    }
+
     /// Brings the table in step with a whole list of files, such as that of an adoption under way.
     pub fn follow(&mut self, files: &[DataFile], numbering: &mut Numbering) -> BTreeSet<NameHash> {
         let is_recorded = |file: &&DataFile| {

@@ -178,6 +178,27 @@ impl Persons {
         Ok(())
     }
 
+    /// The first of these hashed files that has one of some read groups, and after it the name that it has for that group's
+    /// reads. Each group is given with the hash of the only name under which it is sought.
+    pub(crate) fn first_with_groups<'a>(
+        &self,
+        files: &'a [DataFile],
+        sheet: Option<&'a Sheet>,
+        sought: &BTreeSet<(FilePart, NameHash)>,
+    ) -> Option<(&'a DataFile, String)> {
+        files.iter().filter(|file| file.hash.is_some()).find_map(|file| {
+            let record = self.record(self.place_of(file)?);
+            let lines = sheet.map_or_else(Lines::default, |sheet| Lines::new(sheet, file));
+            record.certain().find_map(|lane| {
+                let line = self.line_for(record, lane, &lines).filter(|_| !lane.is_settled());
+                let name = line.map(name_hash).or(lane.holder);
+                let name = name.filter(|name| sought.contains(&(lane.part, *name)))?;
+                let spelt = line.map(String::from).or_else(|| self.spelling(name, file));
+                Some((file, spelt.unwrap_or_else(|| "SAMPLE".into())))
+            })
+        })
+    }
+
     /// Tells the maps whose the reads without a group are, where their file is called after somebody who is withdrawn.
     /// They would otherwise go by that name, though a sheet has given them to another.
     pub(crate) fn complete_rules(&self, rules: &mut BTreeMap<NameHash, FileRule>) {

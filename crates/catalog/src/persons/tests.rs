@@ -191,3 +191,32 @@ fn of_a_nightly_sheet_only_the_lines_for_new_and_withdrawn_reads_are_gone_into()
         assert_eq!(gone_into(&cohort, &lines), ["s3"]);
     }
 }
+
+/// A job has called her column P1 before her withdrawal. Version 8 did not note that.
+fn late_lane_under_a_columns_name(is_noted: bool) {
+    let mut cohort = Cohort::default();
+    let bea = file("bea", "second", &["Bea"]);
+    cohort.set(vec![file("ann", "first", &["Ann"]), bea.clone()]);
+    cohort.record(&sheet([["ann", "0", "Ann"], ["bea", "0", "Bea"]]));
+    if is_noted {
+        let renaming = sheet([["ann", "0", "P1"], ["bea", "0", "P2"]]);
+        cohort.table.note_columns(&renaming, &Vec::from_iter(&cohort.files), &mut cohort.numbering);
+    }
+    cohort.withdraw("Ann");
+    cohort.set(vec![bea, file("late", "third", &["P1"])]);
+    let late = cohort.table.lanes_of_file(&cohort.files[1]);
+    cohort.table.screen(&late, &mut cohort.numbering);
+    let checked = cohort.table.check_reserved_names(&cohort.files, None, "");
+    assert!(checked.is_err(), "a withdrawn person is counted");
+}
+
+#[test]
+fn a_late_lane_under_the_name_of_a_withdrawn_persons_column_is_not_counted() {
+    late_lane_under_a_columns_name(true);
+}
+
+#[test]
+#[should_panic(expected = "a withdrawn person is counted")]
+fn nor_is_it_if_version_8_has_made_that_column() {
+    late_lane_under_a_columns_name(false);
+}

@@ -343,6 +343,11 @@ impl Errand<'_> {
                 "it is not known whose reads {file} has, so a withdrawal from {sender} could take the wrong ones; \
                  settle that with a sheet or with `sluice data relabel {name}`, or run `sluice {own_command} withdraw {own}`"
             ),
+            Reason::Unnamed => format!(
+                "{receiver} has {sample} in {file}, which no sheet has named, and {sender} has withdrawn a person whose \
+                 reads had that name too; say whose they are with `sluice {own_command} relabel {own} --sample-sheet FILE`, \
+                 and repeat this command"
+            ),
             Reason::Namesake => format!(
                 "{receiver} has {sample} in {file}, and {sender} has withdrawn other reads under that name; check the \
                  URL. If they are one person, run `sluice {own_command} withdraw {own}` for it, and otherwise \

@@ -205,7 +205,7 @@ impl Errand<'_> {
             self.carried.new_files += count;
             had.extend(some.values().map(|(_, stored)| stored.mark));
         }
-        Ok(Some(()))
+        self.export_spares(transcript, outline, &settings, is_ahead)
     }
 
     /// The files whose records the cohort lacks, or has in another making that is no better. Its reference may be
@@ -250,7 +250,7 @@ impl Errand<'_> {
 }
 
 /// One of the cluster's batches, whose blobs are fetched as they are needed.
-struct Source<'a> {
+pub(super) struct Source<'a> {
     data_set: &'a dyn DataSet,
     store: u64,
     blobs: &'a [BasePart],
@@ -260,7 +260,7 @@ struct Source<'a> {
 }
 
 impl<'a> Source<'a> {
-    fn new(
+    pub fn new(
         data_set: &'a dyn DataSet,
         store: &StoreOutline,
         blobs: &'a [BasePart],
@@ -270,13 +270,13 @@ impl<'a> Source<'a> {
         Ok(Source { data_set, store: store.id, blobs, folder, next: Mutex::new(0) })
     }
 
-    fn fetched_bytes(&self) -> u64 {
+    pub fn fetched_bytes(&self) -> u64 {
         let next = *self.next.lock().expect("no holder of this lock panics");
         self.blobs[..next].iter().map(|blob| blob.bytes).sum()
     }
 
     /// A range's blob and its length. It can be taken once.
-    fn take(&self, range: Partition) -> Result<(File, u64)> {
+    pub fn take(&self, range: Partition) -> Result<(File, u64)> {
         let path = |range: usize| self.folder.path().join(range.to_string());
         let range = range as usize;
         let blob = self
@@ -314,7 +314,7 @@ struct Arrival<'a> {
 }
 
 /// How their members become the cohort's.
-struct Passage<'a> {
+pub(super) struct Passage<'a> {
     job: &'a dyn Job,
     /// Those that pass as they are, and then the copies.
     members: Members,
@@ -324,15 +324,60 @@ struct Passage<'a> {
     scratch: &'a Path,
 }
 
-impl Passage<'_> {
+impl<'a> Passage<'a> {
+    /// The `plain` members get the numbers from `first` on, and the `copied` ones, which have these keys, get the next.
+    pub fn new(
+        job: &'a dyn Job,
+        plain: Members,
+        copied: BTreeMap<MemberId, [u8; 16]>,
+        first: MemberId,
+        scratch: &'a Path,
+    ) -> Passage<'a> {
+        let copies = MemberId::MAX - copied.len() as MemberId..MemberId::MAX;
+        let copying = CopyOrder {
+            members: copied.keys().copied().collect(),
+            first: copies.start,
+            files: copied.into_values().collect(),
+            label: None,
+            kept: None,
+            forfeited: Members::default(),
+        };
+        Passage { job, members: plain.iter().chain(copies).collect(), copying, first, scratch }
+    }
+
+    /// Writes the cohort's batch, given the blob of the ledger that was taken from the source. Also returns each
+    /// member's columns.
+    pub fn store(
+        mut self,
+        cohort: &Cohort,
+        ticket: &log::Ticket<'_>,
+        source: &Source<'_>,
+        taken_ledger: (File, u64),
+    ) -> Result<(Batch, Vec<Vec<String>>)> {
+        let mut ledger = Vec::new();
+        if let Some(Review::Carved(kept)) = self.write(LEDGER, taken_ledger, &mut ledger)? {
+            self.copying.kept = Some(kept);
+        }
+        let members = Members::from(self.first..self.first + self.members.len() as MemberId);
+        let columns = labels_of(PartBytes { file: &ledger, bytes: ledger.len() as u64 }, &members)?;
+        let layers = ticket.write(
+            source.blobs.len() as Partition,
+            (cohort.work.threads, &cohort.work),
+            |range, out| match range {
+                LEDGER => out.write_all(&ledger).map_err(unwritable),
+                _ => self.write(range, source.take(range)?, out).map(drop),
+            },
+        )?;
+        Ok((Batch { members, layers }, columns))
+    }
+
     /// The ledger's task reports what the copies keep.
     fn write(
         &self,
         range: Partition,
-        source: &Source<'_>,
+        (blob, bytes): (File, u64),
         out: &mut dyn Write,
     ) -> Result<Option<Review>> {
-        let (blob, bytes) = source.take(range)?;
         let blob = PartBytes { file: &Opened(&blob), bytes };
         if self.copying.members.is_empty() {
             return renumber(self.job, blob, &self.members, self.first, out).map(|_| None);
@@ -391,31 +436,10 @@ impl Arrival<'_> {
         })?;
         let Some(ticket) = ticket else { return Ok(None) };
 
-        let copies = MemberId::MAX - copied.len() as MemberId..MemberId::MAX;
-        let copying = CopyOrder {
-            members: copied.keys().copied().collect(),
-            first: copies.start,
-            files: copied.values().map(|(_, stored)| stored.key).collect(),
-            label: None,
-            kept: None,
-            forfeited: Members::default(),
-        };
-        let members = plain.keys().copied().chain(copies).collect();
-        let mut passage = Passage { job, members, copying, first, scratch: &cohort.work.scratch };
-        let mut ledger = Vec::new();
-        if let Some(Review::Carved(kept)) = passage.write(LEDGER, source, &mut ledger)? {
-            passage.copying.kept = Some(kept);
-        }
-        let members = Members::from(first..first + files.len() as MemberId);
-        let columns = labels_of(PartBytes { file: &ledger, bytes: ledger.len() as u64 }, &members)?;
-        let layers = ticket.write(
-            settings.ranges(),
-            (cohort.work.threads, &cohort.work),
-            |range, out| match range {
-                LEDGER => out.write_all(&ledger).map_err(unwritable),
-                _ => passage.write(range, source, out).map(drop),
-            },
-        )?;
+        let keys = copied.iter().map(|(member, (_, stored))| (*member, stored.key)).collect();
+        let plain = plain.keys().copied().collect();
+        let passage = Passage::new(job, plain, keys, first, &cohort.work.scratch);
+        let (batch, columns) = passage.store(cohort, &ticket, source, source.take(LEDGER)?)?;
 
         let give_members = |register: &mut Register| {
             for (((file, stored), columns), id) in files.iter().zip(&columns).zip(first..) {
@@ -430,7 +454,6 @@ impl Arrival<'_> {
         let edit = |register: &mut Register| {
             register.enter_exported(wanted, sheet).map(|()| give_members(register))
         };
-        let batch = Batch { members, layers };
         let is_committed = cohort.commit_edit(ticket, &scope, Some(register), edit, |next| {
             next.batches.push(batch.clone());
             true

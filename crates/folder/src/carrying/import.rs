@@ -4,6 +4,7 @@
 //! of their records, and never counts a part of the cohort.
 
 use super::rolls;
+use super::spares::Holding;
 use super::{Carried, DataSet, Errand, Standing};
 use crate::pack::Hashing;
 use crate::register::{Register, Scope};
@@ -13,10 +14,10 @@ use sluice_mapreduce::cohort::renumber;
 use sluice_mapreduce::{Description, Host, Job, LabelRules, Program, Result, Sheet, disk};
 use sluice_protocol::{
     Attribution, CarriedFile, ContentHash, Grounds, ImportedBatch, LEDGER, MemberId, Members,
-    Partition, Roll, StoredFile, Transcript,
+    Partition, Roll, StoreOrigin, StoreOutline, StoredFile, Transcript, WhichStore,
 };
 use sluice_storage::side_by_side;
-use std::collections::{BTreeMap, HashSet};
+use std::collections::{BTreeMap, BTreeSet, HashSet};
 use std::fs::File;
 use std::io::BufWriter;
 use std::path::Path;
@@ -44,8 +45,13 @@ impl Cohort {
         link: &str,
     ) -> Result<(Carried, Option<Night>)> {
         let settings = self.retrying(|snapshot| snapshot.settings().map(Some))?;
-        let store = super::store_like(data_set, &settings)?;
-        if data_set.transcript(&store)?.is_none() {
+        let mut store = super::store_like(data_set, &settings)?;
+        let origin = self.retrying(|snapshot| self.origin(snapshot, &settings).map(Some))?;
+        let found = data_set.transcript(&store)?.map(|transcript| transcript.store);
+        if let Some(origin) = origin.filter(|_| found.as_ref().is_none_or(Option::is_none)) {
+            store = WhichStore::Key(origin.key);
+        }
+        if found.is_none() {
             if self.snapshot()?.manifest.current.is_empty() {
                 return Err(sluice_mapreduce::Failure::Input(format!("{} has no files", self.url)));
             }
@@ -62,7 +68,7 @@ impl Cohort {
         };
         errand.join()?;
         errand.finish(false)?;
-        errand.retrying(|errand, transcript| errand.import_files(transcript, &settings))?;
+        errand.retrying(|errand, transcript| errand.import_files(transcript, &settings, origin))?;
         errand.exchange_withdrawals()?;
         errand.finish(false)?;
         let transcript = errand.transcript()?;
@@ -127,7 +133,12 @@ fn files_for<'a>(data_set: &Roll, cohort: &'a Roll) -> Vec<&'a CarriedFile> {
 }
 
 impl Errand<'_> {
-    fn import_files(&mut self, transcript: &Transcript, settings: &Settings) -> Result<Option<()>> {
+    fn import_files(
+        &mut self,
+        transcript: &Transcript,
+        settings: &Settings,
+        origin: Option<StoreOrigin>,
+    ) -> Result<Option<()>> {
         let cohort = self.cohort;
         let snapshot = &cohort.snapshot()?;
         let register = snapshot.register(&Scope::whole())?;
@@ -161,42 +172,89 @@ impl Errand<'_> {
         let Some(store) = &transcript.store else {
             let Night { program, host } =
                 cohort.night(snapshot, settings, &register, transcript)?;
-            return self.data_set.open_store(program, &host, &settings.bounds).map(|()| None);
+            return self
+                .data_set
+                .open_store(program, &host, &settings.bounds, origin)
+                .map(|()| None);
         };
 
-        let mut lacking = BTreeMap::new();
+        let has_other_reference =
+            store.program.on_demand.iter().any(|file| !settings.files.contains(&file.hash));
+        let mut lacking = Lacking::new();
+        // A batch has each file once, so these are each file's first spare, each file's second, and so on.
+        let mut spares = Vec::<Lacking>::new();
         let mut common = 0;
-        for (file, theirs) in transcript.roll.files.iter().zip(&transcript.stored) {
+        for holding in Holding::all(transcript) {
+            let Holding { file, own: theirs, .. } = holding;
             let Some(entry) = register.files.get(&file.name) else { continue };
             let (id, member) = entry.member.as_ref().expect("each file has a member");
             common += 1;
+            let is_carved = file.attribution.withdrawn_names().next().is_some();
+            let told = |mark, is_wanted, references| {
+                (
+                    StoredFile { key: theirs.key, member: None, mark, is_wanted, references },
+                    is_carved,
+                )
+            };
+            let whole = register.whole_spares_of(&file.name);
+            let mut others = Vec::from_iter(whole.map(|spare| {
+                (
+                    spare.member,
+                    told(register.former[&spare.member].mark, false, spare.references.clone()),
+                )
+            }));
+            let own = told(member.mark, entry.is_wanted, BTreeSet::new());
             if theirs.member.is_none_or(|member| transcript.unreadable.contains(member))
                 || theirs.is_wanted && !entry.is_wanted && theirs.mark != member.mark
             {
-                let stored = StoredFile {
-                    key: theirs.key,
-                    member: None,
-                    mark: member.mark,
-                    is_wanted: entry.is_wanted,
-                };
-                let is_carved = file.attribution.withdrawn_names().next().is_some();
-                lacking.insert(*id, (stored, is_carved));
+                lacking.insert(*id, own);
+            } else if has_other_reference && !entry.is_wanted {
+                others.push((*id, own));
             }
+            others.retain(|(_, (stored, _))| {
+                !holding.serves(stored.mark, &stored.references, &transcript.unreadable)
+            });
+            spares.resize_with(spares.len().max(others.len()), Lacking::new);
+            spares.iter_mut().zip(others).for_each(|(some, spare)| some.extend([spare]));
         }
         let job =
             &*cohort.open_job(snapshot, settings, LabelRules::default(), Description::default())?;
-        let mut first = store.next_member;
+        let mut shipment = Shipment {
+            snapshot,
+            job,
+            store,
+            consents: transcript.consents,
+            first: store.next_member,
+        };
+        self.put_members(&mut shipment, &lacking, false)?;
+        for some in &spares {
+            self.put_members(&mut shipment, some, true)?;
+        }
+        self.carried.known_files = common - self.carried.new_files.min(common);
+        Ok(Some(()))
+    }
+
+    fn put_members(
+        &mut self,
+        shipment: &mut Shipment<'_>,
+        lacking: &Lacking,
+        are_spares: bool,
+    ) -> Result<()> {
+        let cohort = self.cohort;
+        let Shipment { snapshot, job, store, consents, .. } = *shipment;
         for batch in &snapshot.manifest.batches {
             let wanted =
                 Vec::from_iter(batch.members.iter().filter(|member| lacking.contains_key(member)));
             let member_bytes = batch.layers.stored_bytes().div_ceil(batch.members.len() as u64);
             for some in wanted.chunks((MAX_BATCH_BYTES / member_bytes).max(1) as usize) {
+                let first = shipment.first;
                 let departure =
                     Departure { snapshot, job, members: some.iter().copied().collect(), first };
                 let folder = tempfile::tempdir_in(&cohort.work.scratch)
                     .map_err(disk(&cohort.work.scratch))?;
                 let paths = Vec::from_iter(
-                    (0..settings.ranges()).map(|range| folder.path().join(range.to_string())),
+                    (0..store.ranges.partitions())
+                        .map(|range| folder.path().join(range.to_string())),
                 );
                 let threads = snapshot.reader.threads_or(cohort.work.threads);
                 let made = side_by_side(threads, (0..).zip(&paths), |(range, path)| {
@@ -207,7 +265,8 @@ impl Errand<'_> {
                 let of_keys = made.iter().skip(LEDGER as usize + 1);
                 let imported = ImportedBatch {
                     store: store.id,
-                    consents: transcript.consents,
+                    consents,
+                    has_spares: are_spares,
                     first,
                     files: numbered().map(|(_, (stored, _))| stored.clone()).collect(),
                     blank: of_keys
@@ -220,13 +279,25 @@ impl Errand<'_> {
                 };
                 self.data_set.put(imported, &paths)?;
                 self.carried.bytes += made.iter().map(|((bytes, _), _)| bytes).sum::<u64>();
-                self.carried.new_files += some.len();
-                first += some.len() as MemberId;
+                self.carried.new_files += if are_spares { 0 } else { some.len() };
+                shipment.first += some.len() as MemberId;
             }
         }
-        self.carried.known_files = common - self.carried.new_files.min(common);
-        Ok(Some(()))
+        Ok(())
     }
+}
+
+/// Some of the cohort's members, each with what the cluster is told of it, and whether it lacks some reads of its file.
+type Lacking = BTreeMap<MemberId, (StoredFile, bool)>;
+
+/// What the batches of one import have in common.
+struct Shipment<'a> {
+    snapshot: &'a Snapshot<'a>,
+    job: &'a dyn Job,
+    store: &'a StoreOutline,
+    consents: ContentHash,
+    /// The number that the next member gets there.
+    first: MemberId,
 }
 
 /// Some members of one batch, on their way to the cluster.

@@ -14,6 +14,7 @@
 //! | module | has |
 //! |---|---|
 //! | `export`, `import` | how the records travel |
+//! | `spares` | how those for other references travel |
 //! | `pairs` | whether a cohort is a data set's own |
 //! | `checks` | all other reasons for a refusal |
 //! | `proof` | which withdrawals may pass |
@@ -35,6 +36,7 @@ mod pairs;
 mod proof;
 mod rolls;
 mod scrub;
+mod spares;
 mod version_7;
 mod withdrawals;
 
@@ -45,8 +47,8 @@ use crate::{Cohort, MAX_TRIES};
 use serde::Serialize;
 use sluice_mapreduce::{Failure, Host, Result};
 use sluice_protocol::{
-    BasePart, ContentHash, ImportedBatch, LinkStep, PartitionBounds, Program, Roll, Transcript,
-    WhichStore, Withdraw,
+    BasePart, ContentHash, ImportedBatch, LinkStep, PartitionBounds, Program, Roll, StoreOrigin,
+    Transcript, WhichStore, Withdraw,
 };
 use std::collections::BTreeSet;
 use std::path::PathBuf;
@@ -68,8 +70,14 @@ pub trait DataSet: Sync {
     fn take_roll(&self, state: ContentHash, roll: Roll) -> Result<()>;
     /// The program of one of its stores, with all options. Its files are then in this user's cache, if they can be had.
     fn complete_program(&self, program: &Program) -> Result<Program>;
-    /// Makes the store of this program, whose files this host has, with these ranges.
-    fn open_store(&self, program: Program, host: &Host, ranges: &PartitionBounds) -> Result<()>;
+    /// Makes the store of this program, whose files this host has, with these ranges and perhaps this origin.
+    fn open_store(
+        &self,
+        program: Program,
+        host: &Host,
+        ranges: &PartitionBounds,
+        origin: Option<StoreOrigin>,
+    ) -> Result<()>;
     /// Fails unless this user may fetch its batches.
     fn check_may_fetch(&self) -> Result<()>;
     /// Copies some blobs of one batch into new files.

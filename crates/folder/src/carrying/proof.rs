@@ -31,6 +31,8 @@ pub enum Reason {
     InDoubt,
     /// Only the name ties some reads to the withdrawn person.
     Namesake,
+    /// No sheet has named some reads whose header has a name that the withdrawn person's reads have had.
+    Unnamed,
 }
 
 /// What is to be said of each of a sender's new withdrawals.
@@ -52,6 +54,28 @@ fn is_in_doubt(lane: &AttributedLane) -> bool {
     matches!(lane.grounds, Grounds::Disputed(_) | Grounds::Suspect(_))
 }
 
+/// The other names that the reads of these withdrawn persons have had, each with its person. A name is left out if the
+/// receiver both counts somebody under it, and has it in the header of reads that are settled as anybody else's.
+fn former_names(news: &Roll, names: &BTreeSet<u64>, receiver: &Roll) -> BTreeMap<u64, u64> {
+    let mut former = BTreeMap::new();
+    for lane in news.others.iter().flat_map(|told| &told.lanes) {
+        let is_taken = lane.grounds == Grounds::Withdrawn && lane.has_reads == Some(true);
+        if let Some(person) = lane.holder.filter(|holder| is_taken && names.contains(holder)) {
+            let had = lane.declared.iter().chain(&lane.other_names);
+            former.extend(had.filter(|name| **name != person).map(|name| (*name, person)));
+        }
+    }
+    let lanes = receiver.attributions().flat_map(|own| rolls::counted(&own.lanes, receiver));
+    let others = lanes.filter(|lane| {
+        lane.grounds == Grounds::Settled
+            && lane.holder.is_some_and(|holder| !names.contains(&holder))
+    });
+    let (holders, declared): (BTreeSet<_>, BTreeSet<_>) =
+        others.map(|lane| (lane.holder, lane.declared)).unzip();
+    former.retain(|name, _| !holders.contains(&Some(*name)) || !declared.contains(&Some(*name)));
+    former
+}
+
 /// What the receiver's lanes have shown so far.
 struct Hearing<'a> {
     receiver: Side<'a>,
@@ -59,6 +83,8 @@ struct Hearing<'a> {
     readmitted: BTreeSet<u64>,
     /// The withdrawn names that the receiver lacks altogether.
     new_names: BTreeSet<u64>,
+    /// See [`former_names`].
+    former_names: BTreeMap<u64, u64>,
     found: BTreeSet<u64>,
     objections: BTreeMap<u64, Objection>,
     /// The names whose present columns have listed reads.
@@ -113,6 +139,14 @@ impl Hearing<'_> {
         {
             object(name, Reason::InDoubt);
         }
+        if file.is_some()
+            && told.is_none()
+            && lane.grounds == Grounds::Header
+            && let Some(&name) = lane.declared.and_then(|name| self.former_names.get(&name))
+            && !lane.holder.is_some_and(|holder| self.new_names.contains(&holder))
+        {
+            object(name, Reason::Unnamed);
+        }
         let is_unlisted = |name: &u64| self.new_names.contains(name) && !takers.contains(name);
         let Some(name) = lane.holder.filter(is_unlisted) else { return };
         let awaits_sheet = self.receiver.roll.has_sheet && lane.grounds == Grounds::Header;
@@ -136,11 +170,13 @@ impl Verdicts {
         if news.withdrawn.is_empty() {
             return Verdicts { news, found: BTreeSet::new(), objections: BTreeMap::new() };
         }
+        let new_names = &news.withdrawn - &receiver.roll.withdrawn;
         let mut hearing = Hearing {
             receiver,
             precedence: receiver.precedence_over(sender),
             readmitted: receiver.readmitted_since(sender),
-            new_names: &news.withdrawn - &receiver.roll.withdrawn,
+            former_names: former_names(&news, &new_names, receiver.roll),
+            new_names,
             found: BTreeSet::new(),
             objections: BTreeMap::new(),
             identified: BTreeSet::new(),
@@ -212,7 +248,7 @@ impl Cleared {
     /// that the cohort has judged.
     pub fn as_request(&self, data_set: &Roll) -> Withdraw {
         let judged = Contents::of(&self.0);
-        let mut request = Withdraw { is_confirmed: true, ..Withdraw::default() };
+        let mut request = Withdraw { is_confirmed: true, is_carried: true, ..Withdraw::default() };
         for CarriedFile { name, attribution, persons, .. } in &data_set.files {
             let has_column = |person: &&String| {
                 let holder = name_hash(person);

@@ -8,9 +8,11 @@ mod naming;
 mod rows;
 mod scope;
 mod set_aside;
+mod spares;
 
 pub use naming::lines_for;
 pub use scope::Scope;
+pub use spares::Spare;
 
 use crate::Cohort;
 use crate::log::Ticket;
@@ -63,6 +65,12 @@ pub struct Register {
     /// How often a remark has been given or corrected.
     #[serde(with = "since::Field::<9>")]
     remarks_given: u64,
+    /// By the hashes of their files' names.
+    #[serde(with = "since::Field::<9>")]
+    spares: BTreeMap<NameHash, Vec<Spare>>,
+    /// That of the store of which this is an export, if its reference has gained contigs.
+    #[serde(with = "since::Field::<9>")]
+    pub origin: Option<sluice_protocol::StoreOrigin>,
     /// What is said of single labels. It has only their hashes, since no withdrawal could tell whose every name is.
     #[serde(skip)]
     pub remarks: BTreeMap<NameHash, Remark>,
@@ -218,6 +226,18 @@ impl Register {
     /// Gives a file a member, which has these labels and all of the file's lanes that are not withdrawn.
     pub fn give_member(&mut self, name: &str, id: MemberId, mark: u64, columns: Vec<String>) {
         self.retire_member(name);
+        self.prune_spares(name, mark);
+        let member = self.new_member(name, mark, &columns);
+        let entry = self.files.get_mut(name).expect("it was there just now");
+        entry.member = Some((id, member));
+        entry.columns = columns;
+    }
+
+    fn counted_lanes(&self, file: &DataFile) -> Lanes {
+        self.persons.lanes_of_file(file).difference(self.persons.withdrawn_lanes())
+    }
+
+    fn new_member(&self, name: &str, mark: u64, columns: &[String]) -> Member {
         let file = self.files[name].as_file(name);
         let labels = Vec::from_iter(columns.iter().map(|column| name_hash(column)));
         let parts = file.labels.header.parts(name);
@@ -228,21 +248,18 @@ impl Register {
         declared.retain(|name| {
             !labels.contains(name) && !self.persons.withdrawn_names().contains(name)
         });
-        let member = Member {
+        Member {
             digest: self.digest_of(&file, &labels, self.references),
             file: name_hash(name),
             mark,
-            lanes: self.persons.lanes_of_file(&file).difference(self.persons.withdrawn_lanes()),
+            lanes: self.counted_lanes(&file),
             lanes_of_labels: labels
                 .iter()
                 .map(|label| self.persons.lanes_held_in(&file, *label))
                 .collect(),
             labels,
             declared,
-        };
-        let entry = self.files.get_mut(name).expect("it was there just now");
-        entry.member = Some((id, member));
-        entry.columns = columns;
+        }
     }
 
     /// The same for a copy of the file's member. It has no reads on a contig that the reference has gained since the
@@ -278,6 +295,7 @@ impl Register {
         for name in names {
             self.retire_member(name);
             self.files.remove(name);
+            self.spares.remove(&name_hash(name));
             self.dropped.extend(tails(name).map(name_hash));
         }
         self.persons.edit(names.iter().map(String::as_str), &[], &mut self.numbering);
@@ -289,6 +307,7 @@ struct Edited {
     from: Vec<Layers>,
     to: Vec<Layers>,
     current: Members,
+    spares: Members,
     erased: Members,
     consents: u64,
     naming: u64,
@@ -323,6 +342,7 @@ impl Cohort {
                 from: stack.into(),
                 to: register.write(reader, ticket, &self.work)?,
                 current: register.current(),
+                spares: register.spare_members(),
                 erased: register.erased.clone(),
                 consents: register.consents,
                 naming: register.persons.revision() + register.remarks_given,
@@ -351,6 +371,7 @@ impl Cohort {
             }
             next.register = edited.to.clone();
             next.current = edited.current.clone();
+            next.spares = edited.spares.clone();
             next.erased = edited.erased.clone();
             next.consents = edited.consents;
             next.naming = edited.naming;

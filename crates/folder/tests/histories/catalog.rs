@@ -150,10 +150,14 @@ impl DataSet for Linked<'_> {
         program: Program,
         host: &Host,
         ranges: &sluice_protocol::PartitionBounds,
+        origin: Option<sluice_protocol::StoreOrigin>,
     ) -> Result<()> {
         let job = Registry::default().with::<sluice_variants::Variants>().open(&program, host)?;
         let mut cohort = CohortUse::Fit(job.summarizes().unwrap().spec().unwrap().into());
         cohort.divide_like(ranges);
+        if let Some(origin) = origin {
+            cohort.descend_from(origin);
+        }
         let spec =
             JobSpec { cohort, ..JobSpec::new("", program, vec![Input::Dataset(NAME.into())]) };
         self.0.call(|| self.0.apply(StoreChange::Open(spec.into()).of(StoreId(1))))

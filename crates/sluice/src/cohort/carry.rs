@@ -215,11 +215,15 @@ impl DataSet for Remote {
         program: Program,
         host: &Host,
         ranges: &sluice_mapreduce::PartitionBounds,
+        origin: Option<sluice_protocol::StoreOrigin>,
     ) -> sluice_mapreduce::Result<()> {
         let user = self.client.blocking_lock().user.clone();
         let mut spec =
             self.spec(program, host, &user).map_err(|error| Failure::Input(error.to_string()))?;
         spec.cohort.divide_like(ranges);
+        if let Some(origin) = origin {
+            spec.cohort.descend_from(origin);
+        }
         self.call(async |client| client.open_store(&self.name, &spec).await)
     }
 

@@ -492,3 +492,20 @@ fn changes_that_need_an_erased_earlier_name_are_given_it_and_nobody_is_withdrawn
         assert_eq!(carriers(&sandbox, "study"), "Ann@100 Wilhelmina@700");
     }
 }
+
+#[test]
+fn reads_without_a_group_go_by_the_name_under_which_their_file_has_come_back() {
+    let sandbox = Sandbox::new();
+    five_people(&sandbox, "study", "");
+    sandbox.shell(
+        r"printf 'stray%s\t0\tc\t900\t60\t1M\t*\t0\t0\tC\tI\n' 1 2 3 4 5 >> ann.sam
+          printf 'sample,file,read_group\nP1,ann.sam,Ann.0\n' > sheet
+          sluice cohort add study ann.sam --sample-sheet sheet; sluice cohort update study",
+    );
+    assert_eq!(carriers(&sandbox, "study"), "P1@100 ann@900");
+    sandbox.shell(
+        "sluice cohort drop study ann.sam; mv ann.sam back.sam; sed -i s/ann.sam/back.sam/ sheet
+         sluice cohort add study back.sam --sample-sheet sheet; sluice cohort update study",
+    );
+    assert_eq!(carriers(&sandbox, "study"), "P1@100 back@900");
+}

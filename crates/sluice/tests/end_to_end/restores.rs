@@ -57,6 +57,14 @@ fn remove_old_outputs(sandbox: &Sandbox) {
     });
 }
 
+pub fn until_gone(sandbox: &Sandbox, old_blobs: &[std::path::PathBuf]) {
+    until("the backup's blobs have gone, from the trash too", || {
+        let files = sandbox.shell("find cluster/worker-?/ -type f -printf '%f\\n' || true");
+        let mut names = old_blobs.iter().filter_map(|blob| blob.file_name()?.to_str());
+        names.all(|name| !files.contains(name))
+    });
+}
+
 /// After the backup, `supersede` gives some files new members. The old ones are then unlinked with Dora's.
 fn counts_outlast_a_restore(supersede: fn(&Sandbox), expected: &str) {
     let sandbox = four_people();
@@ -70,11 +78,7 @@ fn counts_outlast_a_restore(supersede: fn(&Sandbox), expected: &str) {
     sandbox.shell("rm reads/{ann,bea,cleo}.sam; sluice data drop cohort dora.sam");
     night(&sandbox, SHEET);
     remove_old_outputs(&sandbox);
-    until("the backup's blobs have gone, from the trash too", || {
-        let files = sandbox.shell("find cluster/worker-?/ -type f -printf '%f\\n' || true");
-        let mut names = old_blobs.iter().filter_map(|blob| blob.file_name()?.to_str());
-        names.all(|name| !files.contains(name))
-    });
+    until_gone(&sandbox, &old_blobs);
 
     wipe_and_restore(&sandbox, "before");
     sandbox.ok("data drop cohort dora.sam");
@@ -235,17 +239,19 @@ fn a_run_that_would_adopt_what_a_lost_withdrawal_awaits_says_how_to_go_on() {
 }
 
 #[test]
-#[should_panic(expected = "a withdrawn person is counted")]
 fn a_lost_withdrawal_holds_in_a_data_set_that_is_made_again_of_her_new_files() {
     let sandbox = restored_before_the_adoption();
     // The same read group, sequenced again.
     sandbox.shell("sed -i 's/^r200/again/' reads/bea.sam");
     adopt(&sandbox, "");
-    let counted = sandbox.shell(&format!(
-        "if sluice {} > /dev/null; then zgrep '^#CHROM' out/*.vcf.gz; fi",
-        night_command("")
-    ));
-    assert!(!counted.contains("bea"), "a withdrawn person is counted: {counted}");
+    sandbox.fails(&night_command(""), "run `sluice data withdraw cohort bea`");
+    sandbox.ok("data withdraw cohort bea");
+    assert_eq!(night(&sandbox, ""), "ann@100 cleo@300 dora@400");
+
+    sandbox.ok("data rm cohort");
+    adopt(&sandbox, "");
+    write_sheet(&sandbox, ["ann", "another", "cleo", "dora"]);
+    assert_eq!(night(&sandbox, SHEET), "ann@100 another@200 cleo@300 dora@400");
 }
 
 #[test]

@@ -146,7 +146,7 @@ impl MetaState {
         if !request.is_confirmed {
             self.check_withdrawal_costs_nobody(entry, request)?;
         }
-        let confirms_losses = request.is_confirmed;
+        let confirms_losses = request.is_confirmed && !request.is_carried;
         let mut request = request.clone();
         let names = BTreeSet::from_iter(request.labels.iter().map(|label| name_hash(label)));
         if let Some(job) = request.names_of {

@@ -5,14 +5,16 @@
 //! accepted before.
 //!
 //! Its owner may also have to make it again after the restore. So a lost withdrawal [waits](Awaited) for its contents in
-//! any later data set of that name, until its person is readmitted. A namesake is not withdrawn by it.
+//! any later data set of that name, until its person is readmitted. A namesake is not withdrawn by it. One who
+//! also has its read group may be that person sequenced again, so no job counts those reads until the owner has chosen.
 
 use super::{ConsentChange, Step};
 use crate::persons::NameHash;
 use crate::rights::lost_withdrawals::{Awaited, Contest};
 use crate::{Change, DatasetEdit, Entry, MetaState, Rules, dataset_names};
 use sluice_protocol::{
-    DataFile, Dataset, Edit, Fact, JobId, JobSpec, Lanes, Memo, Refusal, WithheldFile,
+    DataFile, Dataset, Edit, Fact, FilePart, JobId, JobSpec, Lanes, Memo, Refusal, Sheet,
+    WithheldFile,
 };
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -237,6 +239,33 @@ impl MetaState {
         Err(Refusal::conflict(format!(
             "a sample was withdrawn from data:{name} before a restore, and only the hashes of the files \
              can show its reads; first run `sluice data adopt {name} FOLDER`, and then this job without --adopt"
+        )))
+    }
+
+    /// Refuses to count reads that have both the name and a read group of a lost withdrawal.
+    pub(super) fn check_nobody_is_awaited(
+        &self,
+        entry: &Entry,
+        sheet: Option<&Sheet>,
+    ) -> Result<(), Refusal> {
+        let withdrawn = entry.persons.withdrawn_names();
+        let mut sought = BTreeSet::new();
+        for awaited in self.awaited_by(entry).filter(|awaited| !withdrawn.contains(&awaited.label))
+        {
+            let parts = awaited.files.iter().flat_map(|file| &file.parts);
+            let groups = parts.filter(|(part, is_hers)| **is_hers && **part != FilePart::Rest);
+            sought.extend(groups.map(|(part, _)| (*part, awaited.label)));
+        }
+        let files = if sought.is_empty() { &[][..] } else { &entry.dataset.files };
+        let Some((file, sample)) = entry.persons.first_with_groups(files, sheet, &sought) else {
+            return Ok(());
+        };
+        let name = &entry.dataset.name;
+        Err(Refusal::conflict(format!(
+            "{} has the name and the read group of a sample that was withdrawn from data:{name} before a \
+             restore; if it is that sample's, run `sluice data withdraw {name} {sample}`, and otherwise \
+             give it another name with a --sample-sheet",
+            file.name
         )))
     }
 

@@ -106,6 +106,7 @@ impl MetaState {
                 let otherwise = "have the owner run `sluice data relabel` with that sheet";
                 let files = &entry.dataset.files;
                 entry.persons.check_reserved_names(files, naming.sheet.as_ref(), otherwise)?;
+                self.check_nobody_is_awaited(entry, naming.sheet.as_ref())?;
                 entry.persons.check_withheld_by_header(files, naming.sheet.as_ref())?;
                 reads.is_partial |= entry.persons.has_undivided_withdrawn_reads();
                 let contested = self.contested_names(entry);

@@ -56,7 +56,9 @@ impl Cluster {
             return;
         }
         self.homes.search.next_round = self.now + RECORD_HOLDERS_EVERY;
-        if self.meta.stores.values().all(|store| self.unreadable_members(store).is_empty()) {
+        let is_whole =
+            |store: &Store| !store.seeks_spares() && self.unreadable_members(store).is_empty();
+        if self.meta.stores.values().all(is_whole) {
             return;
         }
         if !self.proposed().any(|change| !change.store_blobs().is_empty())

@@ -265,3 +265,22 @@ fn an_export_that_cannot_name_a_returned_file_has_dropped_nothing() {
     sandbox.ok("cohort update study");
     assert_eq!(carriers(&sandbox, "study"), "Ann@100 Bea@200 Cleo@300");
 }
+
+#[test]
+fn a_withdrawal_leaves_no_lane_counted_that_an_export_has_got_without_its_sheet() {
+    let sandbox = Sandbox::with_cluster(CLUSTER);
+    five_people(&sandbox, "other", "");
+    sandbox.write("sheet", "sample,file\nP1,ann.sam\nP2,bea.sam\nP3,cleo.sam\n");
+    write_sam(&sandbox, "late.sam", &[("Ann", 600)]);
+    sandbox.shell(&format!(
+        "sluice data put cohort ann.sam bea.sam cleo.sam; sluice {NIGHT} --sample-sheet sheet data:cohort
+         sluice data export cohort study; sluice cohort add study late.sam dora.sam
+         sluice data withdraw cohort P2 --outputs; sluice data export cohort study
+         sluice data withdraw cohort P1"
+    ));
+    sandbox.fails("data export cohort study", "has Ann in late.sam");
+    sandbox.write("late", "sample,file\nP1,late.sam\n");
+    sandbox
+        .shell("sluice cohort relabel study --sample-sheet late; sluice data export cohort study");
+    assert_eq!(carriers(&sandbox, "study"), "P3@300 Dora@400");
+}

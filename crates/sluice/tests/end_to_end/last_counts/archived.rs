@@ -118,24 +118,35 @@ fn runs_that_end_one_after_another_each_get_their_store() {
     assert_eq!(answers, [WITH_VIRUS, WITH_VIRUS, pooled]);
 }
 
-/// The file was counted with two references, and is archived.
-fn withdrawn_from_a_shared_file() -> Sandbox {
+/// The file was counted with two references, and is archived. Its samples' reads lie at 300, 400 and so on.
+fn with_a_shared_file(samples: &[&str]) -> Sandbox {
     let sandbox = cohort();
-    let hers = sam("Wilhelmina", &[("c", 300), ("virus", 9)]);
-    sandbox.write("hers", hers);
-    sandbox.write("theirs", sam("Cleo", &[("c", 400), ("virus", 11)]));
+    for (place, sample) in (0..).zip(samples) {
+        let reads = sam(sample, &[("c", 300 + 100 * place), ("virus", 9 + 2 * place)]);
+        sandbox.write(&format!("part{place}"), reads);
+        sandbox.shell(&format!(
+            "sed -i 's/ID:[^\t]*/ID:w{place}/; s/RG:Z:[^\t]*/RG:Z:w{place}/' part{place}"
+        ));
+    }
     sandbox.shell(
-        "sed -i 's/ID:[^\t]*/ID:w/; s/RG:Z:[^\t]*/RG:Z:w/' hers
-         { grep ^@ theirs; grep ^@RG hers; grep -hv ^@ hers theirs; } > reads/pair.sam
+        "{ grep ^@ part0 | grep -v ^@RG; grep -h ^@RG part?; grep -hv ^@ part?; } > reads/pair.sam
          sluice data add cohort --adopt $PWD/reads pair.sam",
     );
     night(&sandbox, "reference.fa");
     night(&sandbox, "grown.fa");
     archive(&sandbox, 1);
-    sandbox.ok("data withdraw cohort Wilhelmina --outputs");
-    until("she is erased", || {
-        crate::store_homes::files_with(&sandbox, "?", "Wilhelmina").is_empty()
-    });
+    sandbox
+}
+
+#[track_caller]
+fn withdraw(sandbox: &Sandbox, sample: &str) {
+    sandbox.ok(&format!("data withdraw cohort {sample} --outputs"));
+    until("she is erased", || crate::store_homes::files_with(sandbox, "?", sample).is_empty());
+}
+
+fn withdrawn_from_a_shared_file() -> Sandbox {
+    let sandbox = with_a_shared_file(&["Wilhelmina", "Cleo"]);
+    withdraw(&sandbox, "Wilhelmina");
     sandbox
 }
 
@@ -171,6 +182,94 @@ fn an_export_has_the_counts_for_the_stores_own_reference_whichever_was_used_last
     assert_eq!(run(&sandbox, "--reference reference.fa --skip-unknown --samples Ann"), "Ann@c:100");
     sandbox.ok("data export cohort copy");
     assert_eq!(carriers_in(&sandbox, "sluice fetch copy"), WITH_VIRUS);
+}
+
+#[test]
+fn an_export_restores_the_counts_for_each_reference_whichever_was_used_last() {
+    let expected = |reference| if reference == "grown.fa" { WITH_VIRUS } else { WITHOUT };
+    for order in
+        [["reference.fa", "other.fa", "grown.fa"], ["reference.fa", "grown.fa", "reference.fa"]]
+    {
+        let sandbox = cohort();
+        order.iter().for_each(|reference| _ = night(&sandbox, reference));
+        let other = restored(&sandbox);
+        for reference in order {
+            assert_eq!(night(&other, reference), expected(reference));
+        }
+        assert_eq!(sandbox.ok("data export cohort copy")["bytes"], 0);
+        assert_eq!(sandbox.ok("data import cohort copy")["bytes"], 0);
+    }
+}
+
+#[test]
+fn a_nightly_export_keeps_the_counts_for_the_earlier_reference_until_their_file_leaves() {
+    let sandbox = cohort();
+    for reference in ["reference.fa", "grown.fa"] {
+        night(&sandbox, reference);
+        sandbox.shell("sluice data export cohort copy; sluice cohort sweep copy --keep 1");
+    }
+    assert_eq!(night(&imported(&sandbox), "reference.fa"), WITHOUT);
+    sandbox.shell(
+        "sluice cohort drop copy ann.sam; sluice cohort update copy; sluice cohort sweep copy --keep 1
+         sluice cohort verify copy",
+    );
+    assert_eq!(night(&imported(&sandbox), "reference.fa"), "Bea@c:200");
+}
+
+#[test]
+fn a_withdrawal_from_an_export_leaves_the_others_counts_for_each_reference() {
+    let sandbox = with_a_shared_file(&["Wilhelmina", "Cleo"]);
+    sandbox.shell(
+        "sluice data export cohort study; sluice cohort withdraw study Wilhelmina
+         sluice cohort update study; sluice cohort sweep study; sluice cohort verify study",
+    );
+    assert_eq!(crate::folders::files_with(&sandbox, "Wilhelmina"), [""; 0]);
+    sandbox.shell("mv study copy");
+    assert_eq!(night(&imported(&sandbox), "reference.fa"), format!("{WITHOUT} Cleo@c:400"));
+}
+
+#[test]
+fn an_export_after_a_withdrawal_has_the_others_counts_for_each_reference() {
+    let sandbox = withdrawn_from_a_shared_file();
+    sandbox.ok("data export cohort study");
+    assert_eq!(crate::folders::files_with(&sandbox, "Wilhelmina"), [""; 0]);
+    sandbox.shell("mv study copy");
+    assert_eq!(night(&imported(&sandbox), "reference.fa"), format!("{WITHOUT} Cleo@c:400"));
+}
+
+/// After the backup the files are counted again with each reference, and its batch is then unlinked with Bea's lanes.
+#[test]
+fn a_backup_gets_the_counts_for_its_own_reference_back_though_another_was_used_last() {
+    let sandbox = Sandbox::with_cluster("--threads 1");
+    write_files(&sandbox);
+    sandbox.shell("sluice data adopt cohort $PWD/reads");
+    night(&sandbox, "reference.fa");
+    sandbox.ok("admin backup before");
+    let old_blobs = sandbox.blobs();
+    for reference in ["reference.fa", "grown.fa"] {
+        let options = format!("--reference {reference} --skip-unknown --reuse none");
+        sandbox.ok(&format!("run {}", job(&format!("{options} --deliver changes --since none"))));
+    }
+    sandbox.shell("rm reads/*; sluice data drop cohort bea.sam");
+    night(&sandbox, "grown.fa");
+    sandbox.shell("for job in 1 2 3; do sluice data rm job-$job; done");
+    crate::restores::until_gone(&sandbox, &old_blobs);
+
+    crate::backup::wipe_and_restore(&sandbox, "before");
+    sandbox.ok("data drop cohort bea.sam");
+    until("the store has found a member", || stores(&sandbox)[0].lacking_files == 0);
+    assert_eq!(night(&sandbox, "reference.fa"), "Ann@c:100");
+    assert_eq!(night(&sandbox, "grown.fa"), "Ann@c:100 Ann@virus:5");
+}
+
+#[test]
+fn a_withdrawal_after_a_relatives_readmission_leaves_the_others_counts_for_each_reference() {
+    let sandbox = with_a_shared_file(&["Wilhelmina", "Cleo", "Dorothea"]);
+    withdraw(&sandbox, "Wilhelmina");
+    sandbox.ok("data readmit cohort Wilhelmina");
+    withdraw(&sandbox, "Dorothea");
+    sandbox.ok("data withdraw cohort Wilhelmina --outputs");
+    assert_eq!(night(&sandbox, "reference.fa"), format!("{WITHOUT} Cleo@c:400"));
 }
 
 #[test]
@@ -310,8 +409,14 @@ fn a_file_that_only_listed_sites_have_counted_is_lacking_for_the_whole_genome() 
 fn restored(sandbox: &Sandbox) -> Sandbox {
     archive(sandbox, 1);
     sandbox.ok("data export cohort copy");
+    imported(sandbox)
+}
+
+/// Another cluster, which has imported this one's folder `copy`.
+fn imported(sandbox: &Sandbox) -> Sandbox {
     let other = Sandbox::with_cluster("--threads 1 --schedulers 1");
-    write_reference(&other, "grown.fa", &["c", "virus"]);
+    write_files(&other);
+    other.shell("rm -r reads");
     other.ok(&format!("data import cohort {}/copy", sandbox.shell("pwd").trim()));
     other
 }

@@ -112,3 +112,28 @@ fn a_withdrawal_while_the_disks_are_late_keeps_the_others_counts() {
     until("it has them again", || store(&sandbox).lacking_files == 0);
     assert_eq!(night(&sandbox, ""), "Bea@2 Cleo@3");
 }
+
+/// The folder has counted the file again, and so has nothing to ask.
+#[test]
+fn a_withdrawal_that_an_import_passes_on_gives_up_no_sum() {
+    let sandbox = Sandbox::with_cluster("--threads 1 --schedulers 1");
+    write_files(&sandbox, ["plate", "plate"]);
+    sandbox.shell("sluice data adopt cohort $PWD/reads");
+    night(&sandbox, "--pooled");
+    night(&sandbox, "");
+    let stores = || sandbox.ok("data ls cohort")["stores"].as_array().unwrap().clone();
+    let is_pooled = |store: &serde_json::Value| store["options"].to_string().contains("--pooled");
+    let plain = stores().into_iter().find(|store| !is_pooled(store)).unwrap();
+    write_sheet(&sandbox, ["Ada", "Bea"]);
+    sandbox.ok("data relabel cohort --sample-sheet sheet");
+    night(&sandbox, "--sample-sheet sheet");
+    sandbox.shell(&format!(
+        "rm -r reads; sluice data export cohort study --store {}; sluice cohort withdraw study Ada
+         sluice data import cohort study",
+        plain["id"]
+    ));
+    until("the pooled store's erasure waits", || {
+        let pooled = stores().into_iter().find(is_pooled).unwrap();
+        pooled["erasure_waits_for"] == serde_json::json!(ErasureWait::Confirmation)
+    });
+}

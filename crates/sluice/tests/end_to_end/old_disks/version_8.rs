@@ -97,6 +97,46 @@ fn so_does_one_whose_old_snapshot_is_sent_to_an_empty_scheduler() {
     goes_on_without_its_read_files(|old| _ = old.sandbox.shell("rm -r cluster/scheduler-2"));
 }
 
+/// The old members are gone, also from the trash, once a run has given their files new ones.
+#[test]
+fn its_backup_gets_the_counts_back_that_a_later_run_has_renamed() {
+    let Some(old) = Old::of_version(8) else { return };
+    let sandbox = &old.sandbox;
+    sandbox.restart();
+    let night = || {
+        let run = format!(
+            "run variants --reference old/small.fa {CALLED} --allow-unknown-sexes --sample-sheet new.csv \
+             --allow-unused-lines --deliver changes --since none data:family"
+        );
+        carriers(sandbox, &sandbox.ok(&run)["job"].to_string())
+    };
+    let store = || sandbox.ok("data ls family")["stores"][0].take();
+    sandbox.shell("sed 's/^Bea/P2/; s/^Cleo/P3/; s/^Gus/P7/; s/^Hal/P8/' old/family.csv > new.csv");
+    assert_eq!(night(), "P2@200 P3@300 P7@700 P8@800");
+    sandbox.ok("data drop family cleo.sam");
+    for job in store()["versions"].as_array().unwrap() {
+        sandbox.ok(&format!("data rm job-{job}"));
+    }
+    assert_eq!(night(), "P2@200 P7@700 P8@800");
+    until("her counts have gone", || {
+        let store = store();
+        store["former_files"] == 0
+            && store["files_to_erase"] == 0
+            && store["summary_to_erase"] == false
+    });
+    sandbox.ok("admin purge");
+    until("the trash is empty", || sandbox.trashed().is_empty());
+
+    old.stop();
+    old.keep_only_the_backup();
+    sandbox.restart();
+    sandbox.ok("data drop family cleo.sam");
+    until("the store has found its members", || store()["lacking_files"] == 0);
+    assert_eq!(night(), "P2@200 P7@700 P8@800");
+    let finds = sandbox.shell("grep -rh 'takes in a batch' cluster --include '*.log' || true");
+    assert!(!finds.is_empty(), "the backup's own batches were still there");
+}
+
 #[test]
 fn each_folder_answers_as_it_did_and_reading_changes_none() {
     let sandbox = folders_of_version_8();
