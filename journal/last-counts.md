@@ -22,9 +22,35 @@ fingerprints say which lane gave reads to which sample. Only lanes without reads
 | The displaced member stays as a spare | This was chosen. Each job reads exactly the records that it would have made. |
 
 A spare is carved and erased with its file. It costs a second member for each file that was counted under both references, also by `--reuse none`, and no command frees it short of removing the store.
-An export has only the current members, and only the owner's jobs reinstate a spare.
+Only the owner's jobs reinstate a spare.
 
 A folder has one reference at a time, so it needs only a way back while a move is incomplete.
+
+## Spares in an export
+
+An export had only the members for the store's own job, and said nothing of the others.
+
+| Option | Why not |
+|---|---|
+| Refuse the export while the store has spares | No command frees a spare. One trial would stop every nightly export, and so lose the new samples' copy too. |
+| A folder for each reference | The user must know to make it, and two imports do not add up to one store. |
+| The folder keeps the spares, without using them | This was chosen. |
+
+In the folder a spare is a former member that the batches must keep, so a withdrawal finds it by the same rule as any other. The next update carves it. Each is copied on its way in, since it may have the names of an old sheet.
+It costs the spare's room once more, and about 100 bytes for each in the register's head, which every command reads. Neither was measured. A store without spares costs nothing.
+
+Carrying the members was not enough. A job finds the store of its own reference or of a shorter one, so the store that an import made for the longer reference was of no use to the shorter. The export records the store's first key, and the import makes it under that.
+
+## What cannot be mended
+
+These were examined by reading, and each has a test that is expected to fail.
+
+- **A rename or a recount by version 8, after the backup that is restored.** That version's appended batches have no label, so nothing says of a blob which store, range or batch it belongs to. Its merged ones name no files, and a mark cannot be recomputed without the first blob of the lost append. Labelling all batches at the upgrade would rewrite every store, and help only those who have upgraded and so have a newer backup. A rename by version 9 is found, also from a backup of version 8.
+- **An expired output of chosen samples, whose file has a withdrawn relative.** A version is read from its members, and that member has the relative's reads, so her erasure and the output's restore need the same blob. The carved copy has another number and identity, which the version's sums do not know. To keep both, such a job would have to carve members of its own, at the cost of a copy for each question. That was not built. The withdrawal names the output, and the job can be run again without the file.
+- **A withdrawal after a clone.** Both sides go on from one log with one counter, and no entry tells either that it is a clone. Numbers of each leader's own would need an entry at every election before any edit, and would break the ranges in which lanes are stored. That was not built either.
+- **A column's name from before version 9.** Version 8 did not note it, and the withdrawal has erased the outputs and sheets that had it. A late lane under that name looks like any new sample's, so only refusing all new samples would keep her out.
+
+A backup from before the first run with a second reference has no counts for that reference, just as it has none of a later file. An import of a later export brings them back as spares.
 
 ## Listed sites
 

@@ -69,6 +69,7 @@ Each page is as it was written. [Rules](../README.md#all-entries) have since rep
 - [A damaged index crashed the client](damaged-index-crashes-client.md)
 - [A damaged log silently forgot its last commit](damaged-log-silently-forgets-last-commit.md)
 - [A data disk that vanished or hung got its files no stand-ins](a-lost-data-disk-went-unnoticed.md)
+- [A data set that was made again after a restore counted a withdrawn person's new file](remade-data-set-counted-her-new-file.md)
 - [A data set without hashes vouched for a rotten copy in one that has them](one-data-set-vouches-for-another.md)
 - [A data set's own `_SUCCESS` was emptied on S3](s3-data-set-file-named-success.md)
 - [A decimal comma made a list of groups](decimal-commas-made-lists-of-groups.md)
@@ -116,6 +117,7 @@ Each page is as it was written. [Rules](../README.md#all-entries) have since rep
 - [A file with accessions for contigs became an empty sample](accessions-became-an-empty-sample.md)
 - [A file's last copy stayed in the trash](last-stand-in-stays-in-the-trash.md)
 - [A file's name forged lines of the log](forged-lines-in-log-and-listing.md)
+- [A file's reads without a group kept its old name](returned-file-kept-its-old-name.md)
 - [A finished wave could be lost with the leader](finished-wave-was-not-yet-logged.md)
 - [A first delivery could not be completed on a store without conditions](first-s3-delivery-is-not-completed.md)
 - [A first night committed before its copies were compared](first-night-commits-before-copies-are-compared.md)
@@ -129,6 +131,7 @@ Each page is as it was written. [Rules](../README.md#all-entries) have since rep
 - [A folder's changes missed a withdrawal after a killed first delivery](folder-misses-a-withdrawal-after-a-killed-first-delivery.md)
 - [A folder's changes missed that a readmitted sample had lost his sex](folder-misses-a-lost-sex.md)
 - [A folder's name could forge a line of `data ls`](forged-line-in-the-list-of-data-sets.md)
+- [A folder's reader who got another login name missed withdrawals](renamed-reader-missed-withdrawals.md)
 - [A follower with a stalled disk served a revoked credential over HTTP](stalled-follower-serves-a-revoked-credential.md)
 - [A forgotten worker's damaged copy stopped every night](a-forgotten-workers-damaged-copy-stopped-nights.md)
 - [A former holder, or the last rack, got no stand-in](stand-ins-found-no-target.md)
@@ -309,6 +312,7 @@ Each page is as it was written. [Rules](../README.md#all-entries) have since rep
 - [A restore forgot a withdrawal from a data set that was newer than the backup](restore-forgets-a-withdrawal-from-a-newer-data-set.md)
 - [A restore forgot an erasure that a worker had missed](a-restore-forgot-an-erasure.md)
 - [A restore forgot the swap that a trial had shown](restore-forgets-a-trials-swap.md)
+- [A restore found only the counts for the reference that was used last](restore-found-only-one-references-counts.md)
 - [A restore gave back adopted files that an operator had taken away](removed-adoption-returns-with-a-restore.md)
 - [A restore let a revoked credential back in](restore-readmits-revoked-credential.md)
 - [A restore lost the pileups of a withdrawn person's relatives](a-restore-lost-carved-pileups.md)
@@ -421,6 +425,7 @@ Each page is as it was written. [Rules](../README.md#all-entries) have since rep
 - [A wiped worker's adopted copies counted for three more seconds](a-wiped-workers-adopted-copies-counted-on.md)
 - [A withdrawal across the upgrade erased a relative's pileups](a-withdrawal-across-the-upgrade-erased-a-relative.md)
 - [A withdrawal advised to drop another person's file](withdrawal-advised-to-drop-anothers-file.md)
+- [A withdrawal after a relative's readmission destroyed a third person's counts](withdrawal-dropped-a-resting-spare.md)
 - [A withdrawal by a former name was confirmed, and took nothing](withdrawal-by-a-former-name-took-nothing.md)
 - [A withdrawal by version 6 has sound jobs refused](old-withdrawal-refuses-sound-jobs.md)
 - [A withdrawal could take her relatives' pileups from three copies to two](carved-batch-lacks-its-third-copy.md)
@@ -493,6 +498,7 @@ Each page is as it was written. [Rules](../README.md#all-entries) have since rep
 - [An allele with a wrong `REF` got another's row](wrong-ref-gets-anothers-row.md)
 - [An analyst could export a folder that was closed to her](export-reads-a-closed-folder.md)
 - [An archived file whose copies once differed stopped all jobs for good](archived-file-with-a-differing-copy-stops-all-jobs.md)
+- [An earlier batch's third copy waited for a night's commit](earlier-third-copy-waited-for-a-night.md)
 - [An earlier job by path keeps her pileups](earlier-job-by-path-keeps-her-pileups.md)
 - [An edit ended the comparison of lazily adopted copies](edit-ended-the-comparison-of-copies.md)
 - [An empty cluster overwrote the real logs](empty-cluster-overwrites-real-log.md)
@@ -512,7 +518,9 @@ Each page is as it was written. [Rules](../README.md#all-entries) have since rep
 - [An export after a readmission advised dropping a shared file](export-after-a-readmission-advises-a-drop.md)
 - [An export carried the counts of another reference](export-took-another-references-members.md)
 - [An export dropped a file that had been added to the folder again](export-drops-a-returned-file.md)
+- [An export kept counting a withdrawn person's lane that it had got without a sheet](export-kept-a-lane-without-a-sheet.md)
 - [An export kept the header's name of a withdrawn read group](export-keeps-a-header-name-of-version-7.md)
+- [An export left out the counts for other references](export-left-out-the-other-references-counts.md)
 - [An export lost a renamed file until the next night](export-drops-a-renamed-file-early.md)
 - [An export missed the renaming of a file that had left](export-missed-the-renaming-of-a-former-file.md)
 - [An export that had been moved erased a readmitted sample](moved-export-erases-a-readmitted-sample.md)
@@ -523,6 +531,7 @@ Each page is as it was written. [Rules](../README.md#all-entries) have since rep
 - [An export went on answering by its first night's options and sexes](export-answers-by-earlier-options.md)
 - [An import failed with keys that could only read](import-needs-more-than-the-right-to-read.md)
 - [An import from another study gave two persons one column](import-pools-namesakes.md)
+- [An import gave up a sum of two samples without asking](carried-withdrawal-confirmed-a-loss.md)
 - [An import recorded an erasure while S3 kept old versions](import-records-an-erasure-before-old-versions.md)
 - [An import sent nothing for ranges whose homes were dead](import-sends-nothing-for-dead-homes.md)
 - [An indel that reads showed further right got zeros](unshifted-reads-give-zeros.md)

@@ -6,6 +6,6 @@
 
 **Cause.** A spare that lacks a readmitted person serves no job, and was dropped at once.
 
-**Fix.** It rests, as a current member's original does, and serves again when she is withdrawn again. It still leaves if another person of the file is withdrawn while it rests.
+**Fix.** It rests, as a current member's original does, and serves again when she is withdrawn again.
 
 **Test.** `a_readmission_that_is_taken_back_leaves_the_others_counts_for_each_reference`.
