@@ -1,9 +1,10 @@
 //! The clusters and jobs that `sluice-lab simulate` knows by name. `journal/simulator.md` says where
 //! their numbers come from, and how well they match real runs.
 
+use crate::shared_storage::RENDERED_PER_PART_BYTE;
 use crate::stages::{MAP_SPEED, REDUCE_SPEED, Speedups, StagedWork};
 use crate::world::ms;
-use crate::{Benchmark, Cores, Disturbance, NightlyJob, Overheads};
+use crate::{Benchmark, Cores, Disturbance, Machines, NightlyJob, Overheads};
 use sluice_plan::{Load, Switch};
 use std::time::Duration;
 
@@ -48,7 +49,7 @@ impl NightlyJob {
     /// `customer-fast`, `customer-16`, `customer-16-gigabit`, `customer-64`, `biobank-night`, `biobank-night-uncached`, `biobank-rebuild`,
     /// `biobank-three-rounds`,
     /// `thousand`, `thousand-16` or `four-thousand`
-    /// at full size, `machines-64` or `machines-192`, or `lab-` and the name of a benchmark.
+    /// at full size, `machines-64`, `machines-192`, `machines-240`, that with `-lazy`, `-rack` or `-store`, or `lab-` and the name of a benchmark.
     pub fn named(name: &str) -> Option<NightlyJob> {
         let customer = Self::customer(400);
         let nightly = Self::in_lab(Benchmark::NIGHTLY);
@@ -100,6 +101,13 @@ impl NightlyJob {
             "four-thousand" => Self::customer(4000),
             "machines-64" => Self::on_separate_machines(64),
             "machines-192" => Self::on_separate_machines(192),
+            "machines-240" => Self::on_240_machines(),
+            "machines-240-lazy" => first_night(Self::on_240_machines()),
+            "machines-240-rack" => NightlyJob {
+                disturbance: Some(Disturbance::RackAndLeaderLost(0.72)),
+                ..Self::on_240_machines()
+            },
+            "machines-240-store" => Self::on_240_machines().through_a_store(76),
             "lab-nightly" => nightly,
             "lab-tight" => {
                 let Load { shuffle_bytes, output_bytes, .. } = nightly.load;
@@ -158,6 +166,7 @@ impl NightlyJob {
             stagger: Duration::ZERO,
             mean_speed: MAP_SPEED,
             cores: Cores::Limiting,
+            machines: None,
             merge_speedup: REDUCE_SPEED / MAP_SPEED,
             switch: Switch { slots: Benchmark::slots_for(workers), port_rate: 125e6 },
             overheads: Overheads { round_trip: ms(1), transfer_bytes: 400, ..LAB },
@@ -202,6 +211,7 @@ impl NightlyJob {
             overstated: 1.0,
             replaced_share: 0.0,
             biobank: None,
+            store_ranges: None,
             stored_samples: 0,
             round_files: sluice_plan::merging::MAX_BATCH_MEMBERS,
             forced_plan: (None, None),
@@ -242,6 +252,31 @@ impl NightlyJob {
         NightlyJob {
             switch: Switch { slots: workers / 8, port_rate: 20e6 },
             overheads: Overheads { round_trip: ms(3), ..job.overheads },
+            ..job
+        }
+    }
+
+    /// Virtual machines of one core in eight racks, with 24 sorted files each. They deliver to six machines of S3.
+    fn on_240_machines() -> NightlyJob {
+        let cohort = Cohort { samples: 5760.0, sample_bytes: 224e6, rows: 60e3 };
+        let job = Self::on_cohort(240, cohort, 0.032);
+        let output_bytes = 143e6;
+        // The storage takes 3.4 GB of text at its ports' rate. The model writes fewer bytes, and reads them back.
+        let storing_s = 3.4e9 / (6.0 * job.switch.port_rate);
+        let staged = |work| StagedWork { early_part: 0.007, last_part: 0.0088, ..work };
+        NightlyJob {
+            machines: Some(Machines::MEASURED),
+            mean_speed: 157e6,
+            switch: Switch { slots: 29, ..job.switch },
+            overheads: Overheads { round_trip: ms(2), ..job.overheads },
+            storage_rate: Some(2.0 * RENDERED_PER_PART_BYTE * output_bytes / storing_s),
+            load: Load { output_bytes, ..job.load },
+            rendering_work: job.rendering_work * job.load.output_bytes / output_bytes,
+            laned_share: 0.0,
+            unsorted_every: 0,
+            racks: 8,
+            keeps_runs: true,
+            staged: job.staged.map(staged),
             ..job
         }
     }

@@ -71,7 +71,7 @@ impl World {
         let slowdown = |node: &usize| self.nodes[*node].worker.as_ref()?.health.port_slowdown;
         let [one, other] =
             ends.map(|node| self.port_rate(node) as f64 / slowdown(&node).unwrap_or(1.0));
-        one.min(other)
+        one.min(other).min(self.machines.map_or(f64::INFINITY, |machines| machines.transfer_rate))
     }
 
     /// The bytes a second at which a sender's disk supplies these items, if it is slow.

@@ -192,8 +192,10 @@ impl World {
         }
         let is_kept = self.sweeps.kept.remove(&(sender, receiver)).is_some_and(|at| at <= self.now);
         let connecting = match is_kept {
-            true => self.one_way(),
-            false => 3 * self.one_way() + self.transfers.overheads.handshake,
+            true => self.hop_to(sender),
+            false => {
+                2 * self.hop_to(sender) + self.hop_to(receiver) + self.transfers.overheads.handshake
+            }
         };
         let Turn { ask, signature, .. } = self.sweeps.open[&id].order.turns[place].clone();
         self.on(sender, connecting, move |world| world.hear_ask(sender, turn, ask, signature));
@@ -229,7 +231,7 @@ impl World {
     fn tell_receiver(&mut self, turn @ (id, place): TurnId, hear: fn(&mut Receiver, usize)) {
         let Some([sender, node]) = self.ends_of_turn(turn) else { return };
         if self.can_reach(sender, node) {
-            self.on(node, self.one_way(), move |world| {
+            self.on(node, self.hop_to(node), move |world| {
                 if let Some(receiver) = world.sweeps.open.get_mut(&id).filter(|it| !it.is_closing) {
                     hear(receiver, place);
                     world.advance_sweep(id);
@@ -298,7 +300,7 @@ impl World {
     /// A sender hears that its turn needs its port no more: by a receipt, or by a reset before it was cleared.
     fn release_port(&mut self, turn: TurnId, [sender, receiver]: [usize; 2]) {
         if self.can_reach(sender, receiver) {
-            self.on(sender, self.one_way(), move |world| {
+            self.on(sender, self.hop_to(sender), move |world| {
                 let port = world.sweeps.ports.entry(sender).or_default();
                 port.turn.take_if(|holder| holder.id == turn);
                 world.review_port(sender);
@@ -309,7 +311,7 @@ impl World {
     fn clear_turn(&mut self, turn: TurnId) {
         let Some(ends @ [sender, receiver]) = self.ends_of_turn(turn) else { return };
         if self.can_reach(sender, receiver) {
-            self.on(sender, self.one_way(), move |world| world.send_turn(turn, ends));
+            self.on(sender, self.hop_to(sender), move |world| world.send_turn(turn, ends));
         }
         if self.sweeps.faults_left > 0 && self.minor_fault(0.15) {
             self.sweeps.faults_left -= 1;
@@ -345,7 +347,7 @@ impl World {
         let in_time = holder.filter(|holder| now < self.when(sender, holder.ask.until));
         let Some(Holder { ask, cargo: Some(cargo), .. }) = in_time else {
             self.marks.note("a sender was cleared too late");
-            return self.on(receiver, self.one_way(), move |world| world.close_sweep(id));
+            return self.on(receiver, self.hop_to(receiver), move |world| world.close_sweep(id));
         };
         let overhead = self.transfers.overheads.transfer_bytes;
         let bytes = cargo.bytes() + overhead + if overhead > 0 { EXTRA_PACKET_BYTES } else { 0 };
@@ -360,7 +362,10 @@ impl World {
         let holder = Holder { id: turn, ask, cargo: None, until: stuck_until };
         self.sweeps.ports.entry(sender).or_default().turn = Some(holder);
         if crosses {
-            self.on(receiver, needed + self.one_way(), move |world| world.drain_turn(turn, cargo));
+            self.charge_transfer(ends, needed, true);
+            self.on(receiver, needed + self.hop_to(receiver), move |world| {
+                world.drain_turn(turn, cargo)
+            });
         }
     }
 

@@ -15,8 +15,8 @@ pub struct Simulate {
     /// customer-rack-and-leader-lost, customer-rack-cut, customer-rolling-restart, customer-lost-between-nights,
     /// customer-16, customer-16-gigabit, customer-64, biobank-night, biobank-night-uncached,
     /// biobank-rebuild (one rack's share of it), biobank-three-rounds (its start, at full size),
-    /// thousand, thousand-16 or four-thousand; machines-64 or
-    /// machines-192; or, to compare with `bench`, lab-congested,
+    /// thousand, thousand-16 or four-thousand; machines-64, machines-192,
+    /// machines-240, machines-240-lazy, machines-240-rack or machines-240-store; or, to compare with `bench`, lab-congested,
     /// lab-congested-loss-late, lab-rack-loss,
     /// lab-congested-400, lab-first-night, lab-second-night, lab-one-copy, lab-nightly, lab-tight
     /// or lab-thousand

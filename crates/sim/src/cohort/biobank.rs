@@ -61,7 +61,7 @@ const APPEND_SPEED: f64 = 340e6;
 /// Pileups that are merged or indexed, added to the sums, or rendered as new samples' columns.
 const MERGE_SPEED: f64 = 170e6;
 const SUM_SPEED: f64 = 54e6;
-const COLUMNS_SPEED: f64 = 85e6;
+pub(super) const COLUMNS_SPEED: f64 = 85e6;
 /// Sums that are brought up to date, or rendered as sites.
 const UPDATE_SPEED: f64 = 10e6;
 const SITES_SPEED: f64 = 21e6;
@@ -242,7 +242,7 @@ impl NightlyJob {
     }
 }
 
-fn night(token: &str, ranges: u32) -> JobSpec {
+pub(super) fn night(token: &str, ranges: u32) -> JobSpec {
     let spec = spec(token.into(), vec![Input::Dataset(DATASET.into())]);
     JobSpec {
         user: OPERATOR.into(),

@@ -6,6 +6,7 @@
 
 mod biobank;
 mod check;
+mod local_files;
 mod shared_folder;
 mod tasks;
 
