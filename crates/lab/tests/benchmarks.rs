@@ -55,6 +55,9 @@ fn a_congested_job_is_encrypted_metered_and_delivered() {
     assert_eq!(figures["tls"], true);
     assert_ascending(&figures, &["map_bound_s", "bound_s", "wall_s"]);
     assert_ascending(&figures, &["bound_s", "delivered_s"]);
+    let [night_s, adopt_s, delivered_s] =
+        ["night_s", "adopt_s", "delivered_s"].map(|name| number(&figures, name));
+    assert!(adopt_s > 0.0 && (night_s - adopt_s - delivered_s).abs() < 0.01, "{figures}");
     assert_ascending(&figures, &["left_out_bytes", "bytes_before_commit"]);
     assert_ascending(&figures, &["metered_bytes", "bytes_before_commit", "input_bytes"]);
     let report = std::fs::read(logs.path().join("timed/report.json")).unwrap();

@@ -44,7 +44,8 @@ pub fn run(options: &Options, scratch: &Path) -> Result<Figures> {
     let kept = std::path::absolute(options.cohorts.as_deref().unwrap_or(scratch))?;
     let (ageing, folder) =
         (Ageing::open_or_generate(&kept, shape)?, tempfile::tempdir_in(scratch)?);
-    let (lab, mut job) = start(options, folder.path(), &ageing.reference(), &ageing.first_files())?;
+    let (lab, mut job, _) =
+        start(options, folder.path(), &ageing.reference(), &ageing.first_files())?;
     let client = Client { lab: &lab, timeout: options.timeout, loud: false };
     let output = |name: &str| scratch.join(name);
 

@@ -170,7 +170,7 @@ fn night(options: &Options, scratch: &Path, cohort: &Cohort, files: &[PathBuf]) 
         ..options.clone()
     };
     let (folder, (old, new)) = (tempfile::tempdir_in(scratch)?, files.split_at(files.len() - 1));
-    let (lab, job) = &start(options, folder.path(), &cohort.reference, old)?;
+    let (lab, job, _) = &start(options, folder.path(), &cohort.reference, old)?;
     let client = Client { lab, timeout: options.timeout, loud: true };
     let [first, changes, whole] =
         ["first", "changes", "whole"].map(|name| folder.path().join(name));

@@ -20,6 +20,7 @@ use sluice_cohort::{Growth, GrowthShape, Truth};
 use std::fs;
 use std::num::NonZeroUsize;
 use std::path::{Path, PathBuf};
+use std::time::Instant;
 
 const WORKERS: u32 = 16;
 const RACKS: usize = 4;
@@ -64,7 +65,8 @@ pub fn run(options: &Options, scratch: &Path) -> Result<Figures> {
 /// Counts a cohort of so many samples in a new lab, and then times the night and an export.
 fn night(options: &Options, scratch: &Path, growth: &Growth, samples: usize) -> Result<Figures> {
     let folder = tempfile::tempdir_in(scratch)?;
-    let (lab, job) = &start(options, folder.path(), &growth.reference(), &growth.files(samples))?;
+    let (lab, job, adopt_s) =
+        &start(options, folder.path(), &growth.reference(), &growth.files(samples))?;
     let client = Client { lab, timeout: options.timeout, loud: true };
     let delivers = knows(lab.shape(), &["run", "variants"], "--deliver")?;
     let [first, changes, whole] =
@@ -102,6 +104,7 @@ fn night(options: &Options, scratch: &Path, growth: &Growth, samples: usize) -> 
         "samples": samples, "rows": truth.rows(), "delivers_changes": delivers,
         "s": cost.wall_s, "cpu_s": cost.cpu_s, "leader_cpu_s": cost.leader_cpu_s,
         "metered_bytes": cost.bytes, "job_s": status.report.elapsed_s,
+        "first_night_s": adopt_s + first_cost.wall_s, "first_adopt_s": adopt_s,
         "first_s": first_cost.wall_s, "first_cpu_s": first_cost.cpu_s,
         "first_metered_bytes": first_cost.bytes,
         "export_s": export.wall_s, "export_cpu_s": export.cpu_s,
@@ -110,13 +113,14 @@ fn night(options: &Options, scratch: &Path, growth: &Growth, samples: usize) -> 
     })))
 }
 
-/// Starts a cluster that has a data set of these files. Returns the job that counts it, whose last word is its input.
+/// Starts a cluster that has a data set of these files. Returns the job that counts it, whose last word is its input,
+/// and the seconds that their adoption took.
 pub fn start(
     options: &Options,
     folder: &Path,
     reference: &Path,
     files: &[PathBuf],
-) -> Result<(Lab, Vec<String>)> {
+) -> Result<(Lab, Vec<String>, f64)> {
     let mut shape = options.shape(WORKERS, PORT_RATE)?;
     shape.slots = options.slots.unwrap_or(SLOTS);
     let has_racks = knows(&shape, &["worker"], "--rack")?;
@@ -128,10 +132,12 @@ pub fn start(
     }
     lay_out(&lab, files)?;
     lab.start_cluster()?;
+    let began = Instant::now();
     Client { lab: &lab, timeout: options.timeout, loud: true }.adopt(INPUT, INPUT)?;
+    let adopt_s = began.elapsed().as_secs_f64();
     lab.share(&reference.with_added_extension("fai"))?;
     let job = [options.variants(&lab.share(reference)?), vec![format!("data:{INPUT}")]];
-    Ok((lab, job.concat()))
+    Ok((lab, job.concat(), adopt_s))
 }
 
 /// Gives each file to two workers in different racks.

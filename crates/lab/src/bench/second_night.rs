@@ -12,7 +12,9 @@ use std::path::Path;
 use std::time::{Duration, Instant};
 
 /// The figures that are also given for the first night, each with `first_` before its name.
-const OF_BOTH_NIGHTS: [&str; 9] = [
+const OF_BOTH_NIGHTS: [&str; 11] = [
+    "night_s",
+    "adopt_s",
     "wall_s",
     "delivered_s",
     "map_bound_s",

@@ -44,7 +44,7 @@ pub struct Trial<'a> {
     /// Names the trial's folder of logs.
     name: &'a str,
     calibration: Calibration,
-    /// How long the adoption took, before the clock started.
+    /// How long the adoption of the first night's files took.
     adopt_s: f64,
     files: Vec<HeldFile>,
     /// How a job names them.
@@ -59,6 +59,8 @@ pub struct Trial<'a> {
 /// What was seen of a timed job.
 pub struct Outcome {
     pub job: Committed,
+    /// How long the night's files took to be adopted, if that came before the submission.
+    adopt_s: f64,
     /// From the submission until the output folder was whole.
     delivered_s: Option<f64>,
     /// The meter at the commit.
@@ -81,6 +83,8 @@ pub struct Outcome {
 struct Night<'a> {
     /// The job that was timed before, on the same cluster.
     earlier: Option<JobId>,
+    /// How long it has already taken to adopt the night's files.
+    adopt_s: f64,
     /// Files to take out of the data set first.
     dropped: &'a [PathBuf],
     /// The job, with its input.
@@ -246,7 +250,14 @@ impl<'a> Trial<'a> {
     ) -> Result<(Outcome, T)> {
         let job = [job, self.scheduling_flags(), self.inputs.clone()].concat();
         let (output, unread) = (self.output(), self.files.clone());
-        let night = Night { earlier: self.earlier_job, dropped: &[], job, output, unread };
+        let night = Night {
+            earlier: self.earlier_job,
+            adopt_s: self.adopt_s,
+            dropped: &[],
+            job,
+            output,
+            unread,
+        };
         let (outcome, beside) = self.time_night(night, starting, beside)?;
         outcome.job.require_nothing_reused()?;
         self.save_records(&outcome, "")?;
@@ -268,7 +279,8 @@ impl<'a> Trial<'a> {
         let holders = (0..self.lab.shape().workers.len()).collect();
         let unread = vec![HeldFile { bytes: sizes(added)?.iter().sum(), holders }];
         let earlier = Some(earlier.job.status.job);
-        let night = Night { earlier, dropped, job, output: output.to_owned(), unread };
+        let night =
+            Night { earlier, adopt_s: 0.0, dropped, job, output: output.to_owned(), unread };
         let (outcome, ()) = self.time_night(night, &[], |_| Ok(()))?;
         self.save_records(&outcome, "next-night")?;
         Ok(outcome)
@@ -365,6 +377,7 @@ impl<'a> Trial<'a> {
         let leader = self.lab.leader()?;
         let outcome = Outcome {
             job,
+            adopt_s: night.adopt_s,
             delivered_s: None,
             reading,
             last_reading: self.lab.meter()?,
@@ -439,10 +452,12 @@ impl<'a> Trial<'a> {
             "control_through_switch": shape.shapes_control,
             "switch_calibrated": self.calibration.require().is_ok(),
         });
+        let night_s = outcome.delivered_s.map(|delivered_s| outcome.adopt_s + delivered_s);
         let times = json!({
+            "night_s": night_s, "night_over_map_bound": night_s.map(|night_s| night_s / map_bound_s),
             "wall_s": job.wall_s, "bound_s": bound_s, "wall_over_bound": job.wall_s / bound_s,
             "map_bound_s": map_bound_s, "wall_over_map_bound": job.wall_s / map_bound_s,
-            "delivered_s": outcome.delivered_s, "cpu_s": outcome.cpu_s, "adopt_s": self.adopt_s,
+            "delivered_s": outcome.delivered_s, "cpu_s": outcome.cpu_s, "adopt_s": outcome.adopt_s,
             "adopt_bound_s": self.adopt_bound_s(),
             "delivered_over_map_bound": outcome.delivered_s.map(|it| it / map_bound_s),
             "network_bound_s": (load.shuffle_bytes + load.output_bytes) / switch.capacity(),

@@ -40,7 +40,7 @@ pub fn run(options: &Options, scratch: &Path) -> Result<Figures> {
     let (growth, [_, samples]) = &generate(options, scratch)?;
     let folder = tempfile::tempdir_in(scratch)?;
     let scratch = folder.path();
-    let (lab, mut job) = start(options, scratch, &growth.reference(), &growth.files(*samples))?;
+    let (lab, mut job, _) = start(options, scratch, &growth.reference(), &growth.files(*samples))?;
     job.push("--genotypes".into());
     let client = Client { lab: &lab, timeout: options.timeout, loud: true };
     let first = client.run_for_changes(&job, Some(&scratch.join("first")))?.job;
