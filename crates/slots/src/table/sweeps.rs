@@ -239,6 +239,14 @@ impl SlotTable {
             return;
         }
         let batches = std::mem::take(&mut sweep.batches);
+        let Place { claim, since, .. } = sweep.place;
+        let stored = batches.iter().zip(ends).filter(|(_, end)| matches!(end, TurnEnd::Stored(_)));
+        let bytes = stored.clone().map(|(batch, _)| batch.bytes as f64).sum::<f64>();
+        // A sweep has few turns only while the slots have time to spare.
+        if let turns @ FEW_TURNS.. = stored.count() {
+            let needed = Duration::from_secs_f64(bytes / claim.weight as f64);
+            self.timing.overhead.observe(turns, now - since, needed);
+        }
         // The order came too late for any turn, and so might every further one.
         let was_in_vain = ends.iter().all(|end| *end == TurnEnd::Postponed);
         let mut broken = Vec::new();

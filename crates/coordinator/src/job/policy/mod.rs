@@ -74,8 +74,8 @@ pub(super) struct Measured {
     pub segments: u64,
     /// The time that the maps took, less what they waited for their input.
     pub computing_s: f64,
-    /// The least time by which a map's report has followed its order, besides the map itself.
-    pub round_trip: Option<Duration>,
+    /// For each worker, the least time by which a map's report has followed its order, besides the map itself.
+    round_trips: BTreeMap<NodeId, Duration>,
     /// The input that each worker has mapped, and the seconds that its threads took.
     by_worker: BTreeMap<NodeId, (f64, f64)>,
 }
@@ -83,14 +83,23 @@ pub(super) struct Measured {
 impl Measured {
     /// Takes in the report of a map that was ordered so long ago.
     pub fn add(&mut self, worker: NodeId, mapped: &Mapped, age: Option<Duration>) {
-        let round_trip = age.and_then(|age| age.checked_sub(mapped.held));
-        self.round_trip = self.round_trip.into_iter().chain(round_trip).min();
+        if let Some(round_trip) = age.and_then(|age| age.checked_sub(mapped.held)) {
+            let least = self.round_trips.entry(worker).or_insert(round_trip);
+            *least = round_trip.min(*least);
+        }
         let (bytes, took_s) = self.by_worker.entry(worker).or_default();
         *bytes += mapped.split.bytes() as f64;
         *took_s += mapped.took.as_secs_f64();
         self.input_bytes += mapped.split.bytes();
         self.run_bytes = self.run_bytes.saturating_add(mapped.run_bytes);
         self.computing_s += mapped.took.saturating_sub(mapped.reading).as_secs_f64();
+    }
+
+    /// The round trip to the median worker. The nearest may share the leader's machine.
+    pub fn round_trip(&self) -> Option<Duration> {
+        let mut round_trips = Vec::from_iter(self.round_trips.values().copied());
+        round_trips.sort_unstable();
+        round_trips.get(round_trips.len() / 2).copied()
     }
 
     /// The input that one of a worker's threads has mapped in a second, in this job alone.
