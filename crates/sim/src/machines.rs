@@ -24,6 +24,8 @@ pub struct Machines {
     pub transfer_core_share: f64,
     /// What a transfer takes of each end's core besides its bytes.
     pub transfer_work: Duration,
+    /// A machine's packets take up to so many times as long as is usual, or are as many times as quick.
+    pub delay_spread: f64,
     /// How long a message waits for a core that is computing.
     pub wake_up: Duration,
     /// The bytes of a file that a core hashes in a second.
@@ -39,6 +41,7 @@ impl Machines {
         transfer_rate: 64e6,
         transfer_core_share: 0.7,
         transfer_work: Duration::from_micros(300),
+        delay_spread: 2.0,
         wake_up: Duration::from_micros(1500),
         hash_speed: 830e6,
     };
@@ -101,6 +104,8 @@ impl World {
         for worker in self.nodes.iter_mut().filter_map(|node| node.worker.as_mut()) {
             worker.speeds = Some(Speeds::new(&machines, self.rng.random()));
             worker.spare_cores = 0;
+            worker.delay_factor =
+                Some(machines.delay_spread.powf(self.rng.random_range(-1.0..1.0)));
         }
     }
 
@@ -118,9 +123,16 @@ impl World {
         machines.map_or(Duration::ZERO, |machines| machines.wake_up)
     }
 
-    /// How long a packet takes until this node acts on it.
+    /// How long a packet is on its way between this node and another.
+    pub fn way_to(&self, node: usize) -> Duration {
+        let factor = self.nodes[node].worker.as_ref().and_then(|worker| worker.delay_factor);
+        factor.map_or(self.one_way(), |factor| self.one_way().mul_f64(factor))
+    }
+
+    /// How long a transfer's packet takes until this node has acted on it.
     pub fn hop_to(&self, node: usize) -> Duration {
-        self.one_way() + self.wake_up(node)
+        let work = self.machines.map_or(Duration::ZERO, |machines| machines.transfer_work);
+        self.way_to(node) + self.wake_up(node) + work
     }
 
     /// Takes from both ends' cores what it costs to send for so long. With `is_last`, the transfer then ends.

@@ -268,7 +268,7 @@ impl NightlyJob {
             machines: Some(Machines::MEASURED),
             mean_speed: 157e6,
             switch: Switch { slots: 29, ..job.switch },
-            overheads: Overheads { round_trip: ms(2), ..job.overheads },
+            overheads: Overheads { round_trip: Duration::from_micros(1600), ..job.overheads },
             storage_rate: Some(2.0 * RENDERED_PER_PART_BYTE * output_bytes / storing_s),
             load: Load { output_bytes, ..job.load },
             rendering_work: job.rendering_work * job.load.output_bytes / output_bytes,
