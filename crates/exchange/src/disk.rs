@@ -17,10 +17,16 @@ use tokio::sync::mpsc::{Receiver, Sender, channel};
 
 /// Each chunk wakes a thread twice, so those of a fast port are larger. A full pipe of them is half of the
 /// send buffer at most.
-pub(crate) fn chunk_bytes(socket_limits: &SocketLimits) -> u64 {
-    let fitting = u64::from(socket_limits.send_buffer_bytes) / (2 * DEPTH as u64);
-    1 << fitting.clamp(256 << 10, 1 << 20).ilog2()
+///
+/// A short stream that fits that buffer is one chunk. It is read before it has a slot, and written after it has
+/// given that back, so the slot waits for no other thread.
+pub(crate) fn chunk_bytes(stream_bytes: u64, socket_limits: &SocketLimits) -> u64 {
+    let buffer_bytes = u64::from(socket_limits.send_buffer_bytes);
+    let usual = 1 << (buffer_bytes / (2 * DEPTH as u64)).clamp(256 << 10, MAX_CHUNK_BYTES).ilog2();
+    if stream_bytes <= buffer_bytes.min(MAX_CHUNK_BYTES) { stream_bytes.max(usual) } else { usual }
 }
+
+const MAX_CHUNK_BYTES: u64 = 1 << 20;
 
 /// The most chunks that are with the disk.
 const DEPTH: usize = 8;
@@ -192,6 +198,19 @@ impl Disk {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn a_stream_that_fits_the_send_buffer_has_one_chunk() {
+        let chunks = |bytes: u64, rate| {
+            let limits = SocketLimits::new(rate, Duration::ZERO, Duration::ZERO);
+            bytes.div_ceil(chunk_bytes(bytes, &limits))
+        };
+        assert_eq!(
+            [5000, 335_000, 1 << 20, 2 << 20].map(|bytes| chunks(bytes, 125_000_000)),
+            [1, 1, 1, 8]
+        );
+        assert_eq!(chunks(335_000, 1_000_000), 2);
+    }
 
     #[tokio::test]
     async fn what_a_slow_disk_has_read_does_not_wait_for_the_rest_of_its_chunk() {

@@ -70,7 +70,7 @@ impl DataSocket {
     /// The receiving end, which takes in little more than the sender may hold.
     pub fn incoming(channel: Channel, socket_limits: &SocketLimits) -> io::Result<DataSocket> {
         let socket = SockRef::from(channel.tcp());
-        let bytes = socket_limits.send_buffer_bytes.clamp(MIN_RECEIVE_BYTES, i32::MAX as u32 / 2);
+        let bytes = receive_buffer_bytes(socket_limits);
         socket.set_recv_buffer_size(bytes as usize)?;
         // A buffer of fixed size no longer widens the window by itself.
         set_option(&socket, libc::IPPROTO_TCP, libc::TCP_WINDOW_CLAMP, bytes)?;
@@ -211,6 +211,12 @@ impl DataSocket {
             _ => Err(io::Error::last_os_error()),
         }
     }
+}
+
+/// A receiver that calls its sender sets this before it does. Its window would otherwise begin at 64 kB, and take
+/// several round trips of the slot to open.
+pub(crate) fn receive_buffer_bytes(socket_limits: &SocketLimits) -> u32 {
+    socket_limits.send_buffer_bytes.clamp(MIN_RECEIVE_BYTES, i32::MAX as u32 / 2)
 }
 
 /// How far a receiver can be behind its sender: by what both kernels and both channels hold.

@@ -48,7 +48,7 @@ impl Outflow {
         let bytes = packed_bytes(&items);
         let mut packer = Packer::new(store, items);
         Outflow {
-            disk: Disk::reading(bytes, chunk_bytes(limits), move |chunk| packer.pack(chunk)),
+            disk: Disk::reading(bytes, chunk_bytes(bytes, limits), move |chunk| packer.pack(chunk)),
             recent: Recent::default(),
         }
     }
@@ -125,7 +125,8 @@ impl Inflow {
     pub fn new(store: Arc<dyn ItemStore>, items: Vec<Item>, limits: &SocketLimits) -> Inflow {
         let bytes = packed_bytes(&items);
         let mut unpacker = Unpacker::new(store, items);
-        let disk = Disk::writing(bytes, chunk_bytes(limits), move |chunk| unpacker.unpack(chunk));
+        let disk =
+            Disk::writing(bytes, chunk_bytes(bytes, limits), move |chunk| unpacker.unpack(chunk));
         Inflow { disk, chunk: Vec::new(), filled: 0, received_bytes: 0 }
     }
 

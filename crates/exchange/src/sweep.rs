@@ -9,7 +9,7 @@ use crate::lease::Grant;
 use crate::packing::packed_bytes;
 use crate::pool::ConnectionPool;
 use crate::reports::Reports;
-use crate::socket::DataSocket;
+use crate::socket::{DataSocket, receive_buffer_bytes};
 use crate::stream::Inflow;
 use crate::{ItemStore, TransferError};
 use sluice_protocol::{End, SocketLimits, Sweep, TransferEvent, Turn, TurnEnd};
@@ -99,7 +99,7 @@ impl Receiver {
         {
             return Ok(socket);
         }
-        let tcp = self.security.dial(&turn.dial).await?;
+        let tcp = self.security.dial_to_receive(&turn.dial, receive_buffer_bytes(&limits)).await?;
         let channel = Channel::open_asking(tcp, turn).await?;
         let mut socket = DataSocket::incoming(channel, &limits)?;
         socket.await_ready().await?;

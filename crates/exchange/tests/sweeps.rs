@@ -7,6 +7,7 @@ use rig::*;
 use sluice_exchange::channel::{Channel, Knock, no_deadline};
 use sluice_protocol::*;
 use sluice_wire::{Security, now};
+use std::os::fd::AsRawFd;
 use std::time::Duration;
 use tokio::io::AsyncReadExt;
 use tokio::net::{TcpListener, TcpStream};
@@ -225,4 +226,35 @@ async fn a_turn_has_its_senders_port_to_itself() {
     assert!(receiver.has_exactly(&[]), "a transfer shares the port with a turn");
     take(ready, &second).await.unwrap();
     until(|| receiver.has_exactly(&[blob(5, 1000)])).await;
+}
+
+/// The window that the other end of this connection has offered.
+fn offered_window(tcp: &TcpStream) -> u32 {
+    /// The place of `tcpi_snd_wnd` in the kernel's `tcp_info`, in words.
+    const SEND_WINDOW: usize = 57;
+    let mut info = [0_u32; SEND_WINDOW + 1];
+    let mut length = size_of_val(&info) as libc::socklen_t;
+    let (socket, buffer) = (tcp.as_raw_fd(), info.as_mut_ptr().cast());
+    // SAFETY: the socket is open, and the kernel writes at most `length` bytes to the buffer.
+    let status = unsafe {
+        libc::getsockopt(socket, libc::IPPROTO_TCP, libc::TCP_INFO, buffer, &raw mut length)
+    };
+    assert_eq!(status, 0);
+    info[SEND_WINDOW]
+}
+
+#[tokio::test]
+async fn a_new_connections_window_is_open_when_its_turn_begins() {
+    let (receiver, (listener, turn)) = (Node::new(), listen(1).await);
+    // Kernels differ in what they offer for such a buffer.
+    let plain = tokio::net::TcpSocket::new_v4().unwrap();
+    plain.set_recv_buffer_size(SOCKET_LIMITS.send_buffer_bytes).unwrap();
+    let _plain = plain.connect(listener.local_addr().unwrap()).await.unwrap();
+    let widest = offered_window(&listener.accept().await.unwrap().0);
+
+    begin(&receiver, std::slice::from_ref(&turn));
+    let mut sender = say_ready(&listener, &turn).await;
+    read(&mut sender, 1).await.unwrap();
+    let window = offered_window(sender.tcp());
+    assert!(window >= widest / 2, "it offers {window} bytes, and could offer {widest}");
 }

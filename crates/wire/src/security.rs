@@ -145,7 +145,12 @@ impl Security {
 
     /// Opens a bare connection to `HOST:PORT`, for the data port, which has a handshake of its own.
     pub async fn dial(&self, address: &str) -> io::Result<TcpStream> {
-        in_time(self.open(address)).await.map_err(|error| at(address, error))
+        in_time(self.open(address, None)).await.map_err(|error| at(address, error))
+    }
+
+    /// The same, with a receive buffer of so many bytes. Only one that is set before the first packet opens the window at once.
+    pub async fn dial_to_receive(&self, address: &str, buffer_bytes: u32) -> io::Result<TcpStream> {
+        in_time(self.open(address, Some(buffer_bytes))).await.map_err(|error| at(address, error))
     }
 
     /// The callee's side of [`dial`](Self::dial).
@@ -154,10 +159,10 @@ impl Security {
         tcp.set_nodelay(true)
     }
 
-    async fn open(&self, address: &str) -> io::Result<TcpStream> {
+    async fn open(&self, address: &str, buffer_bytes: Option<u32>) -> io::Result<TcpStream> {
         let candidates: Vec<_> = lookup_host(address).await?.collect();
         candidates.iter().try_for_each(|&candidate| self.check_reach(candidate))?;
-        let tcp = connect_to_any(&candidates).await?;
+        let tcp = connect_to_any(&candidates, buffer_bytes).await?;
         tcp.set_nodelay(true)?;
         Ok(tcp)
     }
@@ -166,7 +171,7 @@ impl Security {
     /// `PermissionDenied` if a retry cannot help. If it is our credential that is refused, the
     /// first read says so.
     pub async fn connect(&self, address: &str, expect: Role) -> io::Result<Stream> {
-        self.connect_over(self.open(address), address, expect).await
+        self.connect_over(self.open(address, None), address, expect).await
     }
 
     /// The same, over a socket that leads to that address in some other way.
@@ -248,12 +253,16 @@ impl Security {
 
 /// Every caller speaks first, so the kernel is told to let the handshake's last acknowledgement go
 /// with that.
-async fn connect_to_any(candidates: &[SocketAddr]) -> io::Result<TcpStream> {
+async fn connect_to_any(
+    candidates: &[SocketAddr],
+    buffer_bytes: Option<u32>,
+) -> io::Result<TcpStream> {
     let mut outcome = Err(io::Error::new(ErrorKind::InvalidInput, "the name has no address"));
     for &address in candidates {
         outcome = async {
             let socket = socket_for(address)?;
             SockRef::from(&socket).set_tcp_quickack(false)?;
+            buffer_bytes.map_or(Ok(()), |bytes| socket.set_recv_buffer_size(bytes))?;
             socket.connect(address).await
         }
         .await;
