@@ -22,7 +22,7 @@ pub struct Machines {
     pub transfer_rate: f64,
     /// The part of each end's core that a transfer takes at that rate.
     pub transfer_core_share: f64,
-    /// What a transfer takes of each end's core besides its bytes.
+    /// What a transfer takes of each end's core besides its bytes, and so adds to each of its signals.
     pub transfer_work: Duration,
     /// A machine's packets take up to so many times as long as is usual, or are as many times as quick.
     pub delay_spread: f64,
@@ -40,10 +40,10 @@ impl Machines {
         persistence: 0.38,
         transfer_rate: 64e6,
         transfer_core_share: 0.7,
-        transfer_work: Duration::from_micros(300),
+        transfer_work: Duration::from_micros(1000),
         delay_spread: 2.0,
         wake_up: Duration::from_micros(1500),
-        hash_speed: 830e6,
+        hash_speed: 700e6,
     };
 }
 

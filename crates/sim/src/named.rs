@@ -183,6 +183,7 @@ impl NightlyJob {
             block_bytes: u64::MAX,
             is_first_night: false,
             copies: 2,
+            files_together: 1,
             files_per_sample: 1,
             strategy: "installments",
             straggling: 1.0,
@@ -275,6 +276,7 @@ impl NightlyJob {
             laned_share: 0.0,
             unsorted_every: 0,
             racks: 8,
+            files_together: 12,
             keeps_runs: true,
             staged: job.staged.map(staged),
             ..job

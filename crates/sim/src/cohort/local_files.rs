@@ -5,7 +5,7 @@ use super::biobank::{COLUMNS_SPEED, night};
 use crate::bound::HeldFile;
 use crate::client::Client;
 use crate::world::{Node, OPERATOR, World, ms};
-use crate::{NightlyJob, NightlyResult, fleet};
+use crate::{NightlyJob, NightlyResult};
 use sluice_plan::Mapper;
 use sluice_protocol::{
     ContentHash, Copies, DataFile, Dataset, JobId, Location, PlainFile, Request,
@@ -31,8 +31,7 @@ impl NightlyJob {
         speeds: &[f64],
     ) -> NightlyResult {
         let sizes = self.file_sizes(&mut world.rng);
-        let rack_of = |worker: usize| worker.checked_rem(self.racks as usize).unwrap_or(worker);
-        let holders = fleet::holders_apart(&sizes, speeds, self.copies, rack_of, &mut world.rng);
+        let holders = self.holders(&sizes, speeds, &mut world.rng);
         let held = Vec::from_iter(
             sizes.into_iter().zip(holders).map(|(bytes, holders)| HeldFile { bytes, holders }),
         );
