@@ -185,3 +185,16 @@ fn another_process_on_a_senders_machine_waits_until_the_sweep_is_over() {
     scenario.pass(TICK);
     assert_eq!(scenario.granted[1].1.from.port, Port(1));
 }
+
+#[test]
+fn long_sweeps_tell_what_a_transfer_costs_its_slot() {
+    let mut scenario = Scenario::sweeping(2 * MAX_TURNS as u32);
+    for _ in 0..2 {
+        assert_eq!(scenario.table.transfer_overhead(), None);
+        scenario.pass(Duration::from_millis(500));
+        scenario.report(|_| STORED);
+    }
+    let expected_s = 0.5 / MAX_TURNS as f64 - 100.0 / RATE as f64;
+    let overhead_s = scenario.table.transfer_overhead().unwrap().as_secs_f64();
+    assert!((overhead_s - expected_s).abs() < 1e-5, "{overhead_s} s");
+}
