@@ -35,6 +35,7 @@ These ten, in this order, explain most of the design. They use today's names and
 - [Mixed ports and uplinks](links.md): admitting transfers by weight, and planning by the links
 - [Convoys](convoys.md): a hand-over without the leader, and why it gained nothing at first
 - [Sweeps](sweeps.md): a slot for a receiver and hundreds of senders, and a new leader that queues as it goes
+- [What a small transfer costs its slot](small-transfers.md): a planner that measures it, and a window that began at 64 kB
 - [Kept connections](kept-connections.md): a handshake of 108 bytes, and why a connection must rest
 - [What a small transfer costs](control-traffic.md): compressed sessions, their own threads, no gain in time, and the bytes by kind of message
 - [Large options as attachments](attachments.md), and how a broadcast spreads
@@ -140,6 +141,7 @@ These ten, in this order, explain most of the design. They use today's names and
 - [The figures of earlier engines](earlier-figures.md), [those up to `43c42085`](figures-up-to-43c42085.md), [those after it](figures-after-43c42085.md), and [those at `9f91f8c7`](figures-at-9f91f8c7.md)
 - [Alternating runs against `43c42085`](against-43c42085.md)
 - [A simulator that can be believed](simulator.md)
+- [A simulator of 240 machines](simulator-of-240-machines.md): speeds that vary and transfers that take a core, against four real nights
 - [A Spark worth racing](spark-rival.md)
 - [The cost of TLS](cost-of-tls.md)
 
