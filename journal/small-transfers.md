@@ -19,8 +19,9 @@ It took a transfer to cost the *least* round trip of any map's order, and at lea
 | 120 workers | 12,413 and 10,285 | 1.4 and 1.5 | 43.1 and 43.1 |
 | 64 workers | 3,879 and 3,568 | 0.9 and 0.8 | 40.6 and 39.7 |
 
-The differences in the last column are within what another plan does to the maps' end. Networks with round trips under a third of a millisecond get the same first plan as before, and so does `thousand-16`.
-Two costs are known: `sluice plan` still assumes 1 ms, and a leader's later jobs may have other waves than its first.
+The differences in the last column are within what another plan does to the maps' end. Networks with round trips under a third of a millisecond keep the old 1 ms for a first job, so this does nothing for `thousand-16`.
+The output lies on fewer machines: `machines-64`, whose round trips take 3 ms, has 20 to 24 reducers where it had over 32, and is still delivered at 1.1 × Tm.
+`sluice plan` still assumes 1 ms, and a leader's later jobs may have other waves than its first.
 
 ## The slot waits for less
 

@@ -3,6 +3,7 @@
 use sluice_plan::{Load, Switch};
 use sluice_protocol::Purpose;
 use sluice_sim::{Disturbance, NightlyJob, Overheads, StagedWork};
+use std::time::Duration;
 
 /// A quarter of `congested`.
 fn congested() -> NightlyJob {
@@ -42,9 +43,20 @@ fn once_a_wave_is_reduced_a_wrong_first_guess_no_longer_spoils_the_estimate() {
 
 #[test]
 fn on_separate_machines_most_of_them_reduce_and_the_job_ends_soon_after_its_maps() {
+    let far = NightlyJob::named("machines-64").unwrap();
+    let overheads = Overheads { round_trip: Duration::from_millis(1), ..far.overheads };
+    for seed in 1..=3 {
+        let it = NightlyJob { overheads, ..far.clone() }.run(seed);
+        assert!(it.delivered_s < 1.2 * it.map_bound_s && it.report.reducers > 32, "{it:?}");
+    }
+}
+
+#[test]
+fn with_longer_round_trips_it_ends_as_soon_by_fewer_transfers() {
     for seed in 1..=3 {
         let it = NightlyJob::named("machines-64").unwrap().run(seed);
-        assert!(it.delivered_s < 1.2 * it.map_bound_s && it.report.reducers > 32, "{it:?}");
+        let transfers = it.report.transfers[&Purpose::Shuffle];
+        assert!(it.delivered_s < 1.2 * it.map_bound_s && transfers < 6500, "{it:?}");
     }
 }
 
