@@ -43,5 +43,6 @@ The sets mattered most for the lost rack. Scattered files spread a lost machine'
 ## What it still gets wrong
 
 - **All four are too quick.** Most of the gap is the delivery, which took 16 to 27 s after the three slow nights and takes 2 to 14 s here. A transfer delays only maps in the model, and no other task.
-- **The whole VCF has 49,000 transfers, where the real one had 138,000,** and commits 3.4 s after its maps in place of 7. We have not found where the others come from. Trials that overstate the cells sixfold gave 66,000.
+- **The whole VCF has 49,000 transfers, where the real one had 138,000,** and commits 3.4 s after its maps in place of 7. A later real run showed two reasons. Its trials overstated the last stage's bytes fourteenfold, and it expected 1,050 s of reduces where the model expects 22. Both call for more waves and reducers.
+- **A map's order comes back too soon,** after 1.6 ms where real ones took 3.3 to 4.2.
 - **The 1.5 ms are not the kernel's.** We guessed that a waking thread waits for a map's time slice. On Linux 7.3, a thread on the core of a busy one at niceness 5 was woken 0.07 ms late, with any slice from 0.1 to 10 ms. The machines' tunnels and hosts are likelier.

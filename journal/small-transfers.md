@@ -39,4 +39,28 @@ The simulator has neither cost, and their gain in time was not measured apart.
 | Clearing the next sender a round trip early | It saves the round trip, and breaks the promise whenever a packet is late. |
 | Gathering segments at forwarders | With 15 reducers, groups of 16 mappers would make 450 transfers of a stage's 3,600. But a forwarder is one more holder that can be lost, and only about 1 s is left to gain in the simulator. |
 
-**What is left.** Waves close 4 to 5 s later than their shares say, since the slowest pair of holders closes each. So the last *two* close with the last map, and the planner does not know that.
+## On the real machines
+
+The whole VCF ran once more on 240 machines, with this and the other changes for that cluster. These machines were slower, so Tm was 50.6 s in place of 37.
+
+| | Before | After |
+|---|---|---|
+| Transfers of the shuffle | 138,000 | 63,629 |
+| Busy slots | 19 | 9.3 |
+| From the last map to the commit, s | 7 | 4.8 |
+| From the last map to the delivery, s | 11 | 8.0 |
+| Delivered, ÷ Tm | 1.35 | 1.21 |
+
+The target of 44 s is 1.19 × Tm, with 5 s after the last map. **It is missed.** The slots are no longer in the way: the job's account has them free at every step after the maps.
+
+| After the last map | Seconds | Waiting for |
+|---|---|---|
+| The first stage and its broadcast | 1.4 | one of 5 reducers |
+| The second stage's maps and shuffle | 1.4 | one mapper, and then one reducer |
+| The reduce | 1.6 | one of 15 reducers, each of one core |
+| The commit and the delivery | 3.7 | |
+
+**Three round trips are too many.** A map's order took 3.3 ms to come back, so the planner assumed 10 ms for a transfer. The slot table then measured 4.9 ms. With that, the next job chose 36 reducers in place of 15, in 8 waves in place of 12.
+Its reduce should be 1 s shorter and its shuffle about as much longer, but it lost a rack, so the two were not compared. We kept the default that we have seen run.
+
+Waves also close late, the first by 9 s, since the slowest pair of holders closes each. The planner does not know that.
