@@ -44,7 +44,7 @@ pub const RETRY_DELAY: Duration = Duration::from_millis(200);
 /// A worker whose connection merely broke is back within this time, and its map outputs need not be
 /// made again.
 pub const RECONNECT_GRACE: Duration = Duration::from_millis(300);
-/// One that was stopped on purpose has this long to return, before its unproved files are begun again from other copies.
+/// One that was stopped on purpose has this long to return, before what was read from its unproved copies is mapped again.
 pub const RESTART_GRACE: Duration = Duration::from_secs(4);
 /// Its kept runs are waited for as long, unless their input can be mapped in this time.
 pub const QUICKEST_RESTART: Duration = Duration::from_secs(1);
@@ -170,9 +170,10 @@ pub const LIST_AGAIN_AFTER: Duration = Duration::from_secs(2);
 pub const FILES_PER_LISTED_STEP: usize = 10_000;
 /// An order to hash names at most so many copies, which keeps it within one frame.
 pub const COPIES_PER_HASH_ORDER: usize = 1000;
-/// While workers are coming, a file with one known copy counts as this part of itself in its holder's
-/// load, since a worker that is yet to come may take it.
-pub const LONE_COPY_WEIGHT: f64 = 0.5;
+/// The ranges that a worker is to hash beside its maps are sent together, so often.
+pub const HASH_ORDERS_PAUSE: Duration = Duration::from_millis(250);
+/// Moving one file to the locality group of its new holders goes over that group. Beyond so many, all input is listed anew.
+pub const MAX_FILES_MOVED_SINGLY: usize = 64;
 
 // Kept runs (`journal/kept-runs.md`).
 

@@ -134,6 +134,8 @@ pub enum Cause {
     LargePartition,
     /// The steps after the maps took their course, with slots to spare.
     Finishing,
+    /// The input was mapped, and some worker had yet to hash its copies of it.
+    Comparison,
 }
 
 impl Cause {

@@ -154,7 +154,7 @@ impl FileId {
 /// The copies of an adopted file that are not proved to have its [hash](DataFile::hash).
 ///
 /// The first copy to be hashed gives the file its hash. It and each copy that turns out equal move
-/// to the file's [`Location`]. Until then a job may read a copy only if it reads no other.
+/// to the file's [`Location`]. A job may read a copy before that, but commits only once it has moved.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Unproved {
     /// The copies that have yet to be hashed, with their workers.

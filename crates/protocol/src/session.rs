@@ -325,6 +325,9 @@ pub enum FromLeader {
     Label(LabelledIds),
     /// To a compute-only worker that is stopping: no job needs you any more, so delete all that jobs have left with you.
     Wipe,
+    /// Hash these ranges of unproved copies now, since others map them. Say [`ToLeader::HashedCopy`] of each copy
+    /// that is then whole. A failure is not reported.
+    HashRanges(Vec<(crate::CopyToHash, std::ops::Range<u64>)>),
 }
 
 /// Whom a message concerns. Whoever has a say in some messages could test guesses at others by

@@ -215,6 +215,7 @@ impl FromLeader {
             FromLeader::Trash(blobs) => halves(blobs, FromLeader::Trash),
             FromLeader::Recover(blobs) => halves(blobs, FromLeader::Recover),
             FromLeader::Hash(copies) => halves(copies, FromLeader::Hash),
+            FromLeader::HashRanges(ranges) => halves(ranges, FromLeader::HashRanges),
             // An examination that is not answered is given up.
             FromLeader::Examine(_) => Instead::Send(Vec::new()),
             FromLeader::DropKept(files, user) => {

@@ -475,6 +475,16 @@ fn every_promise_holds_when_files_are_counted_as_they_are_found() {
 }
 
 #[test]
+fn no_job_commits_on_copies_that_differ_though_their_holder_gives_no_proof() {
+    let rare = [
+        "a file was counted from two copies",
+        "a holder was lost before its proof",
+        "a job committed after it had mapped copies that differ",
+    ];
+    check_all_seeds(Variation::MixedCopies, &rare);
+}
+
+#[test]
 fn every_promise_holds_when_parts_are_rendered_before_the_commit() {
     check_all_seeds(
         Variation::Rendering,

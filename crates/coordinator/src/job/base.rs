@@ -117,13 +117,6 @@ impl Context<'_> {
         }
     }
 
-    /// Another copy of a file is read from now on, which may differ from the one in the base.
-    pub fn note_other_copy(&mut self, file: u32) {
-        if self.job.base.as_ref().is_some_and(|base| !base.files[file as usize].labels.is_empty()) {
-            self.give_up_base("a file is read from a copy that is not proved equal");
-        }
-    }
-
     /// Goes on as a job without a base would.
     pub fn give_up_base(&mut self, why: impl std::fmt::Display) {
         if let Some(base) = self.job.base.take() {

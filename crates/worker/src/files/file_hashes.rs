@@ -10,6 +10,7 @@
 use crate::files::chunk_hashes::{CHUNK_BYTES, ChunkHash, Draft, HashFolder};
 use crate::files::chunks_read::ChunksRead;
 use crate::files::plain::unreadable;
+use crate::files::uncached::ALIGNMENT;
 use crate::lock;
 use serde::{Deserialize, Serialize};
 use sluice_mapreduce::Result;
@@ -31,6 +32,8 @@ const MAX_CACHED: usize = 100_000;
 /// A file that is touched during each of so many passes is given up.
 const MAX_PASSES: usize = 5;
 const READ_BYTES: usize = 4 * HASH_CHUNK_BYTES;
+/// A read that passes the page cache has no read-ahead, and so is longer.
+const RANGE_READ_BYTES: usize = 16 * HASH_CHUNK_BYTES;
 /// The chunks that are remembered beyond a file's first gap, which is 64 GiB of it. Others are read
 /// again.
 const MAX_CHUNKS_AHEAD: usize = 1 << 20;
@@ -185,6 +188,40 @@ impl FileHashes {
         Err(Failure::Input(format!("{} has changed while it was being hashed", path.display())))
     }
 
+    /// Hashes the chunks of a range that are not yet known, and says whether the whole file then has its hash. That
+    /// holds only if the file is found in this `state` afterwards.
+    pub fn hash_range(
+        &self,
+        read: &dyn Fn(u64, &mut [u8]) -> Result<()>,
+        state: FileState,
+        range: Range<u64>,
+    ) -> Result<bool> {
+        let tree = self.tree(state);
+        let end = range.end.min(state.bytes);
+        let mut start = range.start - range.start % CHUNK_BYTES;
+        let mut space = Vec::<u8>::new();
+        loop {
+            // The lock is not held during the read, which would keep the file's maps waiting for the disk.
+            let Some(gap) = lock(&tree).gap_within(start..end) else { break };
+            let bytes = (gap.end - gap.start) as usize;
+            space.resize(space.len().max(bytes + ALIGNMENT), 0);
+            let aligned = space.as_ptr().align_offset(ALIGNMENT);
+            let buffer = &mut space[aligned..][..bytes];
+            read(gap.start, buffer)?;
+            let hashes = Vec::from_iter(buffer.chunks(HASH_CHUNK_BYTES).map(ContentHash::of_chunk));
+            let mut tree = lock(&tree);
+            tree.is_of_maps = true;
+            for (offset, hash) in gap.clone().step_by(HASH_CHUNK_BYTES).zip(hashes) {
+                // What a map has read meanwhile must be what the file's hash stands for.
+                if !tree.has(offset) {
+                    tree.add(offset, hash);
+                }
+            }
+            start = gap.end;
+        }
+        Ok(lock(&tree).hash.is_some())
+    }
+
     /// Finds it in the cache. This returns only once a write would change the stamp.
     fn tree(&self, state: FileState) -> Arc<Mutex<Tree>> {
         if let Some(tree) = lock(&self.trees).get(&state) {
@@ -239,7 +276,7 @@ struct Tree {
     folder: HashFolder,
     /// Whether it was begun because the stamp alone could not be believed.
     is_doubted: bool,
-    /// Whether a task has added to it.
+    /// Whether a task has added to it, or a job has had ranges of it hashed.
     is_of_maps: bool,
 }
 
@@ -279,6 +316,20 @@ impl Tree {
         let start = self.prefix_bytes();
         let end = self.ahead.keys().next().copied().unwrap_or(self.bytes);
         start..end.min(start + READ_BYTES as u64)
+    }
+
+    fn has(&self, offset: u64) -> bool {
+        offset < self.prefix_bytes() || self.ahead.contains_key(&offset)
+    }
+
+    /// The first missing chunks that begin within a range, as many as one read takes. It begins with a chunk.
+    fn gap_within(&self, range: Range<u64>) -> Option<Range<u64>> {
+        let offsets = (range.start.max(self.prefix_bytes())..range.end).step_by(HASH_CHUNK_BYTES);
+        let mut offsets = offsets.skip_while(|offset| self.has(*offset));
+        let first = offsets.next()?;
+        let others = offsets.take(RANGE_READ_BYTES / HASH_CHUNK_BYTES - 1);
+        let last = others.take_while(|offset| !self.has(*offset)).last().unwrap_or(first);
+        Some(first..self.bytes.min(last + CHUNK_BYTES))
     }
 
     fn add(&mut self, offset: u64, chunk_hash: ChunkHash) {
@@ -374,6 +425,30 @@ mod tests {
             File::open(path).unwrap().set_modified(modified).unwrap();
         };
         assert_eq!(hash_during(forge), Ok(ContentHash::of(b"TTTT")));
+    }
+
+    #[test]
+    fn ranges_that_others_have_mapped_complete_a_hash_and_no_chunk_is_read_twice() {
+        let content = Vec::from_iter((0..1_000_000u32).map(|at| (at % 251) as u8));
+        let mut file = tempfile::tempfile().unwrap();
+        std::io::Write::write_all(&mut file, &content).unwrap();
+        let state = FileState::of(&file.metadata().unwrap());
+        let folder = tempfile::tempdir().unwrap();
+        let store = sluice_store::Store::open(folder.path()).unwrap();
+        let hashes = FileHashes::new(HashFolder::open(&store));
+        let hasher = hashes.read_hasher(state);
+        let mapped = &content[5 * HASH_CHUNK_BYTES..][..HASH_CHUNK_BYTES];
+        assert!(hasher.saw(5 * CHUNK_BYTES, ContentHash::of_chunk(mapped)));
+        let read_bytes = Cell::new(0);
+        let read = |offset, buffer: &mut [u8]| {
+            read_bytes.set(read_bytes.get() + buffer.len());
+            read_directly(&file, Path::new(""))(offset, buffer)
+        };
+        let ranges = [700_000..u64::MAX, 0..10, 100_000..700_000, 10..100_000, 0..1_000_000];
+        let are_whole = ranges.map(|range| hashes.hash_range(&read, state, range).unwrap());
+        assert_eq!(are_whole, [false, false, true, true, true]);
+        assert_eq!(read_bytes.get(), content.len() - mapped.len());
+        assert_eq!(hasher.hash(), Some(ContentHash::of(&content)));
     }
 
     #[test]

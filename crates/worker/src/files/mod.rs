@@ -11,3 +11,4 @@ pub(crate) mod plain;
 pub(crate) mod seen_objects;
 pub(crate) mod shortcut;
 pub(crate) mod storage_slots;
+pub(crate) mod uncached;

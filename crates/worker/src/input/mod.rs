@@ -6,6 +6,7 @@ mod inspections;
 pub(crate) mod list;
 pub(crate) mod look;
 mod objects;
+pub(crate) mod range_hashing;
 mod set_aside;
 pub(crate) mod shared_input;
 mod stamps;

@@ -8,6 +8,7 @@ use crate::disk::remembered::{MEMOS_FILE, Remembered, voids_runs_by_path};
 use crate::export::Exports;
 use crate::files::doubts;
 use crate::input::list::{Listing, Listings};
+use crate::input::range_hashing;
 use crate::input::unproved::UnprovedCopies;
 use crate::input::watch::watch_copies;
 use crate::item_store::WorkerItemStore;
@@ -432,6 +433,7 @@ impl Node {
             }
             FromLeader::StopList(number) => self.listings.stop(number),
             FromLeader::Hash(copies) => self.unproved.add(copies),
+            FromLeader::HashRanges(ranges) => range_hashing::add(worker, ranges),
             FromLeader::Examine(asked) => {
                 tokio::spawn(examination::answer(worker.clone(), asked, session.uplink()));
             }

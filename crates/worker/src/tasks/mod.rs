@@ -142,6 +142,10 @@ impl Runner<'_> {
                 inspection,
             };
             self.worker.report(ToLeader::HashedCopy(copy));
+        } else if let Source::Unproved(listed) = source {
+            // The mapper may have skipped some of its split.
+            let copy = CopyToHash { listed: listed.clone(), name: name.clone() };
+            crate::input::range_hashing::add(self.worker, vec![(copy, split.range.clone())]);
         }
         let MapResult { run, boundaries, mut accumulators, sample, skew_sample, watermark, note } =
             result;

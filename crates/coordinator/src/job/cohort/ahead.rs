@@ -54,7 +54,7 @@ impl StepsAhead {
                 Some(_) => _ = self.mapping.insert(request, watch),
                 None => {
                     if let Some(step) = running.get(&watch.step) {
-                        cluster.note_mappers(request, step.stages.map.chosen_copies());
+                        cluster.note_mappers(request, step.stages.map.sole_readers());
                     }
                     self.waiting.insert(watch.step, (request, cluster.now()));
                     self.review_at = Time(0);

@@ -7,7 +7,7 @@
 
 use crate::cluster::workers::WorkerInfo;
 use rustc_hash::FxHashMap;
-use sluice_protocol::{AttemptId, MapOutputId, Split, Time, Wave};
+use sluice_protocol::{AttemptId, ContentId, MapOutputId, Split, Time, Wave};
 use sluice_slots::NodeId;
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::{Index, Range};
@@ -22,8 +22,8 @@ pub(in crate::job) struct Attempt {
     pub state: AttemptState,
     /// The ranges of the file that its mapper is given.
     pub needs: Vec<Range<u64>>,
-    /// Whether another worker has sent it some of those.
-    pub was_sent_input: bool,
+    /// The content of which other workers send it some of those, if any do. Two copies may differ, so all must have that one.
+    pub sent_content: Option<ContentId>,
     /// The other attempt at the same split, if one of the two is speculative. They share one claim,
     /// and the first to finish wins.
     pub rival: Option<AttemptId>,
@@ -59,7 +59,7 @@ impl Attempt {
             wave: 0,
             state,
             needs: Vec::new(),
-            was_sent_input: false,
+            sent_content: None,
             rival: None,
             raced_by: Vec::new(),
             was_told_start: false,

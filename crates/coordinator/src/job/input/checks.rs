@@ -77,7 +77,7 @@ impl InputChecks {
             file,
             name: locality.file(file).name.clone(),
             file_bytes: locality.file(file).bytes,
-            content: locality.identity(file).id(),
+            content: locality.content_for(file, worker).id(),
             source: locality.source(replicas, file, &[end_of(locality, file)], worker),
         };
         let checks = files.iter().map(check).collect();

@@ -1,10 +1,11 @@
 //! Keeping a job from committing on copies that can still be compared.
 //!
-//! Once the input is mapped, each worker that is up is told to hash its unproved copies of it at
-//! once. A difference reaches the job through the catalog, and fails it. The job does not wait for a
-//! worker that is down or makes no progress, and its report then names the copies. But it never commits
-//! on a file that has no hash at all, since the catalog would not know whose records it has counted.
+//! The copies are hashed [beside the maps](super::hash_orders). Once the input is mapped, each worker that is up is told
+//! to finish that at once. A difference reaches the job through the catalog, and fails it. The job does not wait for a
+//! worker that is down or makes no progress, and its report then names the copies. But it never commits on
+//! [what it has read](super::unproved_splits) of such a copy. Nor does it commit on a file that has no hash at all.
 
+use super::locality::Proof;
 use super::*;
 use crate::cluster::examinations::Examined;
 use sluice_catalog::{LazyAdoption, dataset_names};
@@ -20,6 +21,7 @@ pub(super) struct Comparison {
     /// Whether the catalog may have any copy of the input to compare.
     pub is_in_doubt: bool,
     pub look_at: Time,
+    pub review_splits_at: Time,
     /// A worker that the job waited for when it last looked.
     awaited: Option<NodeId>,
     /// Since when it has waited only for a file that no holder gets on with hashing.
@@ -27,8 +29,21 @@ pub(super) struct Comparison {
     pub trusted: super::trusted::TrustedCopies,
 }
 
+impl Comparison {
+    /// Whether the job has stopped waiting for a worker that is up.
+    pub fn is_stuck(&self, worker: NodeId) -> bool {
+        self.provers.get(&worker).is_some_and(|prover| prover.is_stuck)
+    }
+
+    /// Some input has to be mapped again, so the job waits for nobody at present.
+    pub fn begin_afresh(&mut self) {
+        (self.awaited, self.unhashed_since) = (None, None);
+    }
+}
+
 #[derive(Default)]
 struct Prover {
+    is_stuck: bool,
     /// The examination under way, and its files.
     asked: Option<(u64, Vec<u32>)>,
     /// The files whose hashes it has sent.
@@ -101,7 +116,7 @@ impl MapStage {
         let (now, workers) = (cx.now(), cx.cluster.workers());
         self.comparison.look_at = now + JUDGE_ADOPTION_EVERY;
         if !self.comparison.is_in_doubt {
-            return self.comparison.awaited.is_none();
+            return self.comparison.awaited.is_none() && self.first_open_proof().is_none();
         }
         let mut unproved = BTreeMap::<NodeId, Vec<_>>::new();
         for file in 0..self.input.file_count() as u32 {
@@ -124,7 +139,8 @@ impl MapStage {
             let is_awaited = if cx.cluster.workers()[id].up {
                 let first_asked = || Prover { last_news: now, ..Prover::default() };
                 let prover = self.comparison.provers.entry(id).or_insert_with(first_asked);
-                prover.advance(cx.cluster, id, &copies)
+                prover.is_stuck = !prover.advance(cx.cluster, id, &copies);
+                !prover.is_stuck
             } else {
                 may_return(cx, id)
             };
@@ -142,15 +158,24 @@ impl MapStage {
     /// Fails the job once it has waited for a hash for as long as it would wait for any input.
     fn has_all_hashes(&mut self, cx: &mut Context) -> bool {
         let mut files = (0..self.input.file_count() as u32).map(|file| self.locality.file(file));
-        let Some(file) = files.find(|file| file.awaits_hash()) else { return true };
-        let holders = || file.adopted_copies().map(|(holder, _)| holder);
-        self.comparison.awaited = holders().find_map(|holder| cx.cluster.workers().find(holder));
+        let (file, holders) = match (files.find(|file| file.awaits_hash()), self.first_open_proof())
+        {
+            (Some(file), _) => {
+                (file, Vec::from_iter(file.adopted_copies().map(|(holder, _)| holder)))
+            }
+            (None, Some((file, Proof::AwaitedFrom(holder)))) => {
+                (self.locality.file(file), vec![&cx.cluster.workers()[holder].name])
+            }
+            (None, open) => return open.is_none(),
+        };
+        self.comparison.awaited =
+            holders.iter().find_map(|holder| cx.cluster.workers().find(holder));
         let since = *self.comparison.unhashed_since.get_or_insert(cx.now());
         if cx.now() - since > cx.cluster.settings().input_timeout {
             cx.job.fail(format!(
                 "no copy of {} on {} could be hashed within --input-timeout; start a worker that has it, and submit the job again",
                 file.name,
-                crate::data::list(holders())
+                crate::data::list(holders.into_iter())
             ));
         }
         false

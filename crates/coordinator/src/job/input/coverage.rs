@@ -55,7 +55,7 @@ struct File {
     lost: BTreeMap<u64, (u64, LostSplit)>,
     /// How often the split that starts at an offset has not joined up with its neighbour.
     failures: BTreeMap<u64, u32>,
-    /// How often it was begun again from another copy.
+    /// How often it was begun again.
     restarts: u32,
 }
 
@@ -215,10 +215,11 @@ impl InputCoverage {
         self.files[file as usize].restarts
     }
 
-    /// Forgets where a file's records begin, since another copy of it is read from now on.
-    pub fn forget_content(&mut self, file: u32) {
-        assert!(self.is_untouched(file), "two copies of file {file} would be mixed");
-        self.files[file as usize].known_starts.clear();
+    /// Forgets where a file's records begin, since that may be the word of a copy which is no longer read.
+    pub fn forget_starts(&mut self, file: u32) {
+        let file = &mut self.files[file as usize];
+        file.known_starts.clear();
+        file.likely_starts.clear();
     }
 
     /// The claim on exactly this split.

@@ -6,7 +6,7 @@
 //! not corrected when a map output is given up.
 
 use super::MapStage;
-use super::locality::Holders;
+use super::locality::{Holders, Proof};
 use crate::cluster::Cluster;
 use crate::cluster::spare_runs::Pace;
 use crate::job::context::{Context, JobCore};
@@ -65,7 +65,7 @@ impl MapStage {
         flushed: &FlushedSplit,
         wave: Wave,
     ) {
-        let FlushedSplit { split, kept, .. } = flushed;
+        let FlushedSplit { split, content, kept, .. } = flushed;
         if !matches!(self.locality.file(split.file).location, Location::Adopted(_)) {
             return;
         }
@@ -80,7 +80,10 @@ impl MapStage {
         let exposed = self.exposure.pairs.entry((worker, heir)).or_default();
         let input = exposed.input.entry((wave, split.file)).or_default();
         input.bytes = input.bytes.saturating_add(split.bytes());
-        input.runs.extend(kept);
+        // A spare run of an unproved copy would be of no use once that is lost.
+        if self.locality.proof_of(split.file, *content) == Proof::Given {
+            input.runs.extend(kept);
+        }
         exposed.count(self.exposure.finished_waves);
     }
 

@@ -138,7 +138,7 @@ impl MapStage {
             }
             // It has read another's copy, even if it has a bad one of its own, and would be sent the same again.
             Failure::Input(reason) | Failure::UncertainBoundary(reason)
-                if attempt.was_sent_input && !self.input.is_set_aside(split.file) =>
+                if attempt.sent_content.is_some() && !self.input.is_set_aside(split.file) =>
             {
                 self.abandon(cx, id);
                 self.condemn(cx, split.file, &reason);

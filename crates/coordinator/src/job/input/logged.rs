@@ -40,6 +40,7 @@ impl MapStage {
             ref accumulators,
             ref labellings,
             ref are_foreign,
+            ref read_unproved,
             ref reads,
             is_remainder,
         } = self.lineage(id);
@@ -49,11 +50,12 @@ impl MapStage {
                 (_, Some(Claim::Mapped(boundaries, cuts))) => (boundaries, cuts),
                 _ => panic!("{split:?} is in map output {id}, and is not mapped"),
             };
+            let unproved = read_unproved.get(&(split.file, split.range.start)).copied();
             FlushedSplit {
                 // No leader gives out these.
                 attempt: AttemptId(u64::MAX - at as u64),
                 split: split.clone(),
-                content: self.locality.content_as_read(split.file),
+                content: unproved.unwrap_or(self.locality.identity(split.file).id()),
                 boundaries,
                 cuts,
                 watermark: self.order.watermark(split),

@@ -11,7 +11,8 @@
 //!
 //! [`MapStage`] joins the tables, and carries out what [`policy`] decides. Its steps are in
 //! [`planning`], [`readers`], [`reuse`], [`start`], [`finish`], [`outputs`], [`recompute`], [`copies`],
-//! [`exposure`], [`logged`], [`comparison`], [`duplicates`] and [`bad_files`], and what it does about faults is here.
+//! [`exposure`], [`logged`], [`hash_orders`], [`comparison`], [`unproved_splits`], [`sole_readers`], [`duplicates`] and
+//! [`bad_files`], and what it does about faults is here.
 
 pub(super) mod attempts;
 mod bad_files;
@@ -23,6 +24,7 @@ mod duplicates;
 mod exclusive;
 mod exposure;
 mod finish;
+mod hash_orders;
 pub(super) mod locality;
 mod logged;
 pub(super) mod order;
@@ -33,10 +35,12 @@ mod recompute;
 mod reuse;
 mod same_reads;
 pub(super) mod shares;
+mod sole_readers;
 mod stalls;
 mod start;
 pub(super) mod strata;
 mod trusted;
+mod unproved_splits;
 
 pub(super) use outputs::MapEvent;
 
@@ -77,6 +81,7 @@ pub(super) struct MapStage {
     order: Rechecked<InputOrder>,
     checks: InputChecks,
     readers: Readers,
+    hash_orders: hash_orders::HashOrders,
     comparison: Comparison,
     duplicates: Duplicates,
     condemned: bad_files::Condemned,
@@ -112,6 +117,7 @@ impl MapStage {
             checks: InputChecks::new(files.len()),
             locality: InputLocality::new(files, cluster),
             readers: Readers::default(),
+            hash_orders: Default::default(),
             comparison: Comparison::default(),
             duplicates: Duplicates::default(),
             condemned: Default::default(),
@@ -299,6 +305,7 @@ impl MapStage {
 
     pub fn worker_joined(&mut self, cx: &mut Context, worker: NodeId) {
         self.expect_kept_on(cx.cluster, worker);
+        self.hash_orders.catch_up(worker);
         if self.locality.trust(worker) {
             self.shares.invalidate();
         }
@@ -313,7 +320,7 @@ impl MapStage {
         {
             return cx.cluster.send(worker, FromLeader::Abandon(cx.job.id, id));
         }
-        self.follow_copy(cx, split.file, self.locality.content_on(split.file, worker));
+        self.follow_reader(cx, split.file, self.locality.content_on(split.file, worker));
         self.input.claim(&split, Claim::Open);
         self.shares.invalidate();
         let state = AttemptState::Mapping(cx.now());

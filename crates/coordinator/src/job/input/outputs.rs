@@ -10,6 +10,8 @@ pub(super) struct Lineage {
     pub labellings: Vec<(u32, Labelling)>,
     /// Whether each split [is foreign](FlushedSplit::is_foreign).
     pub are_foreign: Vec<bool>,
+    /// The content of each split that was read from a copy which had yet to be hashed, by its file and its start.
+    pub read_unproved: BTreeMap<(u32, u64), ContentId>,
     pub reads: PackedReads,
     /// Whether it is lost, and `splits` lacks those that have been replaced.
     pub is_remainder: bool,
@@ -137,8 +139,8 @@ impl MapStage {
             }
             return self.events.push(MapEvent::Returned { id, holder: worker });
         }
-        splits.iter().for_each(|it| self.follow_copy(cx, it.split.file, Some(it.content)));
-        let is_unmixed = splits.iter().all(|it| self.locality.reads(it.split.file, it.content));
+        splits.iter().for_each(|it| self.follow_reader(cx, it.split.file, Some(it.content)));
+        let is_known = splits.iter().all(|it| self.locality.reads(it.split.file, it.content));
         let ours = |attempt| self.attempts.get(attempt).filter(|ours| ours.worker == worker);
         let fits = splits.iter().all(|it| match ours(it.attempt) {
             Some(ours) => ours.split == it.split,
@@ -154,7 +156,7 @@ impl MapStage {
             Vec::from_iter(splits.iter().map(|it| it.attempt).filter(|id| ours(*id).is_some()));
         let replaces = self.replaced_by(&splits);
         let agrees_with_lost = self.agrees_with_lost(id, &splits);
-        let is_sound = fits && is_unmixed && in_range && agrees_with_lost && are_distinct(&splits);
+        let is_sound = fits && is_known && in_range && agrees_with_lost && are_distinct(&splits);
         if !is_sound {
             for attempt in attempts {
                 if self.attempts.get(attempt).is_some() {
@@ -176,10 +178,13 @@ impl MapStage {
         let with_records = splits.iter().filter(|split| split.has_records);
         self.duplicates.with_records.extend(with_records.map(|flushed| flushed.split.file));
         let mut labellings = Vec::new();
+        let mut read_unproved = BTreeMap::new();
         let are_foreign = splits.iter().map(|flushed| flushed.is_foreign).collect();
         let take =
             |FlushedSplit { split, content, boundaries, cuts, watermark, labelling, .. }| {
-                self.locality.note_read(split.file, content);
+                if self.locality.note_read(split.file, content) {
+                    read_unproved.insert((split.file, split.range.start), content);
+                }
                 cx.compare_with_base(split.file, &labelling);
                 self.label_files.add(split.file, &labelling);
                 labellings.push((split.file, labelling));
@@ -202,8 +207,15 @@ impl MapStage {
             cx.job.fail(Accumulators::too_many_labels());
         }
         let replaced = replaces.filter(|lost| self.replace(*lost, &splits));
-        let lineage =
-            Lineage { splits, accumulators, labellings, are_foreign, reads, is_remainder: false };
+        let lineage = Lineage {
+            splits,
+            accumulators,
+            labellings,
+            are_foreign,
+            read_unproved,
+            reads,
+            is_remainder: false,
+        };
         self.outputs.insert(id, lineage);
         self.same_reads.begin_afresh();
         self.measured.map_outputs += 1;

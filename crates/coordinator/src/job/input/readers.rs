@@ -264,6 +264,15 @@ impl MapStage {
         }
     }
 
+    /// Does without a worker's copy of an adopted file, for as long as there is another.
+    pub(super) fn pause_copy(&mut self, now: Time, file: u32, worker: NodeId) {
+        self.readers.pauses.entry((file, worker)).or_default().fail(now);
+        if self.locality.set_readable(file, worker, false) {
+            self.checks.relist();
+            self.shares.invalidate();
+        }
+    }
+
     pub(super) fn cannot_read(
         &mut self,
         cx: &mut Context,
@@ -273,17 +282,12 @@ impl MapStage {
     ) {
         let (now, readers) = (cx.now(), &mut self.readers);
         if !matches!(self.locality.file(file).location, Location::Shared(_)) {
-            readers.pauses.entry((file, worker)).or_default().fail(now);
             let holder = &cx.cluster.workers()[worker];
             match matches!(why, Failure::Deleted(_)) && now >= holder.mounts_due {
                 true => readers.deleted.insert((file, worker), holder.since),
                 false => readers.deleted.remove(&(file, worker)),
             };
-            if self.locality.set_readable(file, worker, false) {
-                self.checks.relist();
-                self.shares.invalidate();
-            }
-            return;
+            return self.pause_copy(now, file, worker);
         }
         readers.verdicts.entry(file).or_default();
         readers.note_verdict(file, worker, false);

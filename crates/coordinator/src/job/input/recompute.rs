@@ -16,8 +16,12 @@ impl MapStage {
     /// Has the splits of a map output mapped again, without taking it out of the job.
     pub fn recompute(&mut self, id: MapOutputId) {
         // A split that was joined from kept runs may be far too large to map as one.
-        let is_reused = |split| self.kept.is_reused(split);
-        if self.outputs.get(&id).is_some_and(|lineage| lineage.splits.iter().any(is_reused)) {
+        let is_reused = |split: &Split| self.kept.is_reused(split);
+        // The waves that have read it would go on with records of a copy that nothing awaits a proof of.
+        let is_unproved = |lineage: &Lineage| lineage.open_proofs(&self.locality).next().is_some();
+        let is_unfit =
+            |lineage: &Lineage| is_unproved(lineage) || lineage.splits.iter().any(is_reused);
+        if self.outputs.get(&id).is_some_and(is_unfit) {
             return self.invalidate(id);
         }
         let Some(lineage) = self.outputs.remove(&id) else { return };

@@ -154,7 +154,8 @@ impl MapStage {
     /// The keys by which a base knows the job's files.
     pub fn file_keys(&self, cluster: &Cluster, spec: &JobSpec) -> FileKeys {
         FileKeys::of((0..).zip(&self.kept.keeping).map(|(file, keeping)| {
-            let (data, read) = (self.locality.file(file), self.locality.identity(file));
+            let data = self.locality.file(file);
+            let read = data.identity();
             match keeping {
                 Some(it) => (data, it.keys_of(data, read), cluster.reread_of(spec, data, it)),
                 // This is a part of an output, whose hash a worker has computed.
@@ -211,7 +212,9 @@ impl MapStage {
         let splits = self.outputs.get(&id).into_iter().flat_map(|lineage| &lineage.splits);
         for file in BTreeSet::from_iter(splits.map(|split| split.file)) {
             self.kept.lost_files.insert(file);
-            for key in self.keys_of(file) {
+            let keeping = self.kept.keeping[file as usize].as_ref();
+            let keys = keeping.map(|keeping| keeping.keys(self.locality.file(file)));
+            for key in keys.into_iter().flatten() {
                 let maker = cluster.kept().is_held_by(&key, maker).then_some(maker);
                 let holders = cluster.kept().holders(&key.spare()).iter().copied().chain(maker);
                 for holder in holders.filter(|holder| cluster.workers()[*holder].up) {
@@ -221,9 +224,9 @@ impl MapStage {
         }
     }
 
-    /// The keys under which runs are kept of the content that the job reads of a file.
-    fn keys_of(&self, file: u32) -> Vec<FileKey> {
-        let (data, content) = (self.locality.file(file), self.locality.identity(file));
+    /// The keys under which runs are kept of the content that a worker reads of a file.
+    fn keys_of(&self, file: u32, worker: NodeId) -> Vec<FileKey> {
+        let (data, content) = (self.locality.file(file), self.locality.content_for(file, worker));
         let keeping = self.kept.keeping.get(file as usize).and_then(Option::as_ref);
         keeping.map(|keeping| keeping.keys_of(data, content)).unwrap_or_default()
     }
@@ -244,7 +247,7 @@ impl MapStage {
     fn sift(&mut self, cx: &Context, worker: NodeId) {
         let (kept, question) = (cx.cluster.kept(), &self.kept.questions[&worker]);
         let is_needless = |file: &u32| {
-            let mut held = self.keys_of(*file);
+            let mut held = self.keys_of(*file, worker);
             held.retain(|key| kept.is_held_by(key, worker));
             !held.is_empty()
                 && held.iter().all(|key| kept.has_only_spares(*key, worker, &cx.job.program.user))
@@ -262,11 +265,17 @@ impl MapStage {
 
     /// How a map that reads from this source is to keep its run. Only a worker with a copy of an
     /// adopted file can tell later whether that has changed.
-    pub(super) fn keep_as(&self, job: &JobCore, file: u32, source: &Source) -> Option<KeepAs> {
+    pub(super) fn keep_as(
+        &self,
+        job: &JobCore,
+        file: u32,
+        worker: NodeId,
+        source: &Source,
+    ) -> Option<KeepAs> {
         let (data, keeping) = (self.locality.file(file), self.kept.keeping.get(file as usize)?);
         let is_remote = matches!((&data.location, source), (Location::Adopted(_), Source::Blobs(held)) if held.is_empty());
         keeping.as_ref().filter(|_| !is_remote).map(|keeping| KeepAs {
-            file: keeping.key(data, self.locality.identity(file)),
+            file: keeping.key(data, self.locality.content_for(file, worker)),
             is_for_all: keeping.is_for_all,
             job: job.users_job(),
         })
@@ -325,7 +334,7 @@ impl MapStage {
     /// The files of a worker's question, with the keys under which it has runs of each.
     fn files_asked(&self, cluster: &Cluster, worker: NodeId) -> Vec<(u32, Vec<FileKey>)> {
         let with_keys = |&file: &u32| {
-            let mut keys = self.keys_of(file);
+            let mut keys = self.keys_of(file, worker);
             keys.retain(|key| cluster.kept().is_held_by(key, worker));
             (file, keys)
         };
@@ -334,15 +343,19 @@ impl MapStage {
 
     /// Sends a worker its question, and says whether there was anything to ask.
     fn send(&mut self, cx: &mut Context, worker: NodeId) -> bool {
-        // Of a file that has no hash yet, the copy with the runs is the one to read.
+        // A file that is mapped ahead is read by the worker that has its runs.
         for file in Vec::from_iter(self.kept.questions[&worker].files.iter().copied()) {
             let content = self.locality.content_on(file, worker);
-            self.follow_copy(cx, file, content.filter(|_| self.locality.file(file).hash.is_none()));
+            self.follow_reader(
+                cx,
+                file,
+                content.filter(|_| self.locality.file(file).hash.is_none()),
+            );
         }
         let query = |(file, keys): (u32, Vec<FileKey>)| {
             let source = self.locality.source(cx.cluster.replicas(), file, &[], worker);
             let is_due = !keys.is_empty() && !self.input.is_claimed(file);
-            let can_check = self.keep_as(cx.job, file, &source).is_some();
+            let can_check = self.keep_as(cx.job, file, worker, &source).is_some();
             let data @ DataFile { name, bytes, .. } = self.locality.file(file);
             let keeping = self.kept.keeping[file as usize].as_ref().filter(|_| is_due)?;
             let is_spare = |key: &FileKey| {
@@ -355,7 +368,7 @@ impl MapStage {
                 true => cx.cluster.reread_of(&cx.job.spec, data, keeping),
                 false => Reread::only(cx.job.users_job()),
             };
-            let content = self.locality.identity(file).id();
+            let content = self.locality.content_for(file, worker).id();
             let name = name.clone();
             let file = InputCheck { content, file, name, file_bytes: *bytes, source };
             Some(KeptQuery { file, keys, reread, is_hashed: data.is_hashed() })
@@ -432,6 +445,7 @@ impl MapStage {
                 }
                 self.insert(cx, id, Attempt { state, ..Attempt::new(worker, split.clone()) });
                 self.kept.taken_up.insert(id);
+                self.hash_orders.add(&self.locality, &split, None);
                 taken.push((id, split));
             }
         }

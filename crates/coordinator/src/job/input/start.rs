@@ -1,5 +1,6 @@
 //! Starts attempts, and brings each the input that its worker does not hold.
 
+use super::locality::Proof;
 use super::*;
 
 impl MapStage {
@@ -7,7 +8,7 @@ impl MapStage {
     pub fn assign(&mut self, cx: &mut Context, worker: NodeId) {
         let view = self.view(cx.job, cx.cluster);
         if let Some(group) = view.strategy().next_group(&view, worker) {
-            if let Some(file) = policy::copies::next_file(&view, group, worker) {
+            if let Some(file) = policy::sole_readers::next_file(&view, group, worker) {
                 self.shares.put_first(group, file);
             }
             let view = self.view(cx.job, cx.cluster);
@@ -108,10 +109,15 @@ impl MapStage {
         // A straggler's disk may be what holds it up.
         let rival = self.attempts[id].rival.map(|rival| self.attempts[rival].worker);
         let mut fetching = Vec::new();
+        let mut sent_content = self.attempts[id].sent_content;
         for (range, holders) in Vec::from_iter(needs.iter().flat_map(holders)) {
-            let Holders::Only(holders) = holders else { continue };
+            let Holders::Only(mut holders) = holders else { continue };
             if holders.contains(&worker) || range.is_empty() {
                 continue;
+            }
+            if let Some(content) = sent_content {
+                let identity = self.locality.resolve(file, content);
+                holders.retain(|holder| Some(self.locality.content_for(file, *holder)) == identity);
             }
             let Some(from) = cx.cluster.choose_sender_besides(&holders, worker, rival) else {
                 self.abandon(cx, id);
@@ -122,7 +128,7 @@ impl MapStage {
             let item = Item::RemoteRange {
                 job: cx.job.id,
                 file,
-                content: self.locality.identity(file).id(),
+                content: *sent_content.get_or_insert(self.locality.content_for(file, from).id()),
                 file_bytes: self.locality.file(file).bytes,
                 source: self.locality.source(cx.cluster.replicas(), file, ranges, from),
                 range: range.clone(),
@@ -132,7 +138,7 @@ impl MapStage {
         }
         self.attempts.update_running(id, |attempt| {
             attempt.needs.extend(needs);
-            attempt.was_sent_input |= !fetching.is_empty();
+            attempt.sent_content = sent_content;
         });
         self.await_ranges(cx, id, fetching);
     }
@@ -159,7 +165,7 @@ impl MapStage {
                         (self.remove(cx, id), AttemptId(cx.cluster.fresh_id()));
                     cx.cluster.send(attempt.worker, FromLeader::Abandon(cx.job.id, id));
                     let needs = std::mem::take(&mut attempt.needs);
-                    attempt.was_sent_input = false;
+                    attempt.sent_content = None;
                     self.insert(cx, again, Attempt { worker, threads, ..attempt });
                     self.supply(cx, again, needs);
                 }
@@ -209,7 +215,10 @@ impl MapStage {
             attempt.state = AttemptState::Mapping(cx.now());
             (attempt.was_told_start, attempt.expected_by) = (first.is_some(), expected_by);
         });
-        let Attempt { worker, split, needs, threads, .. } = &self.attempts[id];
+        let Attempt { worker, split, needs, threads, sent_content, .. } = &self.attempts[id];
+        let own = self.locality.content_read_on(split.file, *worker).map(|own| own.id());
+        let content = own.or(*sent_content).unwrap_or(self.locality.identity(split.file).id());
+        self.hash_orders.add(&self.locality, split, Some(content));
         let file = self.locality.file(split.file);
         let source = self.locality.source(cx.cluster.replicas(), split.file, needs, *worker);
         let least_bytes = (file.bytes / MAX_TINY_KEPT_RUNS).min(MIN_SPLIT_BYTES);
@@ -219,11 +228,11 @@ impl MapStage {
             split: split.clone(),
             name: file.name.clone(),
             file_bytes: file.bytes,
-            keep: self.keep_as(cx.job, split.file, &source).filter(|_| is_worth_keeping),
-            is_unchecked: file.hash.is_none()
+            keep: self.keep_as(cx.job, split.file, *worker, &source).filter(|_| is_worth_keeping),
+            is_unchecked: self.locality.proof_of(split.file, content) != Proof::Given
                 && matches!((&file.location, &source), (Location::Adopted(_), Source::Blobs(_))),
             source,
-            content: self.locality.identity(split.file).id(),
+            content,
             first,
             likely_first: self.input.likely_start(split),
             wants_trial: (self.sample.as_ref()).is_some_and(|it| {
@@ -251,11 +260,14 @@ impl MapStage {
         &mut self,
         cx: &mut Context,
         route: Route,
-        moved: Split,
+        (moved, content): (Split, ContentId),
         outcome: &Outcome,
         alone: bool,
     ) {
-        let is_for = |it: &Attempt| it.worker == route.to.node && it.split.file == moved.file;
+        let is_for = |attempt: &Attempt| {
+            (attempt.worker, attempt.split.file) == (route.to.node, moved.file)
+                && attempt.sent_content == Some(content)
+        };
         let fetching = self.attempts.fetching().filter(|(_, attempt)| is_for(attempt));
         for id in Vec::from_iter(fetching.map(|(id, _)| id)) {
             match &self.attempts[id].state {

@@ -3,7 +3,7 @@
 //! | module | decides |
 //! |---|---|
 //! | [`assignment`] | how fast and how soon each worker can map, and which input it takes next |
-//! | [`copies`] | which copy of a file is mapped, if its copies are not proved equal |
+//! | [`sole_readers`] | which worker reads a file of shared storage that is mapped ahead of its adoption |
 //! | [`split_size`] | how much of that input goes into one split, and how many threads map it |
 //! | [`partitioning`] | the plan: its stages, its waves and its partition bounds |
 //! | [`base`] | whether the job builds on an earlier output |
@@ -20,7 +20,6 @@
 
 pub mod assignment;
 pub mod base;
-pub mod copies;
 pub mod direct;
 pub mod division;
 pub mod fair_share;
@@ -30,6 +29,7 @@ mod intake;
 pub mod partitioning;
 pub mod placement;
 pub mod sites;
+pub mod sole_readers;
 pub mod speculation;
 pub mod split_size;
 #[cfg(test)]

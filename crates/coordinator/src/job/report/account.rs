@@ -218,8 +218,11 @@ fn holdout_after_maps(job: &RunningJob, view: &MapView, step: Step, wave: Wave) 
     let own = cluster.table().crossing().filter(|route| route.flow == job.core.flow());
     let ends = own.flat_map(|route| route.nodes()).filter(|it| workers.is_worker(*it));
     let sick = ends.chain(worker).filter(|it| workers[*it].is_sick()).min();
+    let is_output_made = step == Step::Copy && partition.is_none();
+    let comparing = job.stages.map.awaited_holder().filter(|_| is_output_made);
     let (cause, worker, partition) = match sick {
-        _ if super::waiting_for(job, cluster).is_some() => (Cause::Stall, None, None),
+        _ if super::obstacle(job, cluster).is_some() => (Cause::Stall, None, None),
+        _ if let Some(holder) = comparing => (Cause::Comparison, Some(holder), None),
         Some(sick) => (Cause::SickWorker, Some(sick), None),
         None if is_large == Some(true) => (Cause::LargePartition, worker, partition),
         None if step == Step::Flush => (Cause::Mapping, worker, None),

@@ -31,6 +31,14 @@ const MAX_LOOK_PAUSE_S: f64 = 0.25;
 
 /// What holds a job up, if anything plain does.
 pub(super) fn waiting_for(job: &RunningJob, cluster: &Cluster) -> Option<String> {
+    obstacle(job, cluster).or_else(|| {
+        let holder = &cluster.workers()[job.stages.map.awaited_holder()?].name;
+        Some(format!("waiting to compare the input's copies on {holder}"))
+    })
+}
+
+/// The same, but for the comparison of copies, which goes on beside the job's steps.
+fn obstacle(job: &RunningJob, cluster: &Cluster) -> Option<String> {
     if let Some(cut) = cut_in_the_way(job, cluster) {
         return Some(format!("waiting for the network, since {cut}"));
     }
@@ -66,9 +74,7 @@ pub(super) fn waiting_for(job: &RunningJob, cluster: &Cluster) -> Option<String>
                 cluster.workers()[worker].name
             ))
         }
-        _ => job.stages.map.awaited_holder().map(|holder| {
-            format!("waiting to compare the input's copies on {}", cluster.workers()[holder].name)
-        }),
+        _ => None,
     }
 }
 

@@ -1,8 +1,7 @@
-//! Which copy of a file is mapped, if its copies are not proved equal.
+//! Which worker reads each file of shared storage that is mapped ahead of its adoption.
 //!
-//! A file's first split ties all of it to one copy, so its holders cannot share it. The choice is
-//! therefore planned again and again, and made final as late as possible, when more workers have come
-//! and their speeds are known (`journal/first-night.md`).
+//! The file's reader hashes it as it maps it, so its first split ties all of it to that worker. The choice is therefore planned
+//! again and again, and made final as late as possible, when the workers' speeds are known (`journal/first-night.md`).
 
 use super::{MapView, speculation};
 use crate::tuning::*;
@@ -28,7 +27,7 @@ pub(in crate::job) fn changes(view: &MapView, mappers: &[Mapper]) -> Vec<(u32, N
         let Some((_, holder)) = soonest(true).or_else(|| soonest(false)) else { continue };
         if view.input.is_untouched(file) {
             free.push(file);
-            whole_files.push(whole_file(view, &mappers, file, holder));
+            whole_files.push(whole_file(view, file, holder));
         } else if bytes > 0.0 || late.contains(&file) {
             mappers[holder].start_s += bytes / mappers[holder].speed;
             begun.push(file);
@@ -60,21 +59,10 @@ fn soonest(
     holders.map(|(worker, _)| end(worker.0 as usize)).min_by(|a, b| a.0.total_cmp(&b.0))
 }
 
-/// A file that is not yet begun. A proved copy is preferred to all others, since it can be shared.
-fn whole_file(view: &MapView, mappers: &[Mapper], file: u32, planned: usize) -> WholeFile {
-    let data = view.locality.file(file);
-    let mut holders = Vec::from_iter(view.locality.copies(file).map(|it| it.0.0 as usize));
-    let is_proved = |at: &usize| {
-        let name = &view.cluster.workers()[NodeId(*at as u32)].name;
-        data.proved_copies().iter().any(|(worker, _)| worker == name)
-    };
-    if holders.iter().any(|at| is_proved(at) && mappers[*at].start_s.is_finite()) {
-        holders.retain(is_proved);
-    }
-    let weight =
-        if holders.len() == 1 && view.cluster.coming() > 0 { LONE_COPY_WEIGHT } else { 1.0 };
-    let mapper = if holders.contains(&planned) { planned } else { holders[0] };
-    WholeFile { bytes: data.bytes as f64 * weight, holders, mapper }
+/// A file that is not yet begun.
+fn whole_file(view: &MapView, file: u32, planned: usize) -> WholeFile {
+    let holders = view.locality.copies(file).map(|(holder, _)| holder.0 as usize).collect();
+    WholeFile { bytes: view.locality.file(file).bytes as f64, holders, mapper: planned }
 }
 
 /// The worker that should begin a file again from its own copy, because the chosen one is lost or far
@@ -104,14 +92,11 @@ fn restart(
 
 /// The file of a locality group that a worker should map next, if not that of the group's next piece.
 pub(in crate::job) fn next_file(view: &MapView, group: usize, worker: NodeId) -> Option<u32> {
-    let pieces = &view.shares.groups()[group].pieces;
-    let is_timed = view.cluster.workers()[worker].measured_speed(view.job.kind()).is_some();
-    // Once waves can close, they need the start of every file.
-    let is_front_moving =
-        || view.job.waves() > 1 && view.input.is_sealed() && view.cluster.coming() == 0;
-    if !view.locality.is_unproved(pieces.last()?.split.file) || (is_front_moving() && is_timed) {
+    if !view.job.goal.is_ahead() {
         return None;
     }
+    let pieces = &view.shares.groups()[group].pieces;
+    let is_timed = view.cluster.workers()[worker].measured_speed(view.job.kind()).is_some();
     // A file that is begun is finished first. Then come those that no other worker is known to have,
     // and the small ones are left for the end. But a worker that may be slow takes a small one.
     let rank = |file: &u32| {
