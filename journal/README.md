@@ -56,6 +56,7 @@ These ten, in this order, explain most of the design. They use today's names and
 - [Knowing what was read: tokens, hashes and rollbacks](identity-of-data.md)
 - [A hash and a declared number of copies for every file](hashes-and-declared-copies.md), in the place of two inferences
 - [Editing data sets](editing-data-sets.md) while jobs read them, and [counting files that were never seen](first-night.md)
+- [Sharing copies that are not yet proved equal](sharing-unproved-copies.md), and hashing them beside the maps
 - [Nights on a cohort store](nights.md): the leader's steps, merging and erasure
 - [A first count, and a night in one pass](first-count.md): rounds that overlap, a packed ledger, a shuffle during the adoption, and the review of 100,000
 - [What a night does with its files](old-and-new-files.md): one `statx` for an old one, one pass over a new one, and shared storage

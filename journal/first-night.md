@@ -31,6 +31,8 @@ followed by a wait it would need a hidden state and a rollback. The two share th
 
 ## Never a mixture
 
+Holders [now share a file](sharing-unproved-copies.md) before its copies are proved. This section and [Which copy](#which-copy) hold only for files that are mapped ahead of an adoption.
+
 Until two copies are proved equal, all splits of a file must come from one, also after a change of leader.
 
 - *Commit each choice.* That is an entry for each file, and it is not enough: a worker that returns after the choice has

@@ -180,6 +180,8 @@ Each page is as it was written. [Rules](../README.md#all-entries) have since rep
 - [A late mount failed a job that had only just begun](late-mount-fails-a-new-job.md)
 - [A later leader deleted a clone's blob](later-leader-deletes-a-clones-blob.md)
 - [A later status hid a failure in a `stream` script](later-status-hid-a-failure.md)
+- [A lazy adoption mapped most of its input again after short slowdowns](lazy-adoption-maps-again.md)
+- [A lazy adoption of 20,000 files kept the leader busy](lazy-adoption-of-many-files-crawls.md)
 - [A lazy adoption of a relative path left no note, so `--overwrite` replaced its files](relative-lazy-adoption-leaves-no-note.md)
 - [A lazy adoption often left no note, so `--overwrite` still replaced its files](lazy-adoption-leaves-no-note.md)
 - [A leader that could accept no connection led on](leader-that-accepts-no-connection.md)
@@ -291,6 +293,7 @@ Each page is as it was written. [Rules](../README.md#all-entries) have since rep
 - [A repeated withdrawal of version 6 is not remembered](repeated-withdrawal-of-version-6-is-not-remembered.md)
 - [A replaced scheduler voted again](replaced-scheduler-votes-again.md)
 - [A replacement was shown as up before it had caught up](replaced-scheduler-was-shown-as-up.md)
+- [A report called the comparison of copies a lack of room](comparing-copies-is-called-a-lack-of-room.md)
 - [A report of a refused write passed for a quotation](stream-refusal-passes-for-a-quotation.md)
 - [A request over the limit on memory was not refused](heavy-request-ends-its-session.md)
 - [A restart failed a night with an archived file](restart-fails-a-night-with-an-archived-file.md)

@@ -40,3 +40,12 @@ fn the_leaders_work_for_each_file_does_not_grow_with_their_number() {
     let (few, many) = rayon::join(|| steps_for_each(500), || steps_for_each(4000));
     assert!(many <= 2 * few, "{many} steps for each file, against {few}");
 }
+
+/// A worker hashes all of its copies, however little it maps of them.
+#[test]
+fn a_wait_for_the_hashes_of_a_slow_disk_is_called_that() {
+    let night = NightlyJob::named("lab-first-night").unwrap().scaled_to(10);
+    let causes = night.run(1).report.account.unwrap().by_cause();
+    let has = |wanted| causes.iter().any(|(cause, _)| *cause == wanted);
+    assert!(has(Cause::Comparison) && !has(Cause::Stall), "{causes:?}");
+}

@@ -1,0 +1,9 @@
+# A lazy adoption of 20,000 files kept the leader busy
+
+**How it showed.** An independent test of the limits found it. `run --adopt` mapped a few dozen small files a second.
+
+**Cause.** Each plan dealt all files that were not begun among their holders, in a time that grew with the square of their number. Each listing and each hash also moved its file between locality groups, which goes over a whole group.
+
+**Fix.** [No copy is chosen any more](../sharing-unproved-copies.md). A hash moves no file, and a large listing has the input listed anew, once.
+
+**Test.** `the_leaders_work_for_each_file_does_not_grow_with_their_number`.
