@@ -480,6 +480,7 @@ fn no_job_commits_on_copies_that_differ_though_their_holder_gives_no_proof() {
         "a file was counted from two copies",
         "a holder was lost before its proof",
         "a job committed after it had mapped copies that differ",
+        "a committed job was told that copies differ",
     ];
     check_all_seeds(Variation::MixedCopies, &rare);
 }

@@ -43,14 +43,17 @@ impl Comparison {
 
 #[derive(Default)]
 struct Prover {
+    /// Whether it was not worth waiting for when the job last looked.
     is_stuck: bool,
     /// The examination under way, and its files.
     asked: Option<(u64, Vec<u32>)>,
+    /// Whether it was worth waiting for when that began.
+    was_asked_in_hope: bool,
     /// The files whose hashes it has sent.
     proved: BTreeSet<u32>,
     /// When it last did so, or else was first asked.
     last_news: Time,
-    /// Those that it could not read are asked for again after a pause, while it counts as getting on.
+    /// Those that it could not read are asked for again after a pause, even once it is stuck, since the job may need them.
     failed: BTreeSet<u32>,
     ask_at: Time,
 }
@@ -61,7 +64,7 @@ impl Prover {
         let now = cluster.now();
         if let Some((number, files)) = &self.asked {
             match cluster.take_examined(*number) {
-                None => return true,
+                None => return self.was_asked_in_hope,
                 Some(Examined::Stuck) => return false,
                 Some(Examined::Interrupted) => {}
                 Some(Examined::Done(findings)) => {
@@ -78,16 +81,18 @@ impl Prover {
             self.asked = None;
         }
         let is_patient = now - self.last_news < HASHING_IS_STUCK_AFTER;
-        let is_due =
-            |file| !self.proved.contains(file) && (is_patient || !self.failed.contains(file));
-        let open = copies.iter().filter(|(file, _)| is_due(file));
+        let open = copies.iter().filter(|(file, _)| !self.proved.contains(file));
+        let (failed, untried): (Vec<_>, Vec<_>) =
+            open.partition(|(file, _)| self.failed.contains(file));
+        let has_hope = is_patient || !untried.is_empty();
+        let open = untried.into_iter().chain(failed);
         let ask = |(file, copy): &(u32, CopyToHash)| (*file, Question::Proof(copy.clone()));
         let (files, questions): (Vec<_>, _) = open.take(COPIES_PER_HASH_ORDER).map(ask).unzip();
-        let has_open = !files.is_empty();
-        if has_open && now >= self.ask_at {
+        if !files.is_empty() && now >= self.ask_at {
             self.asked = Some((cluster.examine(id, None, questions), files));
+            self.was_asked_in_hope = has_hope;
         }
-        is_patient || has_open
+        has_hope
     }
 }
 
