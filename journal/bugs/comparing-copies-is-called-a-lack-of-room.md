@@ -6,4 +6,4 @@
 
 **Fix.** That wait has a cause of its own, `comparison`, which names the worker. It is booked only once the output is made.
 
-**Test.** `a_wait_for_the_hashes_of_a_slow_disk_is_called_that`.
+**Test.** `a_wait_for_the_hashes_of_a_late_worker_is_called_that`.

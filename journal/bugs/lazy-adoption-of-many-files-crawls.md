@@ -6,4 +6,4 @@
 
 **Fix.** [No copy is chosen any more](../sharing-unproved-copies.md). A hash moves no file, and a large listing has the input listed anew, once.
 
-**Test.** `the_leaders_work_for_each_file_does_not_grow_with_their_number`.
+**Test.** `many_files_cost_the_leader_little_more_than_if_they_were_adopted`.

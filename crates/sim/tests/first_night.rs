@@ -3,6 +3,7 @@
 use sluice_plan::Load;
 use sluice_protocol::Cause;
 use sluice_sim::{LeaderWork, NightlyJob};
+use std::time::Duration;
 
 /// The machines' speeds change from second to second, so only sharing the files keeps them even.
 #[test]
@@ -21,30 +22,34 @@ fn no_sound_work_is_undone_and_each_copy_is_read_once_beside_the_maps() {
     assert!(lazy_s < 1.2 * adopted_s, "it took {lazy_s} s, against {adopted_s} s");
 }
 
-#[test]
-fn the_leaders_work_for_each_file_does_not_grow_with_their_number() {
-    let steps_for_each = |files: u64| {
-        let night = NightlyJob::named("machines-240-lazy").unwrap().scaled_to(3);
-        let file_bytes = 100_000;
-        let part = (files * file_bytes) as f64 / night.load.input_bytes;
-        let load = Load {
-            input_bytes: night.load.input_bytes * part,
-            shuffle_bytes: night.load.shuffle_bytes * part,
-            output_bytes: night.load.output_bytes * part,
-        };
-        let result = NightlyJob { load, file_bytes, racks: 0, ..night }.run(1);
-        assert_eq!(result.report.remapped_bytes, 0);
-        let LeaderWork { tick_steps, event_steps, .. } = result.leader_work;
-        (tick_steps + event_steps) / files
+/// So many files on three machines.
+fn small_night(files: u64, file_bytes: u64) -> NightlyJob {
+    let night = NightlyJob::named("machines-240-lazy").unwrap().scaled_to(3);
+    let part = (files * file_bytes) as f64 / night.load.input_bytes;
+    let load = Load {
+        input_bytes: night.load.input_bytes * part,
+        shuffle_bytes: night.load.shuffle_bytes * part,
+        output_bytes: night.load.output_bytes * part,
     };
-    let (few, many) = rayon::join(|| steps_for_each(500), || steps_for_each(4000));
-    assert!(many <= 2 * few, "{many} steps for each file, against {few}");
+    NightlyJob { load, file_bytes, racks: 0, ..night }
 }
 
-/// A worker hashes all of its copies, however little it maps of them.
 #[test]
-fn a_wait_for_the_hashes_of_a_slow_disk_is_called_that() {
-    let night = NightlyJob::named("lab-first-night").unwrap().scaled_to(10);
+fn many_files_cost_the_leader_little_more_than_if_they_were_adopted() {
+    let steps = |is_first_night| {
+        let result = NightlyJob { is_first_night, ..small_night(2000, 100_000) }.run(1);
+        assert_eq!(result.report.remapped_bytes, 0);
+        let LeaderWork { tick_steps, event_steps, .. } = result.leader_work;
+        tick_steps + event_steps
+    };
+    let (adopted, lazy) = rayon::join(|| steps(false), || steps(true));
+    assert!(lazy <= 2 * adopted, "{lazy} steps, against {adopted}");
+}
+
+/// The last worker starts when the others have mapped everything, and has all of its copies to hash.
+#[test]
+fn a_wait_for_the_hashes_of_a_late_worker_is_called_that() {
+    let night = NightlyJob { stagger: Duration::from_secs(40), ..small_night(24, 224_000_000) };
     let causes = night.run(1).report.account.unwrap().by_cause();
     let has = |wanted| causes.iter().any(|(cause, _)| *cause == wanted);
     assert!(has(Cause::Comparison) && !has(Cause::Stall), "{causes:?}");
