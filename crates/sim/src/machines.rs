@@ -3,7 +3,6 @@
 //! Their speed changes from second to second. A transfer takes the core's time at both ends, and a
 //! message waits for a core that is busy. `journal/simulator-of-240-machines.md` has the measurements.
 
-use crate::worker::Lanes;
 use crate::world::World;
 use rand::{Rng, SeedableRng, rngs::StdRng};
 use sluice_protocol::Time;
@@ -28,8 +27,6 @@ pub struct Machines {
     pub delay_spread: f64,
     /// How long a message waits for a core that is computing.
     pub wake_up: Duration,
-    /// The bytes of a file that a core hashes in a second.
-    pub hash_speed: f64,
 }
 
 impl Machines {
@@ -43,7 +40,6 @@ impl Machines {
         transfer_work: Duration::from_micros(1000),
         delay_spread: 2.0,
         wake_up: Duration::from_micros(1500),
-        hash_speed: 700e6,
     };
 }
 
@@ -143,12 +139,5 @@ impl World {
         for end in ends {
             self.nodes[end].worker.iter_mut().for_each(|worker| worker.take_core(work));
         }
-    }
-
-    /// Has a worker hash so many bytes of its files, and returns when it will be done.
-    pub fn hashing_time(&mut self, node: usize, bytes: u64) -> Duration {
-        let Some(machines) = self.machines else { return Duration::ZERO };
-        let work = bytes as f64 / machines.hash_speed * self.worker(node).core_speed();
-        self.queue_task(node, Lanes::AllCores, work)
     }
 }
