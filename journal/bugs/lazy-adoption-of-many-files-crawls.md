@@ -6,4 +6,6 @@
 
 **Fix.** [No copy is chosen any more](../sharing-unproved-copies.md). A hash moves no file, and a large listing has the input listed anew, once.
 
+That was not enough on real processes. Committing hashes goes over all files, and did so every second, which on a busy host left the leader no time to hand out splits. Hashes that nobody waits for are now committed a twentieth as often.
+
 **Test.** `many_files_cost_the_leader_little_more_than_if_they_were_adopted`.

@@ -161,6 +161,11 @@ pub const JUDGE_ADOPTION_EVERY: Duration = Duration::from_millis(250);
 pub const ADOPTION_PAUSE_PER_FILE: Duration = Duration::from_micros(50);
 /// The pause of hashes is at least this. A first night waits for the last of them.
 pub const HASHES_PAUSE: Duration = Duration::from_millis(250);
+/// Hashes come all through a first night's maps, which the leader cannot serve during such a step. So while nobody waits
+/// for them, they are committed only after so many of the pauses for the files.
+pub const UNAWAITED_HASHES_PAUSES: u32 = 20;
+/// Whoever waits for hashes says so more often than this.
+pub const HASHES_ARE_AWAITED_FOR: Duration = Duration::from_secs(5);
 /// A job commits without the hashes of a worker that has made no progress with them for so long.
 /// This leaves a disk that is busy, or a mount that is away for a moment, time to recover.
 pub const HASHING_IS_STUCK_AFTER: Duration = Duration::from_secs(30);

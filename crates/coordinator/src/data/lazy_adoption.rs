@@ -25,6 +25,8 @@ pub(crate) struct LazyAdoptions {
     /// Hashes that wait to be proposed together, and when that may next be.
     hashed: Vec<(String, HashedCopy)>,
     propose_hashes_at: Time,
+    /// The same while nobody waits for them.
+    propose_unawaited_at: Time,
 }
 
 /// What this leader has done for one adoption.
@@ -157,6 +159,7 @@ impl LazyAdoptions {
     /// A job has ended. The next one can build on its output only once the hashes are committed.
     pub fn job_ended(&mut self, cluster: &mut Cluster) {
         self.propose_hashes_at = cluster.now();
+        self.propose_unawaited_at = cluster.now();
         self.advance(cluster);
     }
 
@@ -201,8 +204,10 @@ impl LazyAdoptions {
         let now = cluster.now();
         self.open.retain(|name, _| open_adoption(cluster, name).is_some());
         self.open.iter_mut().for_each(|(name, search)| search.advance(cluster, name));
-        if !self.hashed.is_empty() && now >= self.propose_hashes_at {
-            self.propose_hashes_at = now + HASHES_PAUSE.max(pause(cluster));
+        let is_wanted = cluster.are_hashes_awaited() || now >= self.propose_unawaited_at;
+        if !self.hashed.is_empty() && now >= self.propose_hashes_at && is_wanted {
+            let pause = pause(cluster);
+            self.propose_hashes_at = now + HASHES_PAUSE.max(pause);
             let mut bytes = 0;
             let fits = |copy: &&(String, HashedCopy)| {
                 let had_room = bytes < MAX_HASHED_STEP_BYTES;
@@ -211,6 +216,9 @@ impl LazyAdoptions {
             };
             let count = self.hashed.iter().take_while(fits).count();
             propose(cluster, AdoptionStep::Hashed(self.hashed.drain(..count).collect()));
+            if self.hashed.is_empty() {
+                self.propose_unawaited_at = now + pause * UNAWAITED_HASHES_PAUSES;
+            }
         }
     }
 }

@@ -118,11 +118,13 @@ impl MapStage {
     /// Orders the hashes that are missing. Returns whether there is none left to wait for.
     pub fn compare_copies(&mut self, cx: &mut Context) -> bool {
         self.comparison.awaited = self.judge_trusted_copies(cx);
-        let (now, workers) = (cx.now(), cx.cluster.workers());
+        let now = cx.now();
         self.comparison.look_at = now + JUDGE_ADOPTION_EVERY;
         if !self.comparison.is_in_doubt {
             return self.comparison.awaited.is_none() && self.first_open_proof().is_none();
         }
+        cx.cluster.await_hashes();
+        let workers = cx.cluster.workers();
         let mut unproved = BTreeMap::<NodeId, Vec<_>>::new();
         for file in 0..self.input.file_count() as u32 {
             let data = self.locality.file(file);
