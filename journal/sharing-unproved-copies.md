@@ -49,16 +49,37 @@ We expected BLAKE3 to be the cost. It is the smallest part. These are CPU second
 | With `O_DIRECT`, 4 MiB at a time | 0.35 to 0.43 |
 | Passing the bytes through a socket | 0.25 to 0.26 |
 
-So these ranges are read past the cache, unless a probe finds them in it or the file system cannot tell. For the 5.4 GB that each of the 240 machines only hashes, that is 2 s of its core in place of 6 to 9.
-The maps of an unproved copy still read through their worker's socket, which keeps the hash out of the hands of a job's code. By the last line that costs 1.4 s there.
+So these ranges are read past the cache, unless a probe finds them in it or the file system cannot tell. For the 5.4 GB that each of the 240 machines only hashes, we expected 2 s of its core in place of 6 to 9.
+The maps of an unproved copy still read through their worker's socket, which keeps the hash out of the hands of a job's code. By the last line that should cost 1.4 s there.
 
 ## Figures
 
-FIGURES
+Simulated on 24 machines of one core (`simulate machines-240-lazy --alone --workers 24`, seed 1), where mapping needs 34.3 s:
+
+| | delivered | mapped again, of 129 GB |
+|---|---|---|
+| Files tied to one copy | 121.5 s | 98 GB |
+| Shared, and hashed beside the maps | 39.0 s | none |
+| Adopted beforehand | 38.9 s | none |
+
+On 240 real machines, in one run each. They were slower than those of the first measurement. The last four columns are the median machine's.
+
+| | delivered | the maps ended | mapped again | user CPU | system CPU | idle | read from its disk |
+|---|---|---|---|---|---|---|---|
+| `run --adopt` | 82.7 s | 75.1 s | none | 47.0 s | 19.7 s | 11.2 s | 10.7 GB |
+| `data adopt` | 25.4 s | | | 2.6 s | 9.4 s | 11.6 s | 10.5 GB |
+| The job after that | 61.1 s | 53.1 s | none | 42.5 s | 6.5 s | 9.0 s | 5.9 GB |
+
+So nothing is undone, each copy is read once, and no hashing is left after the maps. But the night is only 4 s shorter than the two steps together, and misses its target.
+
+**What stands in the way is 13 s of system time** beyond that of the adopted job, where the small program above predicts about 2. The simulator charges what that program measured, and so is too hopeful.
+We have no profile from those machines. The suspects are the maps' reads through the worker's socket, which on one core switch processes for each read, and direct reads that cost more there than here.
+A profile of one such worker is the next step.
 
 ## What it costs
 
 - A copy is proved only when the last of its ranges is handed out, which in a job with waves is near the end. A holder that is lost before then takes with it the waves that have read its splits, as it did before.
   Comparing each split's chunks as it is mapped would keep those. That is not built.
 - A map output with an unproved split is no longer recomputed, even if its holder is only restarting.
+- Hashes that nobody waits for reach the catalog up to a millisecond later for each file of the data set, since each such step goes over all of them.
 - The leader sends one more order for each split and further copy, in a message to each worker every 250 ms at most.

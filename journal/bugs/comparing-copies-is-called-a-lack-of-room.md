@@ -4,6 +4,6 @@
 
 **Cause.** Whatever `sluice status` waited for after the maps was booked as a stall, even while the job's own steps went on.
 
-**Fix.** That wait has a cause of its own, `comparison`, which names the worker. It is booked only once the output is made.
+**Fix.** That wait is booked only once the output is made. It then names the worker, and the report says that it waited to compare the input's copies there.
 
-**Test.** `a_wait_for_the_hashes_of_a_late_worker_is_called_that`.
+**Test.** `a_wait_for_the_hashes_of_a_late_worker_names_that_worker`.

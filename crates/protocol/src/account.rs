@@ -126,7 +126,8 @@ pub enum Cause {
     SickWorker,
     /// A worker had left, or work had to be done again.
     LostWork,
-    /// It could not go on, for want of a good copy of a file, of room, or of a second machine.
+    /// It could not go on, for want of a good copy of a file, of room, or of a second machine. If a worker
+    /// is named and no file, it waited for that one to hash its copies.
     Stall,
     /// The slots were full of the job's transfers.
     Switch,
@@ -134,8 +135,6 @@ pub enum Cause {
     LargePartition,
     /// The steps after the maps took their course, with slots to spare.
     Finishing,
-    /// The input was mapped, and some worker had yet to hash its copies of it.
-    Comparison,
 }
 
 impl Cause {

@@ -16,7 +16,7 @@ fn no_sound_work_is_undone_and_each_copy_is_read_once_beside_the_maps() {
     let hashed = lazy.hashed_bytes as f64 / report.input_bytes as f64;
     assert!((0.99..1.02).contains(&hashed), "{hashed} of the input was read only for its hash");
     let causes = report.account.as_ref().unwrap().by_cause();
-    let comparing = causes.iter().find(|(cause, _)| *cause == Cause::Comparison);
+    let comparing = causes.iter().find(|(cause, _)| *cause == Cause::Stall);
     assert!(comparing.is_none_or(|(_, seconds)| *seconds < 1.0), "{causes:?}");
     let (lazy_s, adopted_s) = (lazy.delivered_s, adopted.delivered_s);
     assert!(lazy_s < 1.2 * adopted_s, "it took {lazy_s} s, against {adopted_s} s");
@@ -48,9 +48,10 @@ fn many_files_cost_the_leader_little_more_than_if_they_were_adopted() {
 
 /// The last worker starts when the others have mapped everything, and has all of its copies to hash.
 #[test]
-fn a_wait_for_the_hashes_of_a_late_worker_is_called_that() {
+fn a_wait_for_the_hashes_of_a_late_worker_names_that_worker() {
     let night = NightlyJob { stagger: Duration::from_secs(40), ..small_night(24, 224_000_000) };
-    let causes = night.run(1).report.account.unwrap().by_cause();
-    let has = |wanted| causes.iter().any(|(cause, _)| *cause == wanted);
-    assert!(has(Cause::Comparison) && !has(Cause::Stall), "{causes:?}");
+    let parts = night.run(1).report.account.unwrap().parts;
+    let stalls = parts.iter().filter(|part| part.cause == Cause::Stall);
+    let awaited = Vec::from_iter(stalls.map(|part| (part.worker.as_deref(), part.file.as_deref())));
+    assert_eq!(awaited, [(Some("w2"), None)], "{parts:?}");
 }

@@ -154,7 +154,6 @@ fn name<'l>(part: &TimePart, link: &'l str) -> &'l str {
         Cause::SickWorker => "a sick worker",
         Cause::LostWork => "lost work",
         Cause::Stall => "a stall",
-        Cause::Comparison => "comparing copies",
         Cause::Switch => link,
         Cause::LargePartition => "a large partition",
         Cause::Finishing => match part.step {
@@ -202,9 +201,11 @@ fn why(part: &TimePart) -> String {
         Cause::LostWork => format!("work was lost{}", on(" with ")),
         Cause::Stall => match &part.file {
             Some(file) => format!("it could not go on with {file}"),
+            None if part.worker.is_some() => {
+                format!("it waited to compare the input's copies{}", on(" on "))
+            }
             None => "it lacked room on the disks, or a machine for a copy".into(),
         },
-        Cause::Comparison => format!("it waited to compare the input's copies{}", on(" on ")),
         Cause::Switch if is_mapping => "the slots were full, and fell behind the maps".into(),
         Cause::Switch => "the slots were full".into(),
         Cause::LargePartition => {

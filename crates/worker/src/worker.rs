@@ -9,10 +9,9 @@ use crate::disk::attachments::Arrivals;
 use crate::disk::context::JobContext;
 use crate::disk::kept::KeptFolder;
 use crate::files::chunk_hashes::HashFolder;
-use crate::files::file_hashes::FileHashes;
+use crate::files::file_hashes::{FileHashes, RangesToHash};
 use crate::files::mounts::Mounts;
 use crate::files::storage_slots::StorageSlots;
-use crate::input::range_hashing::RangesToHash;
 use crate::pool::run_queues::{Queue, Ticket};
 use crate::pool::{Pool, TaskThread};
 use crate::state::{Effect, OpenJob, Product, Task, Work, WorkerState};
@@ -48,7 +47,7 @@ pub struct Worker {
     host_for_jobs: Mutex<Arc<Host>>,
     pub mounts: Mounts,
     pub hashes: FileHashes,
-    pub ranges_to_hash: RangesToHash,
+    pub ranges_to_hash: Mutex<RangesToHash>,
     /// See [`FileId::machine`].
     pub machine: u64,
     pub budget: Budget,
@@ -89,7 +88,7 @@ impl Worker {
             mounts: Mounts::default(),
             selections: Default::default(),
             hashes: FileHashes::new(HashFolder::open(&store)),
-            ranges_to_hash: RangesToHash::default(),
+            ranges_to_hash: Mutex::default(),
             machine: FileId::machine(&config.machine()),
             store,
             kept,

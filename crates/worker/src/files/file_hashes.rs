@@ -16,9 +16,10 @@ use serde::{Deserialize, Serialize};
 use sluice_mapreduce::Result;
 use sluice_protocol::encoding::{self, Version, Versions};
 use sluice_protocol::{
-    ContentHash, ContentHasher, Failure, HASH_CHUNK_BYTES, HashProgress, MAX_HEADER_BYTES, Stamp,
+    ContentHash, ContentHasher, CopyToHash, Failure, HASH_CHUNK_BYTES, HashProgress,
+    MAX_HEADER_BYTES, Stamp,
 };
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, VecDeque};
 use std::fs::{File, Metadata};
 use std::mem::replace;
 use std::ops::Range;
@@ -79,6 +80,13 @@ pub fn read_directly(file: &File, path: &Path) -> impl Fn(u64, &mut [u8]) -> Res
     move |offset, buffer| {
         file.read_exact_at(buffer, offset).map_err(|error| unreadable(path, error))
     }
+}
+
+/// The ranges of unproved copies that wait to be hashed beside the maps, and how many threads are at that.
+#[derive(Default)]
+pub struct RangesToHash {
+    pub waiting: VecDeque<(CopyToHash, Range<u64>)>,
+    pub threads: usize,
 }
 
 /// A file, with its hash or else the chunks that are known.

@@ -11,27 +11,17 @@ use crate::lock;
 use crate::worker::Worker;
 use sluice_mapreduce::Result;
 use sluice_protocol::CopyToHash;
-use std::collections::VecDeque;
 use std::ops::Range;
 use std::path::Path;
-use std::sync::{Arc, Mutex};
+use std::sync::Arc;
 
 const MAX_WAITING: usize = 100_000;
 /// One thread hashes several times as fast as it maps, so one for so many of the worker's keeps up.
 const MAP_THREADS_EACH: usize = 4;
 
-#[derive(Default)]
-pub struct RangesToHash(Mutex<Queue>);
-
-#[derive(Default)]
-struct Queue {
-    waiting: VecDeque<(CopyToHash, Range<u64>)>,
-    threads: usize,
-}
-
 /// Has these ranges hashed beside the worker's tasks.
 pub fn add(worker: &Arc<Worker>, ranges: Vec<(CopyToHash, Range<u64>)>) {
-    let mut queue = lock(&worker.ranges_to_hash.0);
+    let mut queue = lock(&worker.ranges_to_hash);
     let room = MAX_WAITING.saturating_sub(queue.waiting.len());
     queue.waiting.extend(ranges.into_iter().take(room));
     let most_threads = worker.budget.threads.div_ceil(MAP_THREADS_EACH);
@@ -52,7 +42,7 @@ fn hash_all(worker: &Arc<Worker>) {
 
 /// The caller's thread must end if there is none.
 fn next(worker: &Worker) -> Option<(CopyToHash, Range<u64>)> {
-    let mut queue = lock(&worker.ranges_to_hash.0);
+    let mut queue = lock(&worker.ranges_to_hash);
     let next = queue.waiting.pop_front();
     queue.threads -= usize::from(next.is_none());
     next

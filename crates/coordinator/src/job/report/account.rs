@@ -222,7 +222,7 @@ fn holdout_after_maps(job: &RunningJob, view: &MapView, step: Step, wave: Wave) 
     let comparing = job.stages.map.awaited_holder().filter(|_| is_output_made);
     let (cause, worker, partition) = match sick {
         _ if super::obstacle(job, cluster).is_some() => (Cause::Stall, None, None),
-        _ if let Some(holder) = comparing => (Cause::Comparison, Some(holder), None),
+        _ if let Some(holder) = comparing => (Cause::Stall, Some(holder), None),
         Some(sick) => (Cause::SickWorker, Some(sick), None),
         None if is_large == Some(true) => (Cause::LargePartition, worker, partition),
         None if step == Step::Flush => (Cause::Mapping, worker, None),
