@@ -201,6 +201,9 @@ fn why(part: &TimePart) -> String {
         Cause::LostWork => format!("work was lost{}", on(" with ")),
         Cause::Stall => match &part.file {
             Some(file) => format!("it could not go on with {file}"),
+            None if part.worker.is_some() => {
+                format!("it waited to compare the input's copies{}", on(" on "))
+            }
             None => "it lacked room on the disks, or a machine for a copy".into(),
         },
         Cause::Switch if is_mapping => "the slots were full, and fell behind the maps".into(),

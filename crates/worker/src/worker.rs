@@ -9,7 +9,7 @@ use crate::disk::attachments::Arrivals;
 use crate::disk::context::JobContext;
 use crate::disk::kept::KeptFolder;
 use crate::files::chunk_hashes::HashFolder;
-use crate::files::file_hashes::FileHashes;
+use crate::files::file_hashes::{FileHashes, RangesToHash};
 use crate::files::mounts::Mounts;
 use crate::files::storage_slots::StorageSlots;
 use crate::pool::run_queues::{Queue, Ticket};
@@ -47,6 +47,7 @@ pub struct Worker {
     host_for_jobs: Mutex<Arc<Host>>,
     pub mounts: Mounts,
     pub hashes: FileHashes,
+    pub ranges_to_hash: Mutex<RangesToHash>,
     /// See [`FileId::machine`].
     pub machine: u64,
     pub budget: Budget,
@@ -87,6 +88,7 @@ impl Worker {
             mounts: Mounts::default(),
             selections: Default::default(),
             hashes: FileHashes::new(HashFolder::open(&store)),
+            ranges_to_hash: Mutex::default(),
             machine: FileId::machine(&config.machine()),
             store,
             kept,

@@ -1,10 +1,11 @@
 //! Keeping a job from committing on copies that can still be compared.
 //!
-//! Once the input is mapped, each worker that is up is told to hash its unproved copies of it at
-//! once. A difference reaches the job through the catalog, and fails it. The job does not wait for a
-//! worker that is down or makes no progress, and its report then names the copies. But it never commits
-//! on a file that has no hash at all, since the catalog would not know whose records it has counted.
+//! The copies are hashed [beside the maps](super::hash_orders). Once the input is mapped, each worker that is up is told
+//! to finish that at once. A difference reaches the job through the catalog, and fails it. The job does not wait for a
+//! worker that is down or makes no progress, and its report then names the copies. But it never commits on
+//! [what it has read](super::unproved_splits) of such a copy. Nor does it commit on a file that has no hash at all.
 
+use super::locality::Proof;
 use super::*;
 use crate::cluster::examinations::Examined;
 use sluice_catalog::{LazyAdoption, dataset_names};
@@ -20,6 +21,7 @@ pub(super) struct Comparison {
     /// Whether the catalog may have any copy of the input to compare.
     pub is_in_doubt: bool,
     pub look_at: Time,
+    pub review_splits_at: Time,
     /// A worker that the job waited for when it last looked.
     awaited: Option<NodeId>,
     /// Since when it has waited only for a file that no holder gets on with hashing.
@@ -27,15 +29,31 @@ pub(super) struct Comparison {
     pub trusted: super::trusted::TrustedCopies,
 }
 
+impl Comparison {
+    /// Whether the job has stopped waiting for a worker that is up.
+    pub fn is_stuck(&self, worker: NodeId) -> bool {
+        self.provers.get(&worker).is_some_and(|prover| prover.is_stuck)
+    }
+
+    /// Some input has to be mapped again, so the job waits for nobody at present.
+    pub fn begin_afresh(&mut self) {
+        (self.awaited, self.unhashed_since) = (None, None);
+    }
+}
+
 #[derive(Default)]
 struct Prover {
+    /// Whether it was not worth waiting for when the job last looked.
+    is_stuck: bool,
     /// The examination under way, and its files.
     asked: Option<(u64, Vec<u32>)>,
+    /// Whether it was worth waiting for when that began.
+    was_asked_in_hope: bool,
     /// The files whose hashes it has sent.
     proved: BTreeSet<u32>,
     /// When it last did so, or else was first asked.
     last_news: Time,
-    /// Those that it could not read are asked for again after a pause, while it counts as getting on.
+    /// Those that it could not read are asked for again after a pause, even once it is stuck, since the job may need them.
     failed: BTreeSet<u32>,
     ask_at: Time,
 }
@@ -46,7 +64,7 @@ impl Prover {
         let now = cluster.now();
         if let Some((number, files)) = &self.asked {
             match cluster.take_examined(*number) {
-                None => return true,
+                None => return self.was_asked_in_hope,
                 Some(Examined::Stuck) => return false,
                 Some(Examined::Interrupted) => {}
                 Some(Examined::Done(findings)) => {
@@ -63,16 +81,18 @@ impl Prover {
             self.asked = None;
         }
         let is_patient = now - self.last_news < HASHING_IS_STUCK_AFTER;
-        let is_due =
-            |file| !self.proved.contains(file) && (is_patient || !self.failed.contains(file));
-        let open = copies.iter().filter(|(file, _)| is_due(file));
+        let open = copies.iter().filter(|(file, _)| !self.proved.contains(file));
+        let (failed, untried): (Vec<_>, Vec<_>) =
+            open.partition(|(file, _)| self.failed.contains(file));
+        let has_hope = is_patient || !untried.is_empty();
+        let open = untried.into_iter().chain(failed);
         let ask = |(file, copy): &(u32, CopyToHash)| (*file, Question::Proof(copy.clone()));
         let (files, questions): (Vec<_>, _) = open.take(COPIES_PER_HASH_ORDER).map(ask).unzip();
-        let has_open = !files.is_empty();
-        if has_open && now >= self.ask_at {
+        if !files.is_empty() && now >= self.ask_at {
             self.asked = Some((cluster.examine(id, None, questions), files));
+            self.was_asked_in_hope = has_hope;
         }
-        is_patient || has_open
+        has_hope
     }
 }
 
@@ -98,11 +118,13 @@ impl MapStage {
     /// Orders the hashes that are missing. Returns whether there is none left to wait for.
     pub fn compare_copies(&mut self, cx: &mut Context) -> bool {
         self.comparison.awaited = self.judge_trusted_copies(cx);
-        let (now, workers) = (cx.now(), cx.cluster.workers());
+        let now = cx.now();
         self.comparison.look_at = now + JUDGE_ADOPTION_EVERY;
         if !self.comparison.is_in_doubt {
-            return self.comparison.awaited.is_none();
+            return self.comparison.awaited.is_none() && self.first_open_proof().is_none();
         }
+        cx.cluster.await_hashes();
+        let workers = cx.cluster.workers();
         let mut unproved = BTreeMap::<NodeId, Vec<_>>::new();
         for file in 0..self.input.file_count() as u32 {
             let data = self.locality.file(file);
@@ -124,7 +146,8 @@ impl MapStage {
             let is_awaited = if cx.cluster.workers()[id].up {
                 let first_asked = || Prover { last_news: now, ..Prover::default() };
                 let prover = self.comparison.provers.entry(id).or_insert_with(first_asked);
-                prover.advance(cx.cluster, id, &copies)
+                prover.is_stuck = !prover.advance(cx.cluster, id, &copies);
+                !prover.is_stuck
             } else {
                 may_return(cx, id)
             };
@@ -142,15 +165,24 @@ impl MapStage {
     /// Fails the job once it has waited for a hash for as long as it would wait for any input.
     fn has_all_hashes(&mut self, cx: &mut Context) -> bool {
         let mut files = (0..self.input.file_count() as u32).map(|file| self.locality.file(file));
-        let Some(file) = files.find(|file| file.awaits_hash()) else { return true };
-        let holders = || file.adopted_copies().map(|(holder, _)| holder);
-        self.comparison.awaited = holders().find_map(|holder| cx.cluster.workers().find(holder));
+        let (file, holders) = match (files.find(|file| file.awaits_hash()), self.first_open_proof())
+        {
+            (Some(file), _) => {
+                (file, Vec::from_iter(file.adopted_copies().map(|(holder, _)| holder)))
+            }
+            (None, Some((file, Proof::AwaitedFrom(holder)))) => {
+                (self.locality.file(file), vec![&cx.cluster.workers()[holder].name])
+            }
+            (None, open) => return open.is_none(),
+        };
+        self.comparison.awaited =
+            holders.iter().find_map(|holder| cx.cluster.workers().find(holder));
         let since = *self.comparison.unhashed_since.get_or_insert(cx.now());
         if cx.now() - since > cx.cluster.settings().input_timeout {
             cx.job.fail(format!(
                 "no copy of {} on {} could be hashed within --input-timeout; start a worker that has it, and submit the job again",
                 file.name,
-                crate::data::list(holders())
+                crate::data::list(holders.into_iter())
             ));
         }
         false

@@ -3,7 +3,7 @@
 //! | module | decides |
 //! |---|---|
 //! | [`assignment`] | how fast and how soon each worker can map, and which input it takes next |
-//! | [`copies`] | which copy of a file is mapped, if its copies are not proved equal |
+//! | [`sole_readers`] | which worker reads a file of shared storage that is mapped ahead of its adoption |
 //! | [`split_size`] | how much of that input goes into one split, and how many threads map it |
 //! | [`partitioning`] | the plan: its stages, its waves and its partition bounds |
 //! | [`base`] | whether the job builds on an earlier output |
@@ -20,7 +20,6 @@
 
 pub mod assignment;
 pub mod base;
-pub mod copies;
 pub mod direct;
 pub mod division;
 pub mod fair_share;
@@ -30,6 +29,7 @@ mod intake;
 pub mod partitioning;
 pub mod placement;
 pub mod sites;
+pub mod sole_readers;
 pub mod speculation;
 pub mod split_size;
 #[cfg(test)]
@@ -74,8 +74,8 @@ pub(super) struct Measured {
     pub segments: u64,
     /// The time that the maps took, less what they waited for their input.
     pub computing_s: f64,
-    /// The least time by which a map's report has followed its order, besides the map itself.
-    pub round_trip: Option<Duration>,
+    /// For each worker, the least time by which a map's report has followed its order, besides the map itself.
+    round_trips: BTreeMap<NodeId, Duration>,
     /// The input that each worker has mapped, and the seconds that its threads took.
     by_worker: BTreeMap<NodeId, (f64, f64)>,
 }
@@ -83,14 +83,23 @@ pub(super) struct Measured {
 impl Measured {
     /// Takes in the report of a map that was ordered so long ago.
     pub fn add(&mut self, worker: NodeId, mapped: &Mapped, age: Option<Duration>) {
-        let round_trip = age.and_then(|age| age.checked_sub(mapped.held));
-        self.round_trip = self.round_trip.into_iter().chain(round_trip).min();
+        if let Some(round_trip) = age.and_then(|age| age.checked_sub(mapped.held)) {
+            let least = self.round_trips.entry(worker).or_insert(round_trip);
+            *least = round_trip.min(*least);
+        }
         let (bytes, took_s) = self.by_worker.entry(worker).or_default();
         *bytes += mapped.split.bytes() as f64;
         *took_s += mapped.took.as_secs_f64();
         self.input_bytes += mapped.split.bytes();
         self.run_bytes = self.run_bytes.saturating_add(mapped.run_bytes);
         self.computing_s += mapped.took.saturating_sub(mapped.reading).as_secs_f64();
+    }
+
+    /// The round trip to the median worker. The nearest may share the leader's machine.
+    pub fn round_trip(&self) -> Option<Duration> {
+        let mut round_trips = Vec::from_iter(self.round_trips.values().copied());
+        round_trips.sort_unstable();
+        round_trips.get(round_trips.len() / 2).copied()
     }
 
     /// The input that one of a worker's threads has mapped in a second, in this job alone.
