@@ -52,3 +52,15 @@ fn nothing_is_mapped_again_for_the_sake_of_a_lost_workers_sampled_reads() {
     assert!(calm.samples_of_reads > 0 && disturbed.report.remapped_bytes > 0);
     assert_eq!(disturbed.samples_of_reads, calm.samples_of_reads);
 }
+
+/// Stand-ins begin while the survivors are still mapping, and have work for minutes.
+#[test]
+fn a_night_on_one_core_machines_waits_neither_for_a_lost_rack_nor_for_its_repair() {
+    let night = NightlyJob::named("machines-240-rack").unwrap().scaled_to(48);
+    let result = night.run(1);
+    let mapped_s = result.report.mapped_s.unwrap();
+    println!("mapped {mapped_s} wall {} {:?}", result.wall_s, result.report.bytes);
+    assert!(mapped_s < 55.0, "the maps ended after {mapped_s} s");
+    assert!(result.wall_s < mapped_s + 6.0, "committed after {} s", result.wall_s);
+    assert!(result.peak_transfers <= night.switch.slots as usize);
+}

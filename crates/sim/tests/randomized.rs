@@ -384,6 +384,7 @@ fn every_promise_holds_when_disks_are_lost_under_steady_load() {
         "the switch was full",
         "a night committed after a known loss",
         "a batch was rewritten after a known loss",
+        "a copy stood back for short transfers",
     ];
     check_seeds(Variation::SteadyLoad, 300, &rare);
 }

@@ -59,17 +59,19 @@ impl Side {
 
 /// A broadcast takes a dozen rounds, one after another, and a thread waits for a remote read. Each would otherwise wait for
 /// its sender's turn, and then for its receiver's among all of that sender's.
-fn goes_first(route: Route) -> bool {
+pub(super) fn goes_first(route: Route) -> bool {
     matches!(route.purpose, Purpose::Broadcast | Purpose::RemoteRead)
 }
 
 impl OutputQueues {
     /// Adds an item to the last batch for its route, unless that would take it past `max_bytes`.
-    pub fn push(&mut self, route: Route, item: Item, max_bytes: u64) {
+    pub fn push(&mut self, route: Route, item: Item, max_bytes: u64, is_pressing: bool) {
         if route.purpose != Purpose::Shuffle {
             self.gathering.set(route.to.port, false);
         }
-        if goes_first(route) && self.awaited.last() != Some(&(route.from.port, route.to.port)) {
+        if (is_pressing || goes_first(route))
+            && self.awaited.last() != Some(&(route.from.port, route.to.port))
+        {
             self.awaited.push((route.from.port, route.to.port));
         }
         let bytes = item.bytes();
@@ -79,6 +81,7 @@ impl OutputQueues {
         match queue.back_mut() {
             Some(last)
                 if last.route == route
+                    && last.is_pressing == is_pressing
                     && last.resume.is_none()
                     && last.bytes + bytes <= max_bytes
                     && last.items.len() < max_items =>
@@ -95,15 +98,23 @@ impl OutputQueues {
                 restarts: Default::default(),
                 preemptions: 0,
                 missed_turns: 0,
+                is_pressing,
             }),
         }
     }
 
     pub fn put_back(&mut self, batch: Batch) {
+        // What has been begun is finished first.
+        if batch.is_pressing {
+            self.awaited.insert(0, (batch.route.from.port, batch.route.to.port));
+        }
         self.queue(batch.route, batch.bytes).push_front(batch);
     }
 
     pub fn put_last(&mut self, batch: Batch) {
+        if batch.is_pressing {
+            return self.put_back(batch);
+        }
         self.queue(batch.route, batch.bytes).push_back(batch);
     }
 
@@ -145,11 +156,18 @@ impl OutputQueues {
         let is_free = |&(from, to): &(Port, Port)| {
             !full_out.contains(from) && !full_in.contains(to) && room.admits((from, to))
         };
-        while let Some(at) = self.awaited.iter().position(is_free) {
-            let ports = self.awaited.remove(at);
+        if room.trunks.is_some_and(|trunks| trunks.core) {
+            return None;
+        }
+        while let Some(place) = self.awaited.iter().position(is_free) {
+            let ports = self.awaited.remove(place);
             let Some(queue) = self.batches.get_mut(&ports) else { continue };
-            if let Some(at) = queue.iter().position(|batch| goes_first(batch.route)) {
+            if let Some(at) = queue.iter().position(Batch::goes_first) {
                 queue.make_contiguous()[..=at].rotate_right(1);
+                // Items that were wanted one after another have only one place.
+                if queue.iter().skip(1).any(|batch| batch.is_pressing) {
+                    self.awaited.insert(place, ports);
+                }
                 return self.pop(ports);
             }
         }
@@ -280,6 +298,18 @@ impl OutputQueues {
     /// These sets of sending and receiving ports, with those added that a batch here waits for.
     pub fn reserve(&self, (out_of, into): (PortSet, PortSet)) -> (PortSet, PortSet) {
         (out_of.union(&self.senders.ports), into.union(&self.receivers.ports))
+    }
+
+    /// Whether a batch waits that is [pressing](Batch::is_pressing).
+    pub fn has_pressing(&self) -> bool {
+        let queues = self.awaited.iter().filter_map(|ports| self.batches.get(ports));
+        queues.flatten().any(|batch| batch.is_pressing)
+    }
+
+    /// Whether anything waits here, and either less than this for the average pair, or something that goes first.
+    pub fn are_short(&self, short_bytes: u64) -> bool {
+        !self.awaited.is_empty()
+            || self.waiting_bytes < short_bytes.saturating_mul(self.pairs() as u64)
     }
 
     /// Whether more waits for this port than for the average receiver.

@@ -23,7 +23,7 @@ pub(crate) struct Room<'t> {
 }
 
 /// The trunks for which no further transfer is prepared.
-#[derive(Default)]
+#[derive(Clone, Default)]
 pub(crate) struct BookedUp {
     pub core: bool,
     /// The ports that cannot send out of their racks, and those that cannot be sent into them.
@@ -35,7 +35,10 @@ impl BookedUp {
     /// `total` is the slots' worth that may be booked on the core. Of each trunk's bookings, the weight
     /// `kept` is left to another flow.
     pub fn find(topology: &Topology, trunks: &TrunkUse, total: usize, kept: u64) -> BookedUp {
-        let is_booked_up = |link| trunks.unbooked(topology, link, total) <= kept;
+        BookedUp::such_that(topology, |link| trunks.unbooked(topology, link, total) <= kept)
+    }
+
+    pub fn such_that(topology: &Topology, is_booked_up: impl Fn(Link) -> bool) -> BookedUp {
         if is_booked_up(Link::Core) {
             return BookedUp { core: true, ..BookedUp::default() };
         }
@@ -44,6 +47,11 @@ impl BookedUp {
             racks.fold(PortSet::default(), |ports, rack| ports.union(topology.ports_in(rack)))
         });
         BookedUp { core: false, out_of, into }
+    }
+
+    pub fn union(self, other: &BookedUp) -> BookedUp {
+        let (out_of, into) = (self.out_of.union(&other.out_of), self.into.union(&other.into));
+        BookedUp { core: self.core || other.core, out_of, into }
     }
 }
 

@@ -2,6 +2,7 @@
 
 mod copies;
 mod links;
+mod repair_time;
 mod sweeps;
 
 use super::*;
@@ -26,6 +27,7 @@ struct Scenario {
     received_bytes: u64,
     resumed_at: Vec<u64>,
     aborted: Vec<TransferId>,
+    suspended: Vec<TransferId>,
     /// The uploads that their receivers were told to forget.
     forgotten: Vec<TransferId>,
     /// The size of what is wanted from now on.
@@ -55,6 +57,7 @@ impl Scenario {
             received_bytes: 0,
             resumed_at: Vec::new(),
             aborted: Vec::new(),
+            suspended: Vec::new(),
             forgotten: Vec::new(),
             item_bytes: RATE,
         }
@@ -119,6 +122,7 @@ impl Scenario {
                 Some(Action::Report(_, _, outcome)) => self.outcomes.push(outcome),
                 Some(Action::ResumeAt(_, _, offset)) => self.resumed_at.push(offset),
                 Some(Action::Abort(id, _)) => self.aborted.push(id),
+                Some(Action::Suspend(id, _)) => self.suspended.push(id),
                 Some(Action::Forget(id, _)) => self.forgotten.push(id),
                 Some(_) => {}
                 None => return,

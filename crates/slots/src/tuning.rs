@@ -96,6 +96,25 @@ pub(crate) const COPY_TURN: Duration = Duration::from_secs(2);
 /// How long a job's transfers may leave repair without any slot.
 pub(crate) const REPAIR_PATIENCE: Duration = Duration::from_secs(5);
 
+// Repair beside short transfers (`journal/sharing-time-with-repair.md`).
+
+/// A transfer is short if it needs less than this. A longer one loses little by waiting for a copy's turn to end.
+pub(crate) const SHORT_TRANSFER_MS: u64 = 500;
+/// Repair is owed time once it is so many seconds behind its half. Others then have had twice as long to use
+/// the ports that it has given up, which must be well over [`STOPPING_TIME`].
+pub(crate) const MAX_REPAIR_DEBT_S: f64 = 0.5;
+/// It can be so many seconds ahead, and then stands back for twice as long. That is about the end of a job.
+pub(crate) const MAX_REPAIR_LEAD_S: f64 = 2.0;
+/// It goes first for this long at a time at most.
+pub(crate) const MAX_MAKING_UP: Duration = Duration::from_secs(3);
+/// About how long a copy keeps its slot and its ports after it has been told to stop.
+pub(crate) const STOPPING_TIME: Duration = Duration::from_millis(150);
+/// Repair then leaves that port alone for this long, since a job's next step will probably need it too.
+pub(crate) const GIVEN_UP_FOR: Duration = Duration::from_millis(500);
+/// Repair leaves one slot in this many free, until no short transfer has come for so long.
+pub(crate) const LANE_SLOT_IN: u64 = 8;
+pub(crate) const LANE_LASTS: Duration = Duration::from_secs(2);
+
 // Sweeps (`journal/sweeps.md`).
 
 /// A job begins to sweep when so many pairs of ports wait, which a small job never has...

@@ -1,6 +1,7 @@
 //! The way to the slot table. Its orders go to the nodes, and what became of each transfer is noted
 //! here before it goes to whoever asked for it.
 
+use super::repair_queue::Urgency;
 use super::{Cluster, RequestId};
 use rand::Rng;
 use sluice_catalog::Change;
@@ -71,6 +72,22 @@ impl Cluster {
     pub fn want(&mut self, flow: Flow, purpose: Purpose, from: NodeId, to: NodeId, item: Item) {
         let end = |node| Endpoint { node, port: self.sessions[node].port };
         self.table.want(Route { flow, purpose, from: end(from), to: end(to) }, item);
+    }
+
+    /// The same for a further copy of a blob. The most urgent go before all other repair.
+    pub(super) fn want_copy(
+        &mut self,
+        urgency: Urgency,
+        purpose: Purpose,
+        ends: [NodeId; 2],
+        item: Item,
+    ) {
+        let [from, to] = ends.map(|node| Endpoint { node, port: self.sessions[node].port });
+        let route = Route { flow: Flow::Repair, purpose, from, to };
+        match urgency.is_pressing() {
+            true => self.table.want_first(route, item),
+            false => self.table.want(route, item),
+        }
     }
 
     /// Asks for a slot between two ports, for bytes that the borrower moves by its own means.

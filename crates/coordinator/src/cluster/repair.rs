@@ -18,7 +18,7 @@ pub(super) struct Repair {
     pub queue: RepairQueue,
     pub cramped: super::making_room::Cramped,
     pub first_deliveries: Vec<super::first_delivery::FirstDelivery>,
-    under_way: Vec<(BlobId, Copying)>,
+    under_way: Vec<(BlobId, Urgency, Copying)>,
     /// The room that each worker keeps from third copies, for jobs and for copies that are needed.
     reserves: Vec<u64>,
     recorded: Time,
@@ -38,20 +38,20 @@ impl Repair {
         *reserve = reserve.saturating_add(bytes);
     }
 
-    pub fn began(&mut self, blob: BlobId, copying: Copying) {
-        self.under_way.push((blob, copying));
+    pub fn began(&mut self, blob: BlobId, urgency: Urgency, copying: Copying) {
+        self.under_way.push((blob, urgency, copying));
     }
 
-    /// The copies of single blobs that are being made.
-    pub fn under_way(&self) -> impl Iterator<Item = Copying> {
-        self.under_way.iter().map(|(_, copying)| *copying)
+    /// The copies of single blobs that are being made, each with the urgency that it had at its start.
+    pub fn under_way(&self) -> impl Iterator<Item = (Urgency, Copying)> {
+        self.under_way.iter().map(|(_, urgency, copying)| (*urgency, *copying))
     }
 }
 
 impl Cluster {
     pub fn advance_repair(&mut self) {
         let ended = self.repair.under_way.extract_if(.., |it| !self.replicas.is_copying(it.0));
-        for (blob, Copying { ends: [_, to], .. }) in ended.collect::<Vec<_>>() {
+        for (blob, _, Copying { ends: [_, to], .. }) in ended.collect::<Vec<_>>() {
             if self.is_complete(blob) {
                 self.drop_damaged(blob);
             } else if self.replicas.is_held_by(blob, to) {
@@ -181,7 +181,7 @@ impl Cluster {
         self.replicas.bookings.book(Flow::Repair, (blob, item.bytes()), to);
         self.want(Flow::Repair, Purpose::ThirdCopy, from, to, item);
         self.replicas.note_copying(blob, to);
-        self.repair.began(blob, Copying { ends, size: Size::Passenger });
+        self.repair.began(blob, Urgency::ThirdCopy, Copying { ends, size: Size::Passenger });
         true
     }
 

@@ -2,7 +2,7 @@
 //! [ranges of cohort stores](super::homes).
 //!
 //! What has the fewest copies left goes first. No copy waits for a job or a client, but only for
-//! other copies, and then has a user's share of the slots. Those that [can wait](Urgency::can_wait) take half
+//! other copies, and then has half of the slots' time. A last copy waits for no lesser one, even if that has begun. Those that [can wait](Urgency::can_wait) take half
 //! of the slots at most while there is other work, and each worker sends one and receives one at a time. Small blobs travel together.
 //!
 //! Nothing that goes wrong for one blob or one worker holds up the others. Those that cannot begin go to the
@@ -44,6 +44,10 @@ impl Urgency {
 
     pub fn can_wait(self) -> bool {
         self >= Urgency::ThirdCopy
+    }
+
+    pub fn is_pressing(self) -> bool {
+        self <= Urgency::LastCopy
     }
 
     pub fn purpose(self) -> Purpose {
@@ -188,14 +192,16 @@ impl Cluster {
         }
     }
 
-    fn all_copying(&self) -> impl Iterator<Item = Copying> {
-        let shipments = self.shipments().map(|ends| Copying { ends, size: Size::Bulky });
-        self.repair.under_way().chain(shipments)
+    /// Each with whether it counts against last copies. Any shipment does, since it is soon over.
+    fn all_copying(&self) -> impl Iterator<Item = (bool, Copying)> {
+        let shipments = self.shipments().map(|ends| (true, Copying { ends, size: Size::Bulky }));
+        let blobs = self.repair.under_way();
+        blobs.map(|(urgency, copying)| (urgency.is_pressing(), copying)).chain(shipments)
     }
 
     /// The sender and the receiver of each copy that has begun.
     pub fn copies_under_way(&self) -> impl Iterator<Item = [NodeId; 2]> {
-        self.all_copying().map(|copying| copying.ends)
+        self.all_copying().map(|(_, copying)| copying.ends)
     }
 
     /// Fills the transfer of a small third copy with others, since a busy switch may give it a turn only every few seconds.
@@ -225,8 +231,12 @@ impl Cluster {
         let is_idle = self.table.flows().all(|flow| matches!(flow, Flow::Repair | Flow::SpareRuns));
         let unhurried_slots = if is_idle { slots } else { slots.div_ceil(2) };
         let mut load = Load { slots, unhurried_slots, ..Load::default() };
-        self.all_copying().for_each(|copying| load.add(self, copying));
+        let (pressing, lesser): (Vec<_>, Vec<_>) = self.all_copying().partition(|copy| copy.0);
+        pressing.into_iter().for_each(|(_, copying)| load.add(self, copying));
         for urgency in Urgency::ALL {
+            if urgency == Urgency::Short {
+                lesser.iter().for_each(|(_, copying)| load.add(self, *copying));
+            }
             let mut postponed = Vec::new();
             while load.has_room(urgency)
                 && postponed.len() < MAX_PASSED_OVER.max(load.blobs_per_worker())

@@ -36,12 +36,19 @@ impl SlotTable {
                 || self.queue.is_wanted_by_others(user, route)
                 || shuts_others_out()
                 || holds_up_a_port()
+                || !transfer.batch.is_pressing && self.does_a_last_copy_wait()
         };
         route.takes_turns()
             && matches!(phase, Phase::Granted { .. })
             && now - since > COPY_TURN
             && self.is_in_the_way(transfer)
             && (route.purpose == Purpose::ThirdCopy || holds_up_others())
+    }
+
+    fn does_a_last_copy_wait(&self) -> bool {
+        let mut ready = self.ready.iter().filter_map(|(id, _)| self.transfers.get(id));
+        ready.any(|transfer| transfer.batch.is_pressing)
+            || self.queue.queues_of(Flow::Repair).is_some_and(|queues| queues.has_pressing())
     }
 
     /// A job's transfer that has a port or a slot which repair has long waited for, and is not about to end.

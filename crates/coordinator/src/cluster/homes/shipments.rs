@@ -107,7 +107,7 @@ impl Cluster {
             return Turn::Postponed(self.now);
         }
         self.homes.shipments.waiting.remove(&id);
-        let ends = self.ship(id, to, urgency.purpose(), is_free);
+        let ends = self.ship(id, to, urgency, is_free);
         ends.map_or(Turn::Over, |ends| Turn::Began(Copying { ends, size: Size::Bulky }))
     }
 
@@ -123,9 +123,10 @@ impl Cluster {
         &mut self,
         id: RangeId,
         to: NodeId,
-        purpose: Purpose,
+        urgency: Urgency,
         is_free: impl Fn(NodeId) -> bool,
     ) -> Option<[NodeId; 2]> {
+        let purpose = urgency.purpose();
         self.homes.get(id)?;
         self.homes.postponed.insert(id);
         let cargo = self.cargo(id, to, purpose == Purpose::Repair);
@@ -141,7 +142,7 @@ impl Cluster {
                 && self.unbooked_room(to) > on_disk(bytes)
             {
                 self.replicas.bookings.book(Flow::Repair, (blob, bytes), to);
-                self.want(Flow::Repair, purpose, from, to, Item::Blob { blob, bytes, hash });
+                self.want_copy(urgency, purpose, [from, to], Item::Blob { blob, bytes, hash });
                 self.replicas.note_copying(blob, to);
                 blobs.push(blob);
                 size += bytes;
