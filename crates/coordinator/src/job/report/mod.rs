@@ -127,13 +127,18 @@ fn progress(job: &RunningJob, cluster: &Cluster, waves: &[WaveReport]) -> Progre
         if stages.map.is_complete() { 0.0 } else { view.shares.schedule().left_s(cluster.now()) };
     let shuffling_s = (load.shuffle_bytes - delivered_bytes as f64).max(0.0) / switch.capacity();
     let copying_s = (load.output_bytes - copied_bytes).max(0.0) / switch.capacity();
-    let remaining_s = (view.measured.input_bytes > 0).then(|| match waves.len() {
+    let all_crossing_s = (load.shuffle_bytes + load.output_bytes) / switch.capacity();
+    let unhindered_s = match waves.len() {
         0 | 1 => mapping_s.max(shuffling_s) + copying_s,
         _ => {
-            let all_crossing_s = (load.shuffle_bytes + load.output_bytes) / switch.capacity();
             (mapping_s + last_wave_s(waves, all_crossing_s, elapsed_s)).max(shuffling_s + copying_s)
         }
+    };
+    let mapped_s = job.core.trace.mapped_s;
+    let delay_s = mapped_s.map_or(0.0, |mapped_s| {
+        further_delay_s(waves, mapped_s, elapsed_s - mapped_s - all_crossing_s)
     });
+    let remaining_s = (view.measured.input_bytes > 0).then_some(unhindered_s.max(delay_s));
     let backlog_s = if stages.map.is_complete() { 0.0 } else { (shuffling_s - mapping_s).max(0.0) };
     Progress { load, copied: copied.len() as u32, parts, backlog_s, remaining_s }
 }
@@ -304,6 +309,17 @@ fn last_wave_s(waves: &[WaveReport], all_crossing_s: f64, now_s: f64) -> f64 {
     (span_s - spent_s).max(0.0)
 }
 
+/// How much longer a job will take whose end has already lasted `late_s` longer than all of its bytes need. It does
+/// not have the switch to itself, so each step that is left is taken to need its part of as much again.
+fn further_delay_s(waves: &[WaveReport], mapped_s: f64, late_s: f64) -> f64 {
+    let steps = waves.iter().flat_map(|wave| {
+        [wave.broadcast_s, wave.complete_s, wave.shuffled_s, wave.reduced_s, wave.copied_s]
+    });
+    let after_maps = steps.filter(|passed_s| passed_s.is_none_or(|passed_s| passed_s > mapped_s));
+    let left = after_maps.clone().filter(Option::is_none).count();
+    late_s.max(0.0) * left as f64 / after_maps.count().max(1) as f64
+}
+
 /// The first few of the job's workers that are sick.
 fn sick_workers(job: &RunningJob, cluster: &Cluster) -> Vec<SickWorker> {
     let workers = job.core.workers.keys();
@@ -455,4 +471,27 @@ fn first_plan(view: &MapView, commit_s: f64) -> (FirstPlan, Vec<u64>) {
 pub(super) fn history(job: &RunningJob, cluster: &Cluster) -> JobTrace {
     let partitions = job.stages.last().map(|stage| stage.partitions());
     job.core.trace.history(&job.view(cluster), partitions, progress_sample(job, cluster))
+}
+
+#[cfg(test)]
+#[test]
+fn the_end_of_a_job_that_is_held_up_is_not_always_a_second_away() {
+    // The maps ended after 50 s, with the first wave done and the second half way.
+    let passed = Some(40.0);
+    let shuffled = WaveReport {
+        broadcast_s: Some(60.0),
+        complete_s: Some(70.0),
+        shuffled_s: Some(80.0),
+        ..WaveReport::default()
+    };
+    let done = WaveReport {
+        mapped_s: passed,
+        broadcast_s: passed,
+        complete_s: passed,
+        shuffled_s: passed,
+        reduced_s: passed,
+        copied_s: passed,
+    };
+    assert_eq!(further_delay_s(&[done, shuffled], 50.0, 30.0), 12.0);
+    assert_eq!(further_delay_s(&[done, shuffled], 50.0, -5.0), 0.0);
 }
