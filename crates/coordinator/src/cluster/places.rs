@@ -124,6 +124,23 @@ impl Cluster {
         self.table.await_workers(&awaited);
     }
 
+    /// Whether all workers have come in this term, but for whole racks. Workers are late one by one, so those
+    /// racks are down or cut off.
+    pub fn lacks_only_racks(&self) -> bool {
+        let roster = self.meta.workers.not_gone().filter_map(|name| self.workers.find(name));
+        // For each rack, how many of its workers have come and how many have not.
+        let mut racks = BTreeMap::<Option<&String>, [u32; 2]>::new();
+        for worker in roster.map(|id| &self.workers[id]) {
+            racks.entry(worker.rack.as_ref()).or_default()[usize::from(worker.since.is_none())] +=
+                1;
+        }
+        let [come, absent] = [0, 1].map(|at| racks.values().map(|rack| rack[at]).sum::<u32>());
+        let is_whole = |(name, [come, absent]): (&Option<&String>, &[u32; 2])| {
+            *absent == 0 || name.is_some() && *come == 0 && *absent > 1
+        };
+        (1..come).contains(&absent) && racks.iter().all(is_whole)
+    }
+
     /// Tells the topology the slots of the core and the uplinks. The log's numbers win over the settings.
     pub(super) fn follow_slots(&mut self) {
         let Cluster { meta, settings, table, now, .. } = self;
