@@ -377,6 +377,9 @@ pub const MIN_GAIN_S: f64 = 0.25;
 pub const LAGGING_FACTOR: f64 = 1.1;
 /// ...and so many seconds more.
 pub const MIN_LAG_S: f64 = 2.0;
+/// A holder of one thread may have only one core, and the slowest that we have measured served this much a second. If it maps
+/// faster, busy workers leave its input to it (`journal/sharing-time-with-repair.md`).
+pub const ONE_CORE_SERVING_SPEED: f64 = 90e6;
 /// They need no idle slot for that, if the job's bytes take at most this part of the switch's time. The slots are then
 /// full of round trips, which a read from such a holder should not wait for.
 pub const LIGHT_SHUFFLE_PART: f64 = 0.1;
