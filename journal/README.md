@@ -192,6 +192,7 @@ These ten, in this order, explain most of the design. They use today's names and
 - [Changes that add up](changes-that-add-up.md)
 - [Three independent tests of df2fab9d](checking-the-promises-of-version-6.md)
 - [One queue for all copies, and stand-ins as ordinary blobs](one-repair-queue.md)
+- [Sharing the slots' time with repair](sharing-time-with-repair.md)
 - [Tests that lost strength](tests-that-lost-strength.md)
 - [Watching a `stream` script without changing it](watching-shells.md)
 - [Whose a file is](whose-a-file-is.md), and [recording it](recorded-persons.md)

@@ -144,6 +144,7 @@ Each page is as it was written. [Rules](../README.md#all-entries) have since rep
 - [A hung mount delays every later delivery](hung-mount-delays-later-deliveries.md)
 - [A job committed while its large options were on one machine](commit-with-one-copy-of-the-options.md)
 - [A job could keep repair from ever getting a slot](a-job-starved-repair-of-ports.md)
+- [A job's small transfers waited behind stand-ins](small-transfers-wait-behind-stand-ins.md)
 - [A job counted a half-published output on S3 as its input](half-published-output-as-input.md)
 - [A job counted a half-published prefix whose listing had spanned the start of an overwrite](s3-listing-spans-an-overwrite.md)
 - [A job counted whole files of two versions](whole-files-of-two-versions.md)
@@ -604,6 +605,7 @@ Each page is as it was written. [Rules](../README.md#all-entries) have since rep
 - [Kinship denied true parents at a low depth, and confirmed a sister as the mother](kinship-denies-parents-at-low-depth.md)
 - [Kinship made relatives of strangers on a gene panel](kinship-of-a-small-panel-makes-relatives.md)
 - [Large options lay open in the temporary folder](options-lie-open-in-tmp.md)
+- [Last copies waited for lesser ones that had begun](last-copies-waited-for-lesser-ones.md)
 - [Late mounts failed a job after the whole cluster had restarted](late-mounts-after-a-full-restart.md)
 - [Lazy adoptions escaped the quota](lazy-adoptions-escape-the-quota.md)
 - [Listing the data sets stopped the leader](listing-data-sets-stops-the-leader.md)
