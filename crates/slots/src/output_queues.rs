@@ -106,7 +106,9 @@ impl OutputQueues {
     pub fn put_back(&mut self, batch: Batch) {
         // What has been begun is finished first.
         if batch.is_pressing {
-            self.awaited.insert(0, (batch.route.from.port, batch.route.to.port));
+            let ports = (batch.route.from.port, batch.route.to.port);
+            self.awaited.retain(|other| *other != ports);
+            self.awaited.insert(0, ports);
         }
         self.queue(batch.route, batch.bytes).push_front(batch);
     }
