@@ -53,3 +53,11 @@ Beside three users who want all ports all the time, it holds half of the slots' 
 Third copies are offered only half of the slots while there is other work. So beside a job that fills the switch with short transfers they are sure of only a quarter.
 
 A copy keeps the urgency with which it began. One that becomes a last copy on its way is not moved up.
+
+## What is left
+
+On the 240 simulated workers, all but 13 had mapped their part after 49 s, and three went on until 57 s. Those had shared most with the lost rack, and a core that serves their input is slower than one that maps it.
+`the_maps_end_soon_after_the_loss_of_a_rack` is expected to fail for that reason. Its 55 s were a guess, and it takes 56.9.
+
+With seed 1, `customer-rack-and-leader-lost` commits after 1,427 s and is delivered after 1,465 s, where it took 1,605 and 1,642 s. The undisturbed night takes 1,376 and 1,389 s.
+So the loss costs 76 s in place of 253, and the 44 s of 9f91f8c7 are not won back. The delivery ends 38 s after the commit in place of 13, as it did before this change. We have not traced that.

@@ -7,5 +7,5 @@ and kept it for two seconds. The estimate divided the job's bytes by the whole s
 
 **Fix.** Repair and short transfers [share the slots' time](../sharing-time-with-repair.md). Once a job's end has taken longer than all of its bytes need, its estimate grows with that delay.
 
-**Test.** `a_jobs_short_steps_do_not_each_wait_for_a_turn_of_a_copy`, `a_night_on_one_core_machines_waits_neither_for_a_lost_rack_nor_for_its_repair`
+**Test.** `a_jobs_short_steps_do_not_each_wait_for_a_turn_of_a_copy`, `a_night_ends_soon_after_its_maps_though_a_rack_is_being_repaired`
 and `the_end_of_a_job_that_is_held_up_is_not_always_a_second_away`.
