@@ -4,8 +4,9 @@
 //! on, each value begins with the number of its file in the job.
 
 use super::batch::{BatchWriter, StoredMember};
+use super::facts_by_file::FactsByFile;
 use super::file_names::name_to_store;
-use super::trailer::{decode, encode};
+use super::trailer::encode;
 use super::{FileFacts, malformed, summarizer};
 use crate::block::{put_varint, take_varint};
 use crate::merge::{Merge, Source, merge, merge_with};
@@ -16,6 +17,7 @@ use crate::{
 };
 use serde::{Deserialize, Serialize};
 use sluice_protocol::{BatchLabel, LEDGER, MapOutputId, Member, Partition};
+use std::cell::LazyCell;
 use std::collections::BTreeMap;
 use std::collections::btree_map::Entry;
 use std::io::Write;
@@ -121,7 +123,7 @@ pub fn append(
     catching_panics(|| {
         let sources = segments.iter().map(Source::Fetched);
         let mut records = merge_with(None, sources, &half_of(workspace))?;
-        write_part(out, |out| write_batch(job, members, label, &mut records, out))?;
+        write_part(out, |out| write_batch(job, members, label, &mut records, workspace, out))?;
         records.finish()
     })
 }
@@ -131,37 +133,43 @@ fn write_batch(
     members: &[Member],
     label: Option<(Partition, &BatchLabel)>,
     records: &mut Merge<'_>,
+    workspace: &Workspace,
     out: &mut dyn Write,
 ) -> Result<()> {
     let summarizer = summarizer(job)?;
     let mut batch = BatchWriter::new(summarizer.schema(), out);
     let (mut key, mut by_file) = (Vec::new(), BTreeMap::<usize, Vec<u8>>::new());
+    let mut record = records.next()?;
+
+    let mut ledger = FactsByFile::new(workspace);
+    while let Some(([], tagged)) = record {
+        let (file, facts) = untag(tagged)?;
+        ledger.add(file, facts)?;
+        record = records.next()?;
+    }
+    let labelling = LazyCell::new(|| summarizer.labelling_key());
+    ledger.for_each(|file, mut facts| {
+        let member = members.get(file).ok_or_else(malformed)?;
+        facts.name = name_to_store(&facts.name, !member.labels.is_empty());
+        batch.push(&[], member.id, &facts.to_entry(*labelling))
+    })?;
+
     loop {
-        let record = records.next()?;
         if record.is_none_or(|(next, _)| next != key) {
-            let labelling =
-                (key.is_empty() && !by_file.is_empty()).then(|| summarizer.labelling_key());
             for (file, mut value) in std::mem::take(&mut by_file) {
                 let member = members.get(file).ok_or_else(malformed)?;
-                match labelling {
-                    Some(labelling) => {
-                        let mut facts: FileFacts = decode(&value)?;
-                        facts.name = name_to_store(&facts.name, !member.labels.is_empty());
-                        value = facts.to_entry(labelling);
-                    }
-                    None => job.compact(&key, &mut value)?,
-                }
+                job.compact(&key, &mut value)?;
                 batch.push(&key, member.id, &value)?;
             }
         }
         let Some((next, tagged)) = record else { break };
         next.clone_into(&mut key);
-        let mut start = 0;
-        let file = take_varint(tagged, &mut start).ok_or_else(malformed)?;
-        match by_file.entry(file as usize) {
-            Entry::Vacant(first) => _ = first.insert(tagged[start..].into()),
-            Entry::Occupied(sum) => combine(job, &key, sum.into_mut(), &tagged[start..])?,
+        let (file, value) = untag(tagged)?;
+        match by_file.entry(file) {
+            Entry::Vacant(first) => _ = first.insert(value.into()),
+            Entry::Occupied(sum) => job.combine(&key, sum.into_mut(), value)?,
         }
+        record = records.next()?;
     }
     let stored = members.iter().map(|Member { id, identity, labels }| StoredMember {
         id: *id,
@@ -171,12 +179,9 @@ fn write_batch(
     batch.finish(&Vec::from_iter(stored), label)
 }
 
-fn combine(job: &dyn Job, key: &[u8], value: &mut Vec<u8>, other: &[u8]) -> Result<()> {
-    if !key.is_empty() {
-        return job.combine(key, value, other);
-    }
-    let mut facts: FileFacts = decode(value)?;
-    facts.absorb(decode(other)?);
-    *value = encode(&facts);
-    Ok(())
+/// The file that a flushed value is of, and the rest of the value.
+fn untag(tagged: &[u8]) -> Result<(usize, &[u8])> {
+    let mut start = 0;
+    let file = take_varint(tagged, &mut start).ok_or_else(malformed)?;
+    Ok((file as usize, &tagged[start..]))
 }

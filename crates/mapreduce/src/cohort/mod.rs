@@ -29,6 +29,7 @@ mod append;
 mod batch;
 mod carve;
 pub mod changes;
+mod facts_by_file;
 mod file_names;
 mod index;
 mod index_labels;
