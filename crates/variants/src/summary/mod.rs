@@ -43,8 +43,9 @@ use sluice_pileups::window::{KEY_BYTES, Key, undecodable};
 use std::collections::BTreeSet;
 use std::io::Write;
 
-/// A store has as many ranges as each has windows, within these limits. More ranges keep more workers
-/// busy, but each costs every night a few tasks and blobs.
+/// A store has three times as many ranges as the root of its windows, within these limits. More ranges keep more workers
+/// busy, but each costs every night a few tasks and blobs. See `journal/a-stores-first-night.md`.
+const RANGES_PER_ROOT: usize = 3;
 const MIN_RANGES: usize = 48;
 const MAX_RANGES: usize = 1024;
 
@@ -201,7 +202,8 @@ fn sexes(style: &Style) -> Remarks {
 fn grid(reference: &Reference) -> Vec<Vec<u8>> {
     let genome = Regions::whole(reference);
     let windows = genome.windows().count();
-    let step = windows.div_ceil(windows.isqrt().clamp(MIN_RANGES, MAX_RANGES)).max(1);
+    let ranges = (RANGES_PER_ROOT * windows.isqrt()).clamp(MIN_RANGES, MAX_RANGES);
+    let step = windows.div_ceil(ranges).max(1);
     genome.windows().step_by(step).skip(1).map(|window| window.key().to_vec()).collect()
 }
 
