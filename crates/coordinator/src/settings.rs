@@ -30,8 +30,10 @@ pub struct Settings {
     pub keep_outputs: Option<Duration>,
     /// Whether callers prove who they are. If not, all are operators, and none can be revoked.
     pub has_credentials: bool,
-    /// The most files of which one batch is made. Only the simulator lowers it, so that small nights have several rounds.
+    /// The most files of which a small cluster makes one batch. Only the simulator lowers it, so that small nights have several rounds.
     pub round_files: usize,
+    /// A larger cluster takes so many for each worker, if they are small. Only the simulator changes it.
+    pub round_files_per_worker: usize,
 }
 
 impl Default for Settings {
@@ -48,6 +50,7 @@ impl Default for Settings {
             keep_outputs: None,
             has_credentials: false,
             round_files: crate::tuning::MAX_BATCH_MEMBERS,
+            round_files_per_worker: crate::tuning::ROUND_FILES_PER_WORKER,
         }
     }
 }

@@ -676,13 +676,20 @@ pub const REMEMBER_NAMESAKE: Duration = Duration::from_secs(15);
 pub use sluice_plan::merging::MAX_BATCH_MEMBERS;
 /// A round of files ends with the one that takes it past this size, so that its plan stays small.
 pub const MAX_ROUND_BYTES: u64 = 64 << 40;
+/// On a cluster of over 32 workers, a round may have so many files for each. See `journal/a-stores-first-night.md`.
+pub const ROUND_FILES_PER_WORKER: usize = 32;
+/// But it has at most so many times the usual number, since each range's task is told of every member.
+pub const MAX_THIN_ROUND_FACTOR: usize = 8;
+/// With more input than this for each worker, a round's transfers have some megabytes anyway. It also bounds what the erasure
+/// of one member rewrites of such a round: about 350 MB for each worker.
+pub const MAX_THIN_BYTES_PER_WORKER: u64 = 8 << 30;
 /// A night has so many rounds under way at most. Each shuffles, writes and copies in turn, and is held up by its
 /// slowest holder and its fullest range, so fewer would leave machines and slots idle. See `journal/first-count.md`.
 pub const MAX_ROUNDS_AT_ONCE: usize = 8;
 /// A further round begins only while the workers have so many times the records of the others free. Those lie at their
 /// mappers, at their reducers and in two copies.
 pub const ROOM_FOR_ROUNDS: u64 = 8;
-/// An adoption's segments are passed on to their second homes this often. Each time costs a transfer for each range.
+/// Segments are passed on to their second homes this often. Each time costs a transfer for each range.
 pub const FORWARD_SEGMENTS_EVERY: Duration = Duration::from_secs(3);
 /// The third copies of a night's batches wait for its commit, but for so long at most.
 pub const MAX_WAIT_FOR_ROUNDS: Duration = Duration::from_secs(120);

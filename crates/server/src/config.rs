@@ -179,6 +179,7 @@ impl Config {
             keep_outputs: self.keep_outputs.or(usual.keep_outputs),
             has_credentials: self.security.credential.is_some(),
             round_files: usual.round_files,
+            round_files_per_worker: usual.round_files_per_worker,
         }
     }
 }

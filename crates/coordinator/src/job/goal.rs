@@ -28,6 +28,8 @@ pub(super) struct Step {
     pub store: StoreId,
     pub sponsor: Sponsor,
     pub work: Work,
+    /// Whether it has input, of which each worker of a large cluster maps little.
+    pub is_thin: bool,
 }
 
 /// Who wants a step.
@@ -158,6 +160,11 @@ impl Goal {
     /// Whether it maps an adoption's files, which the catalog may not have yet.
     pub fn is_ahead(&self) -> bool {
         self.step().is_some_and(|step| matches!(step.work, Work::MapAhead { .. }))
+    }
+
+    /// See [`Step::is_thin`].
+    pub fn is_thin(&self) -> bool {
+        self.step().is_some_and(|step| step.is_thin)
     }
 
     /// Whether its runs stay where they were mapped.

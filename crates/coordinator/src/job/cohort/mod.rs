@@ -23,6 +23,7 @@
 //! | [`old_versions`] | which versions do without their sums, and when those are made again |
 //! | [`stacking`] | which earlier summaries stay under a new version's |
 //! | [`steps`] | what each step is begun with |
+//! | [`thin`] | whether a round has so little for each worker that its transfers must be made longer |
 //!
 //! Only a step's commit is replicated, and the catalog checks that when it is applied. A new leader has the
 //! workers drop the steps of the old one, and goes on from the store as it is. That costs a few rounds of
@@ -44,6 +45,7 @@ mod stacking;
 mod stamps;
 mod staying;
 mod steps;
+mod thin;
 mod upkeep;
 mod verdicts;
 

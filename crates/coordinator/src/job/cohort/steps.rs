@@ -1,6 +1,6 @@
 //! Begins each kind of step, and tells when one no longer fits its store.
 
-use super::{choice, stacking};
+use super::{choice, stacking, thin};
 use crate::cluster::Cluster;
 use crate::cluster::kept::Keeping;
 use crate::job::RunningJob;
@@ -40,8 +40,9 @@ pub(super) struct Order<'a> {
 
 /// As many of these files as make one batch.
 pub(super) fn round(cluster: &Cluster, lacking: &[&DataFile]) -> Vec<DataFile> {
+    let mean_bytes = choice::bytes_of(lacking).div_ceil(lacking.len().max(1) as u64);
     // Rounds of one size leave no small last batch to be merged.
-    let rounds = lacking.len().div_ceil(cluster.settings().round_files);
+    let rounds = lacking.len().div_ceil(thin::files_of_a_round(cluster, mean_bytes));
     let most = lacking.len().div_ceil(rounds.max(1));
     let mut bytes = 0u64;
     let fits = |file: &&&DataFile| {
@@ -166,7 +167,8 @@ impl Order<'_> {
         let mut append = self.prepare_append(cluster, &files)(cluster, job.core.flow());
         append.was_mapped_ahead = true;
         let Order { store, spec, sponsor } = self;
-        job.core.goal = Goal::Store(Box::new(Step { store, sponsor, work: Work::Append(append) }));
+        let (work, is_thin) = (Work::Append(append), job.core.goal.is_thin());
+        job.core.goal = Goal::Store(Box::new(Step { store, sponsor, work, is_thin }));
         Arc::make_mut(&mut job.core.spec).priority = spec.priority;
         cluster.update_spec_of(job.core.id, &job.core.spec);
         job.span = job.core.span();
@@ -369,7 +371,9 @@ impl Order<'_> {
         });
         cluster.open_flow_of(id, &spec);
         let work = work(cluster, Flow::Job(id), store);
-        let goal = Goal::Store(Box::new(Step { store, sponsor, work }));
+        let input_bytes = choice::bytes_of(&Vec::from_iter(&files));
+        let is_thin = !files.is_empty() && thin::is_thin(cluster, input_bytes);
+        let goal = Goal::Store(Box::new(Step { store, sponsor, work, is_thin }));
         RunningJob::with_input(cluster, id, spec, goal, files, keeping)
     }
 }
