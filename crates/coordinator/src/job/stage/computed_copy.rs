@@ -3,7 +3,7 @@
 //! Most of such a part comes from what is stored. So the reducer sends another holder of that only the
 //! partition's segments, and has it repeat the reduce. That worker keeps the result only if it has
 //! the hash of the first, as it would a copy that it was sent. Each worker gets one try. If that
-//! fails or is late, the part is copied as usual. A home to which most of an append's segments have been
+//! fails or is late, the part is copied as usual. A home to which an append's segments are
 //! [forwarded](super::forwarding) does the same.
 //!
 //! So does the ledger's second home in a large round. All of a ledger passes one port of each home, which limits a first
@@ -98,13 +98,15 @@ impl Stage {
         let missed = broadcast.filter(|broadcast| !broadcast.spread.has_all(to));
         lacking.extend(missed.and_then(|broadcast| broadcast.segment_of(partition)));
         lacking.retain(|(id, _)| has_arrived(*id) != Some(true));
-        let bytes = lacking.iter().map(|(_, bytes)| *bytes).fold(0, u64::saturating_add);
+        // What is on its way will cross whatever is decided here.
+        let unsent = lacking.iter().filter(|(id, _)| has_arrived(*id).is_none());
+        let bytes = unsent.clone().map(|(_, bytes)| *bytes).fold(0, u64::saturating_add);
         let most_bytes = if is_ledger_of_round { part.bytes } else { part.bytes / 2 };
         if bytes > most_bytes || cluster.replicas().is_copying(part.blob) {
             return None;
         }
         cx.enlist(to);
-        for &(map_output, bytes) in lacking.iter().filter(|(id, _)| has_arrived(*id).is_none()) {
+        for &(map_output, bytes) in unsent {
             let item = Item::Segment { job: cx.job.id, map_output, partition, bytes };
             cx.transfer(Purpose::OutputCopy, from, to, item);
         }

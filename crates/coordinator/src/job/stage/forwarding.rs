@@ -1,6 +1,6 @@
-//! Passes the segments of a step that is [ahead of its night](crate::job::cohort) on to each range's second home.
+//! Passes the segments of a step that is [ahead of its night or thin](crate::job::cohort) on to each range's second home.
 //!
-//! The switch is mostly idle while an adoption maps. That home can then [compute](super::computed_copy) its copy of the
+//! The switch has room while such a step maps. That home can then [compute](super::computed_copy) its copy of the
 //! batch, and the night need not wait for a second crossing. Nothing depends on this: a home that lacks segments is sent
 //! the blob as usual, so each partition gets one try.
 
@@ -58,7 +58,8 @@ impl Forwarding {
 impl Stage {
     /// Sends on what the reducers have received since the last time. A range's segments travel together.
     pub fn forward_segments(&mut self, cx: &mut Context) {
-        if !cx.job.goal.is_ahead() || cx.now() < self.forwarding.due_at {
+        let is_wanted = cx.job.goal.is_ahead() || cx.job.goal.is_thin();
+        if !is_wanted || !cx.job.is_running() || cx.now() < self.forwarding.due_at {
             return;
         }
         self.forwarding.due_at = cx.now() + FORWARD_SEGMENTS_EVERY;
@@ -66,25 +67,36 @@ impl Stage {
         for partition in self.partitions.ids() {
             let entry = &self.partitions[partition];
             let Some(from) = entry.reducer.filter(|_| entry.delivered_bytes > 0) else { continue };
+            // From its reduce on, it has been sent all that it needs, or is copied as usual.
+            if entry.attempts.running().is_some() || self.is_reduced(cx.cluster, partition) {
+                continue;
+            }
             let begin = || {
                 let to = second_home(cx, partition, from)?;
                 Some(Forwarded { from, to, segments: BTreeMap::new() })
             };
-            let forwarded = self.forwarding.partitions.entry(partition).or_insert_with(begin);
-            forwarded.take_if(|forwarded| forwarded.from != from);
-            let Some(Forwarded { to, segments, .. }) = forwarded else { continue };
-            cx.cluster.count_steps(entry.segments.len() as u64);
-            cx.enlist(*to);
-            for segment in entry.segments.iter() {
-                let (map_output, bytes) = (segment.map_output, segment.bytes);
-                if segment.state == SegmentState::AtReducer
-                    && !segments.contains_key(&map_output)
-                    && self.outputs.holder(map_output) != Some(*to)
-                {
-                    segments.insert(map_output, false);
-                    let item = Item::Segment { job: cx.job.id, map_output, partition, bytes };
-                    cx.transfer(Purpose::OutputCopy, from, *to, item);
-                }
+            self.forwarding.partitions.entry(partition).or_insert_with(begin);
+            self.forward(cx, partition);
+        }
+    }
+
+    /// Does that for one partition, if it is being forwarded.
+    pub(super) fn forward(&mut self, cx: &mut Context, partition: Partition) {
+        let entry = &self.partitions[partition];
+        let Some(forwarded) = self.forwarding.partitions.get_mut(&partition) else { return };
+        forwarded.take_if(|forwarded| Some(forwarded.from) != entry.reducer);
+        let Some(Forwarded { from, to, segments }) = forwarded else { return };
+        cx.cluster.count_steps(entry.segments.len() as u64);
+        cx.enlist(*to);
+        for segment in entry.segments.iter() {
+            let (map_output, bytes) = (segment.map_output, segment.bytes);
+            if segment.state == SegmentState::AtReducer
+                && !segments.contains_key(&map_output)
+                && self.outputs.holder(map_output) != Some(*to)
+            {
+                segments.insert(map_output, false);
+                let item = Item::Segment { job: cx.job.id, map_output, partition, bytes };
+                cx.transfer(Purpose::OutputCopy, *from, *to, item);
             }
         }
     }
@@ -95,9 +107,12 @@ impl Stage {
         let ended =
             self.forwarding.partitions.values_mut().filter_map(|entry| entry.take_if(is_sick));
         for home in BTreeSet::from_iter(ended.map(|forwarded| forwarded.to)) {
-            cx.cluster.withdraw(cx.job.flow(), home, |route, _| {
+            cx.cluster.withdraw(cx.job.flow(), home, |route, item| {
                 (route.purpose, route.to.node) != (Purpose::OutputCopy, home)
+                    || !matches!(item, Item::Segment { .. })
             });
+            // Nothing more is heard of those segments, so no copy may wait for them.
+            self.end_copies_on(cx, home);
         }
     }
 }

@@ -215,6 +215,7 @@ impl Stage {
         cx.cluster.send(reducer, order);
         let state = ReduceState::Running(began);
         self.partitions.attempts_mut(partition).record(ReduceAttempt { task, digest, state });
+        self.forward(cx, partition);
     }
 
     fn base_part(&self, partition: Partition) -> Option<BasePart> {
