@@ -8,7 +8,7 @@ use crate::cluster::Cluster;
 use crate::job::context::JobCore;
 use crate::tuning::{
     BASE_READ_PATIENCE, CRAWL_FACTOR, MIN_STRAGGLING_REDUCE, MIN_TASK_TIMEOUT, OVERDUE_FACTOR,
-    RECONNECT_GRACE, STORED_INPUT_PATIENCE, TRANSFER_COST_IN_PART_BYTES,
+    RECONNECT_GRACE, REDUCERS_PER_SLOT, STORED_INPUT_PATIENCE, TRANSFER_COST_IN_PART_BYTES,
 };
 use rustc_hash::FxHashMap;
 use sluice_protocol::{BasePart, Part, Partition, Program};
@@ -75,16 +75,24 @@ pub(in crate::job) fn is_available(cluster: &Cluster, program: &Program, part: &
 
 /// Gives each partition to the first of its homes that can reduce it, or else to the reader that would be
 /// done with it sooner. One that has neither now is left out.
+///
+/// Each further reducer costs a transfer from every mapper. So a thin step prefers a home that has other ranges already, as
+/// long as that leaves enough reducers to keep the slots full. The first home then gets the second copy.
 pub(in crate::job) fn place(
     view: &ReduceView,
     partitions: Vec<Partition>,
 ) -> Vec<(Partition, NodeId)> {
     let ReduceView { cluster, job, .. } = *view;
     let speeds = cluster.workers().speeds(job.kind());
-    // Each further reducer costs a transfer from every mapper.
     let mappers = if job.goal.has_input() { job.workers.len() } else { 0 };
     let first_bytes = mappers as f64 * TRANSFER_COST_IN_PART_BYTES;
     let mut loads = FxHashMap::<NodeId, f64>::default();
+    let fewest_reducers = REDUCERS_PER_SLOT.saturating_mul(cluster.topology().slots()).max(1);
+    let most_gathered = match job.goal.is_thin() {
+        true => view.partitions.len() / fewest_reducers,
+        false => 0,
+    };
+    let mut counts = FxHashMap::<NodeId, u32>::default();
     let with_blobs = |partition| (partition, blobs(job, cluster, partition));
     let mut partitions = Vec::from_iter(partitions.into_iter().map(with_blobs));
     partitions.sort_by_cached_key(|(_, blobs)| Reverse(size_of(blobs)));
@@ -101,12 +109,14 @@ pub(in crate::job) fn place(
             (
                 is_unwell(view, *id),
                 is_straggler(view, *id),
+                counts.get(id).is_none_or(|count| *count >= most_gathered),
                 homes.iter().position(|home| home == id).unwrap_or(homes.len()),
                 (bytes / speeds[id.0 as usize] * 1e9) as u64,
             )
         };
         let reducer = candidates.into_iter().min_by_key(cost)?;
         *loads.entry(reducer).or_default() += weight;
+        *counts.entry(reducer).or_default() += 1;
         Some((partition, reducer))
     };
     partitions.into_iter().filter_map(deal).collect()
