@@ -107,7 +107,7 @@ impl NightlyJob {
                 disturbance: Some(Disturbance::RackAndLeaderLost(0.72)),
                 ..Self::on_240_machines()
             },
-            "machines-240-store" => Self::on_240_machines().through_a_store(76),
+            "machines-240-store" => Self::on_240_machines().through_a_store(),
             "lab-nightly" => nightly,
             "lab-tight" => {
                 let Load { shuffle_bytes, output_bytes, .. } = nightly.load;
@@ -215,6 +215,8 @@ impl NightlyJob {
             store_ranges: None,
             stored_samples: 0,
             round_files: sluice_plan::merging::MAX_BATCH_MEMBERS,
+            round_files_per_worker: sluice_coordinator::Settings::default().round_files_per_worker,
+            batch_growth: 1.0,
             forced_plan: (None, None),
         }
     }

@@ -149,3 +149,25 @@ fn a_first_count_costs_no_more_for_each_file_when_it_has_more_files() {
         assert!(crossings < 1.85, "its records have crossed the switch {crossings} times");
     }
 }
+
+/// The first night of a store on 240 machines, on a fifth of them. Its ranges and its rounds are in step.
+fn first_night_of_a_store() -> NightlyJob {
+    let night = NightlyJob::named("machines-240-store").unwrap().scaled_to(48);
+    NightlyJob { store_ranges: Some(44), round_files: 205, ..night }
+}
+
+#[test]
+fn a_large_cluster_fills_a_store_in_few_transfers_and_sends_no_batch() {
+    let report = first_night_of_a_store().run(1).report;
+    let for_each_pair = report.transfers[&Purpose::Shuffle] as f64 / (48.0 * 44.0);
+    assert!(for_each_pair < 4.5, "{for_each_pair} transfers for each mapper and range");
+    let [shuffled, copied] = [Purpose::Shuffle, Purpose::OutputCopy].map(|why| report.bytes[&why]);
+    assert!(copied < shuffled + 2 * report.output_bytes, "{copied} bytes of copies for {shuffled}");
+}
+
+#[test]
+fn the_homes_that_have_not_received_a_shuffle_share_its_sums() {
+    let night = first_night_of_a_store();
+    let report = night.run(1).report;
+    assert!(report.reducers >= 40, "{} workers have made the sums", report.reducers);
+}

@@ -365,6 +365,11 @@ fn a_night_is_right_with_several_rounds_under_way() {
 }
 
 #[test]
+fn a_night_is_right_with_thin_rounds() {
+    check_seeds(Variation::ThinRounds, 500, &["a thin round's copy was computed", "rack wiped"]);
+}
+
+#[test]
 fn every_promise_holds_when_versions_of_a_cohort_store_expire() {
     let rare = ["a version expired", "batches were merged", "members were erased"];
     check_seeds(Variation::ExpiringCohort, 1_000, &rare);

@@ -51,6 +51,8 @@ pub(crate) struct Stores {
     pub folder: SharedFolder,
     pub is_on_shared_storage: bool,
     pub(super) storage_speed: Option<f64>,
+    /// How many times as large as its segments a batch is, if they differ.
+    pub batch_growth: Option<f64>,
     /// The steps that have mapped a file as it was hashed, and the one whose batch was committed last.
     pub began_ahead: BTreeSet<JobId>,
     last_appender: Option<JobId>,

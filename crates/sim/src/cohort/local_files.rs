@@ -4,22 +4,37 @@ use super::DATASET;
 use super::biobank::{COLUMNS_SPEED, night};
 use crate::bound::HeldFile;
 use crate::client::Client;
+use crate::shared_storage::RENDERED_PER_PART_BYTE;
 use crate::world::{Node, OPERATOR, World, ms};
 use crate::{NightlyJob, NightlyResult};
-use sluice_plan::Mapper;
+use sluice_plan::{Load, Mapper};
 use sluice_protocol::{
     ContentHash, Copies, DataFile, Dataset, JobId, Location, PlainFile, Request,
 };
 use std::sync::Arc;
 
+// Those of the night on 240 machines (`journal/a-stores-first-night.md`).
+/// As `variants` divides its reference.
+const RANGES: u32 = 223;
+/// Each person had twelve names, so her pileups were compressed in the shuffle.
+const BATCH_GROWTH: f64 = 1.5;
+const DELIVERED_BYTES: f64 = 3.4e9;
+/// Six machines took 64 MB/s each. The simulated client reads everything twice more, which on S3 it does not.
+const STORAGE_RATE: f64 = 3.0 * 6.0 * 64e6;
+
 impl NightlyJob {
-    /// The same files, counted through an empty store of so many ranges. All of it is delivered as changes.
-    pub(crate) fn through_a_store(self, ranges: u32) -> NightlyJob {
-        let rendering_s = self.load.shuffle_bytes / COLUMNS_SPEED;
+    /// The same files, counted through an empty store. All of it is delivered as changes.
+    pub(crate) fn through_a_store(self) -> NightlyJob {
+        let rendering_s = self.load.shuffle_bytes * BATCH_GROWTH / COLUMNS_SPEED;
+        // The model renders a part in proportion to its size.
+        let output_bytes = DELIVERED_BYTES / RENDERED_PER_PART_BYTE;
         NightlyJob {
-            store_ranges: Some(ranges),
+            store_ranges: Some(RANGES),
+            batch_growth: BATCH_GROWTH,
             staged: None,
-            rendering_work: rendering_s * self.mean_speed / self.load.output_bytes,
+            load: Load { output_bytes, ..self.load },
+            rendering_work: rendering_s * self.mean_speed / output_bytes,
+            storage_rate: Some(STORAGE_RATE),
             ..self
         }
     }
@@ -30,6 +45,8 @@ impl NightlyJob {
         ranges: u32,
         speeds: &[f64],
     ) -> NightlyResult {
+        world.checker.stores.batch_growth = Some(self.batch_growth);
+        world.workload.output /= self.batch_growth;
         let sizes = self.file_sizes(&mut world.rng);
         let holders = self.holders(&sizes, speeds, &mut world.rng);
         let held = Vec::from_iter(
