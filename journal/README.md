@@ -57,6 +57,7 @@ These ten, in this order, explain most of the design. They use today's names and
 - [Editing data sets](editing-data-sets.md) while jobs read them, and [counting files that were never seen](first-night.md)
 - [Nights on a cohort store](nights.md): the leader's steps, merging and erasure
 - [A first count, and a night in one pass](first-count.md): rounds that overlap, a packed ledger, a shuffle during the adoption, and the review of 100,000
+- [A store's first night on 240 machines](a-stores-first-night.md): larger rounds, one receiver for a set of homes, forwarded segments, and more ranges
 - [What a night does with its files](old-and-new-files.md): one `statx` for an old one, one pass over a new one, and shared storage
 - [What still grew with the cohort](what-grew-with-the-cohort.md): the look at all copies, the first edit, and a nightly sample sheet
 - [Keeping pileups](kept-runs.md) from one night to the next, and [building on last night's output](building-on-last-night.md)

@@ -150,24 +150,16 @@ fn a_first_count_costs_no_more_for_each_file_when_it_has_more_files() {
     }
 }
 
-/// The first night of a store on 240 machines, on a fifth of them. Its ranges and its rounds are in step.
-fn first_night_of_a_store() -> NightlyJob {
-    let night = NightlyJob::named("machines-240-store").unwrap().scaled_to(48);
-    NightlyJob { store_ranges: Some(44), round_files: 205, ..night }
-}
-
+/// The night on 240 machines, on a fifth of them. Its ranges and its rounds are in step.
 #[test]
-fn a_large_cluster_fills_a_store_in_few_transfers_and_sends_no_batch() {
-    let report = first_night_of_a_store().run(1).report;
+fn a_large_cluster_fills_a_store_in_few_transfers_and_shares_its_sums() {
+    let night = NightlyJob::named("machines-240-store").unwrap().scaled_to(48);
+    let report = NightlyJob { store_ranges: Some(44), round_files: 205, ..night }.run(1).report;
+    // Six rounds need 8, and one round in which every first home receives needs over 6.
     let for_each_pair = report.transfers[&Purpose::Shuffle] as f64 / (48.0 * 44.0);
-    assert!(for_each_pair < 4.5, "{for_each_pair} transfers for each mapper and range");
+    assert!(for_each_pair < 5.0, "{for_each_pair} transfers for each mapper and range");
+    // The batches are half as large again as their segments.
     let [shuffled, copied] = [Purpose::Shuffle, Purpose::OutputCopy].map(|why| report.bytes[&why]);
     assert!(copied < shuffled + 2 * report.output_bytes, "{copied} bytes of copies for {shuffled}");
-}
-
-#[test]
-fn the_homes_that_have_not_received_a_shuffle_share_its_sums() {
-    let night = first_night_of_a_store();
-    let report = night.run(1).report;
     assert!(report.reducers >= 40, "{} workers have made the sums", report.reducers);
 }
