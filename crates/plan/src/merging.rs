@@ -4,7 +4,7 @@
 //! member is rewritten once for each tier, however many nights follow, and few batches are ever small. No
 //! merged batch has more than [`MAX_MERGED_MEMBERS`], which bounds what the erasure of one member rewrites.
 
-/// A batch has at most so many members. Erasing one rewrites her batch, and a change of leader costs the
+/// A batch has at most so many members, unless a large cluster makes it of small files. Erasing one rewrites her batch, and a change of leader costs the
 /// batch that was being made. Reading a position opens one blob of each, so they should not be far smaller.
 pub const MAX_BATCH_MEMBERS: usize = 1024;
 /// Nobody waits for a merge, so it need not make a batch as large as a round of files may.

@@ -30,7 +30,7 @@ const TOTALS: &str = "sums";
 const FACTS: &str = "facts";
 /// The records of an old blob are read in steps of this size.
 const READ_BYTES: u64 = 512 << 10;
-/// The keys of so many members take about a millisecond. Each thread holds one batch's, which are up to a megabyte.
+/// The keys of so many members take about a millisecond. Each thread holds one batch's, which are a megabyte for a thousand members.
 const MIN_MEMBERS_OF_THREAD: usize = if cfg!(test) { 4 } else { 2000 };
 const MAX_THREADS: usize = 16;
 

@@ -43,11 +43,12 @@ use sluice_pileups::window::{KEY_BYTES, Key, undecodable};
 use std::collections::BTreeSet;
 use std::io::Write;
 
-/// A store has three times as many ranges as the root of its windows, within these limits. More ranges keep more workers
-/// busy, but each costs every night a few tasks and blobs. See `journal/a-stores-first-night.md`.
-const RANGES_PER_ROOT: usize = 3;
+/// A store has as many ranges as each has windows, within these limits. More ranges keep more workers
+/// busy, but each costs every night a few tasks and blobs.
 const MIN_RANGES: usize = 48;
 const MAX_RANGES: usize = 1024;
+/// A small reference gets up to three times as many, until they are enough for a large cluster. See `journal/a-stores-first-night.md`.
+const ENOUGH_RANGES: usize = 256;
 
 /// What some samples have for one allele. Each number wraps, since a change may be negative.
 #[derive(Clone, Copy, Debug, Default, PartialEq)]
@@ -202,7 +203,8 @@ fn sexes(style: &Style) -> Remarks {
 fn grid(reference: &Reference) -> Vec<Vec<u8>> {
     let genome = Regions::whole(reference);
     let windows = genome.windows().count();
-    let ranges = (RANGES_PER_ROOT * windows.isqrt()).clamp(MIN_RANGES, MAX_RANGES);
+    let root = windows.isqrt();
+    let ranges = ENOUGH_RANGES.clamp(root, 3 * root).clamp(MIN_RANGES, MAX_RANGES);
     let step = windows.div_ceil(ranges).max(1);
     genome.windows().step_by(step).skip(1).map(|window| window.key().to_vec()).collect()
 }
