@@ -149,7 +149,6 @@ Each page is as it was written. [Rules](../README.md#all-entries) have since rep
 - [A hung mount delays every later delivery](hung-mount-delays-later-deliveries.md)
 - [A job committed while its large options were on one machine](commit-with-one-copy-of-the-options.md)
 - [A job could keep repair from ever getting a slot](a-job-starved-repair-of-ports.md)
-- [A job's small transfers waited behind stand-ins](small-transfers-wait-behind-stand-ins.md)
 - [A job counted a half-published output on S3 as its input](half-published-output-as-input.md)
 - [A job counted a half-published prefix whose listing had spanned the start of an overwrite](s3-listing-spans-an-overwrite.md)
 - [A job counted whole files of two versions](whole-files-of-two-versions.md)
@@ -176,6 +175,7 @@ Each page is as it was written. [Rules](../README.md#all-entries) have since rep
 - [A job without a cluster counted a part of a folder that was replaced as it began](local-run-counts-part-of-a-replaced-folder.md)
 - [A job without room for a second copy never ended](no-room-for-the-second-copy.md)
 - [A job's scratch files stayed after one failed removal](scratch-stays-after-one-failed-removal.md)
+- [A job's small transfers waited behind stand-ins](small-transfers-wait-behind-stand-ins.md)
 - [A join took noise over a sound chunk whose hash was damaged](join-prefers-noise-to-a-sound-chunk.md)
 - [A kept run that did not join up failed its job](kept-run-that-does-not-join.md)
 - [A killed client's uploads stayed on S3 for ever](killed-client-leaves-s3-upload.md)
@@ -414,6 +414,7 @@ Each page is as it was written. [Rules](../README.md#all-entries) have since rep
 - [A task that had never been measured was said to make progress](late-tick-reports-progress.md)
 - [A temporary file that had gone was taken for no output](vanished-file-is-taken-for-no-output.md)
 - [A test in a script for `sh` took the other branch](sh-tests-differed-from-dash.md)
+- [A test of ignored signals raced with the start of its own threads](test-of-ignored-signals-raced-with-its-threads.md)
 - [A test of resuming failed by chance](test-of-resuming-fails-by-chance.md)
 - [A test of reuse after a first night needed a quiet machine](test-of-reuse-needs-a-quiet-machine.md)
 - [A test stopped its client too early](a-test-stopped-its-client-too-early.md)

@@ -568,18 +568,21 @@ print('handled', near.recv(2, socket.MSG_WAITALL) == b'a')";
     assert_eq!(printed.matches("True").count(), 10, "{printed}");
 }
 
+/// The signals begin once the threads have started. The main thread blocks all signals while it starts one, and
+/// Linux then hands even an ignored signal to another thread, outside the sandbox too.
 #[test]
 fn no_wait_fails_for_an_ignored_signal_that_another_thread_takes() {
     let program = "import select, signal, threading
-(source, to), failed = os.pipe(), []
+(source, to), (started, start), failed = os.pipe(), os.pipe(), []
 if not os.fork():
+    os.read(started, 1)
     for it in [signal.SIGCONT, signal.SIGWINCH] * 50: os.kill(os.getppid(), it); time.sleep(0.01)
     os._exit(0)
 os.close(to); poll = select.epoll(); poll.register(source); libc = ctypes.CDLL(None)
 def wait(call):
     while call(poll.fileno(), ctypes.create_string_buffer(12), 1, -1, None) < 0: failed.append(call)
 threads = [threading.Thread(target=wait, args=[it]) for it in [libc.epoll_wait, libc.epoll_pwait]]
-[it.start() for it in threads]; [it.join() for it in threads]; print(len(failed))";
+[it.start() for it in threads]; os.write(start, b'x'); [it.join() for it in threads]; print(len(failed))";
     assert_eq!(python(&with_one_line(), program).unwrap(), "0\n");
 }
 
