@@ -10,3 +10,10 @@ One fact was kept three times. The choice of baselines, the removal of an output
 The latter also counts nights that are still running, whose baseline a later delivery used to take away.
 
 `a_night_keeps_the_start_that_was_named_though_that_output_is_gone` and `no_night_asks_about_a_whole_output_that_a_later_one_has_replaced` show it.
+
+A review of the fix found a third history, in which `--since` names a job whose output is already gone, and which is known only as its store's head. That version is now remembered at the submission
+(`a_night_keeps_a_start_whose_output_was_gone_when_it_was_named`). It also found that the fix went over all jobs for each remembered one, which is mended. The plain model had demanded the differences from the first of those two whole outputs. It now
+allows them and does not demand them, as it does where no changes came before.
+
+By that review's reading, three more end in the same refusal, and none in a wrong list: a whole output that is removed between its delivery and the confirmation, a `--since` that names a job over paths, and a named ordinary output whose
+provenance is pushed out by 8 MiB of later ones. And a `--since` of a trial that is never delivered keeps the named job's names in the catalog.

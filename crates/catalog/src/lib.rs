@@ -1036,6 +1036,7 @@ impl MetaState {
             reads: Arc::new(reads),
         };
         self.jobs.insert(JobId(self.last_job), record);
+        self.remember_choice(spec);
         if self.jobs.len() > REMEMBERED_JOBS {
             self.forget_a_job();
         }

@@ -30,7 +30,8 @@ impl Cohort {
     ) -> Result<Vec<Baseline>> {
         let manifest = &snapshot.manifest;
         let own = manifest.deliveries_of(self.user);
-        if since == Since::LastDelivered && own.delivered.is_none() {
+        let is_new = own.delivered.is_none() && !manifest.deliveries.contains_key(&self.user);
+        if since == Since::LastDelivered && is_new {
             self.check_nobody_has_left(snapshot, register, &own)?;
         }
         let had = match since {

@@ -57,6 +57,7 @@ fn with_longer_round_trips_it_ends_as_soon_by_fewer_transfers() {
         let it = NightlyJob::named("machines-64").unwrap().run(seed);
         let transfers = it.report.transfers[&Purpose::Shuffle];
         assert!(it.delivered_s < 1.2 * it.map_bound_s && transfers < 6500, "{it:?}");
+        assert!(it.report.reducers >= 16, "{it:?}");
     }
 }
 

@@ -524,9 +524,15 @@ impl MetaState {
         self.remember_version(job);
         let is_aside = self.is_aside(job);
         self.jobs.entry(job).and_modify(|record| record.handover.is_aside = is_aside);
-        let is_surplus = |other: JobId, record: &JobRecord| match self.rules {
-            Rules::Version8 => record.lineage == lineage && self.is_replaced(other, NEXT),
-            Rules::Present => record.lineage.is_some() && !self.may_be_baseline(other),
+        let last = self.last_delivered(&spec.user, lineage, NEXT);
+        // A user may have thousands of remembered jobs, so only those are gone into that this one may have freed.
+        let is_surplus = |other: JobId, record: &JobRecord| {
+            let is_behind = record.lineage == lineage && Some(other) < last;
+            let is_only_chosen = !record.is_delivered && !record.handover.has_begun;
+            match self.rules {
+                Rules::Version8 => is_behind && self.is_replaced(other, NEXT),
+                Rules::Present => (is_behind || is_only_chosen) && !self.may_be_baseline(other),
+            }
         };
         let remembered = self.jobs.iter().filter(|(_, record)| record.is_remembered());
         let own = remembered.filter(|(_, record)| record.spec.user == spec.user);

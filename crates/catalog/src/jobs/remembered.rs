@@ -11,11 +11,12 @@ use super::columns::MemberRecords;
 use super::deliveries::START_AGAIN;
 use crate::cohort::{MemberKey, Store, StoreId, cohort_of};
 use crate::persons::{Columns, Persons};
-use crate::{JobRecord, MetaState, hash_of};
+use crate::{JobRecord, MetaState, Rules, hash_of};
 use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
 use sluice_protocol::{
-    Baseline, DataFile, FormerMember, JobId, MemberId, Members, NamedBy, Refusal, Remarks,
+    Baseline, DataFile, FormerMember, JobId, JobSpec, MemberId, Members, NamedBy, Refusal, Remarks,
+    Since,
 };
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -182,7 +183,10 @@ impl MetaState {
     }
 
     fn version_to_remember(&self, job: JobId) -> Option<Arc<DeliveredVersion>> {
-        let (store, version) = self.version_of(job)?;
+        // A store keeps its latest version without that job's output.
+        let mut heads = self.stores.values().filter_map(|store| Some((store, store.head()?)));
+        let head = || heads.find(|(_, head)| self.rules == Rules::Present && head.job == Some(job));
+        let (store, version) = self.version_of(job).or_else(head)?;
         let handover = &self.jobs.get(&job)?.handover;
         let of_store = || cohort_of(&store.spec).map(|cohort| cohort.remarks.clone());
         let remarks = handover.awaited_remarks.clone().or_else(of_store);
@@ -203,6 +207,17 @@ impl MetaState {
             && !record.spec.program.labels.is_subset
         {
             record.handover.version.get_or_insert(version);
+        }
+    }
+
+    /// Follows the submission of a job whose `--since` may name one that only its store's head still tells of.
+    pub(crate) fn remember_choice(&mut self, spec: &JobSpec) {
+        if let Some(Since::Job(named)) = spec.changes
+            && self.rules == Rules::Present
+            && self.version_of(named).is_none()
+            && self.may_be_baseline(named)
+        {
+            self.remember_version(named);
         }
     }
 

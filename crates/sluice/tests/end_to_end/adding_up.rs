@@ -214,6 +214,18 @@ fn a_night_keeps_the_start_that_was_named_though_that_output_is_gone() {
 }
 
 #[test]
+fn a_night_keeps_a_start_whose_output_was_gone_when_it_was_named() {
+    let sandbox = three_files();
+    sandbox.ok("data put cohort cohort/*.sam");
+    let night = format!("run {VARIANTS} --deliver changes data:cohort");
+    sandbox.ok(&night);
+    sandbox.ok("data rm job-1");
+    sandbox.ok(&format!("{night} --since 1"));
+    sandbox.ok("data drop cohort one.sam");
+    assert_eq!(changes(&sandbox, &night), "job-1 S1 withdrawn");
+}
+
+#[test]
 fn no_night_asks_about_a_whole_output_that_a_later_one_has_replaced() {
     let (sandbox, night) = after_a_night();
     let whole = format!("run {VARIANTS} --min-alt-reads 2 --overwrite -o whole data:cohort");

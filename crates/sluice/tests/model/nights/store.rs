@@ -432,8 +432,17 @@ impl Study<'_> {
         let before = since.map(|since| since.sources.clone()).unwrap_or_default();
         let mut changes = BTreeMap::from_iter(self::changes([&before, &night.sources]));
         for other in others {
-            let may_be_replaced =
-                other.successors(earlier).next().is_some() && !other.has_the_options_of(night);
+            // Until a user has had changes with some options, only her last whole output with those counts.
+            let follows_own = since.is_some_and(|since| since.has_the_options_of(night));
+            let is_later_whole = |later: &Night| {
+                later.job > other.job
+                    && later.is_delivered
+                    && later.changes.is_none()
+                    && later.has_the_options_of(other)
+            };
+            let may_be_replaced = other.successors(earlier).next().is_some()
+                && !other.has_the_options_of(night)
+                || other.changes.is_none() && !follows_own && earlier.iter().any(is_later_whole);
             for (sample, change) in self::changes([&other.sources, &night.sources]) {
                 // Either word is right for a sample that its user may lack, or have otherwise.
                 if !changes.contains_key(sample) && !may_be_replaced
