@@ -34,7 +34,7 @@ A step is *thin* if the cluster has over 32 workers, and each has at most 8 GiB 
 - **A round has up to 32 files for each worker,** and 8,192 at most. A mapper's segments for one reducer can then wait together, and cross in one transfer. Those of two rounds cannot.
 - **The receiver forwards the segments** to the second home every three seconds, and that computes its copy, [as after an adoption](first-count.md#a-night-in-one-pass). The switch has work while the maps run, so they flush less often.
 - **One home receives for its whole set.** [Homes come in sets of three](homes.md), which take turns at being a range's first. The first home gets the second copy, and makes the sums. There are still two receivers for each slot.
-- **A small reference gets three times as many ranges,** here 223. This holds for every new store. A reference of under 0.8 Mb has as many as before, and so has a human one, nearly.
+- **A small reference gets three times as many ranges,** here 223. This holds for every new store. A reference of under 0.8 Mb or over 200 Mb has the same ranges as before.
 
 ## What each change gains
 
@@ -71,11 +71,47 @@ The first three gain 2% at most, for a rule of their own. The last has long tran
 ## What it costs
 
 - **An ordinary night.** Sixty files into an empty store on those machines take 2.7 s in place of 2.6, and 10,800 transfers in place of 6,200 (simulated). Each makes three times as many blobs, though fewer than with a human genome.
-  `growing-cohort` has 16 workers and 14 ranges, and a biobank's night has 30 GB for each worker, so neither has a thin step or another grid. They were not timed again.
+  `growing-cohort` has 16 workers and 14 ranges, and a biobank's night has 30 GB for each worker, so neither has a thin step or other ranges. With other options, [it does](#on-one-host).
+- **Folders and stores of two releases.** Each keeps its ranges, and an export or an import gives them to what it creates. But two that were made apart, one by each release, cannot exchange batches if their reference has 0.8 to 200 Mb.
 - **An erasure** rewrites its member's batch, which may now have 8,192 members in place of 1,024. That is about 350 MB for each worker at most.
 - **The second home writes the batch itself,** at about 340 MB/s of one core, and holds its segments until the round ends. A round is thin only if the disks could take its input once more.
 - **Memory.** An append held the ledger's records of all its files, 19 kB each. They now wait on the disk beyond an eighth of the task's memory. Their index, of about 4 kB a file, is still held whole.
 - **A new leader** shuffles the whole round again, from the kept runs.
+
+## On one host
+
+`growing-cohort` ran in turn with the commit before these changes, on 32 cores that ran nothing else. Every answer was right, and the slots held.
+
+| Seconds | Before | After |
+|---|---|---|
+| **Thin steps:** `--workers 64 --slots 4 --samples 2000 --genome-size 150000`, the first count | 12.2, 11.5, 11.8 | 12.4, 11.0, 10.8 |
+| Its next night | 1.30, 1.16, 1.55 | 1.24, 1.17, 1.13 |
+| **More ranges,** 89 for 47: `--samples 120 --new-samples 4 --genome-size 3000000`, the first count | 10.1, 10.4 | 10.3, 10.1, 10.5 |
+| Its next night | 1.07, 1.00 | **1.27, 1.20, 1.29** |
+
+One earlier run of the second kind also had to generate the cohort, and ran out of time. So **more ranges cost a small cluster a fifth of a short night,** and gain it nothing. They should follow the size of the cluster, but only the job's code can divide a reference, and it runs before the leader is asked.
+
+By hand, a folder and a cluster's store of 1.5 Mb were made by the earlier commit, with 46 ranges. The new program, which would choose 63, added a file to each, exported the store to its old mirror and to a new folder, and imported the old folder.
+The three folders' changes were those of a new folder, and the two stores' tables were the same. No suite repeats this.
+
+## On 240 machines
+
+This is one run, together with the changes to small transfers. **These machines were slower than the first run's,** so only the time after the maps can be compared.
+
+| | Before | After |
+|---|---|---|
+| The maps had ended, s | 33 | 48 |
+| From then until the commit, s | 68 | 39 |
+| The delivery, s | 21 | **27** |
+| In all, s | 123 | 115 |
+| GB shuffled, and for copies | 41, 62 | 27, 28 |
+| Transfers of the shuffle | about 120,000 | 112,000 |
+| Machines that made sums | 77 | 217 |
+
+The larger flushes compressed the repeated people better still, which distinct people would not allow. So the transfers were no longer than before, at 240 kB.
+
+The account gives 21 s after the maps to full slots, 7 s to one slow port, and 12 s to waiting for two machines' tasks. **The delivery did not gain,** although three times as many machines rendered it, and the model says 13 s. The client reported nothing moved for its first 17 s.
+That has not been traced. A step ends with its slowest machine, and the formats of a delivery are rendered and written one after another, so those are the first suspects.
 
 ## What stands in the way of 67 s
 
