@@ -61,3 +61,8 @@ On the 240 simulated workers, all but 13 had mapped their part after 49 s, and t
 
 With seed 1, `customer-rack-and-leader-lost` commits after 1,427 s and is delivered after 1,465 s, where it took 1,605 and 1,642 s. The undisturbed night takes 1,376 and 1,389 s.
 So the loss costs 76 s in place of 253, and the 44 s of 9f91f8c7 are not won back. The delivery ends 38 s after the commit in place of 13, as it did before this change. We have not traced that.
+
+**On the real machines the target of 75 s is missed.** One run took 132 s, on slower machines, whose undisturbed night took 61 s. That build still kept repair off laggards.
+The time from the last map to the commit fell from 72 s to 17 s. But the maps ended after 69, 95 and 109 s on half, 90% and all of the machines.
+The first wave closed only after 78 s, so the survivors seem to have had no finished wave, and mapped again all that the rack had mapped. Idle workers read 11 GB from them, and the slots were full throughout.
+We did not try to keep those reads from holders of one core too. In the simulator that gained 0.4 and 0.2 s.

@@ -22,3 +22,5 @@ Seed 1418 passed again once [remote reads went first](../what-a-fault-costs.md#h
 Seed 1100326 of `gangs` began to pass at the same time, though nothing was done for [a map that crawls](second-tries-are-raced-too-late.md). No test shows that bug now.
 
 Third copies [now take all slots of an idle cluster](third-copies-leave-slots-idle.md), and that test passes. This changed the course of the three worlds with a cut, which now lose under five seconds. That bug is not mended, and seed 141 shows it.
+
+Since [repair shares the slots' time](../sharing-time-with-repair.md), seed 48 loses 3.5 s, and runs with the other 99 again. `a_cut_that_catches_both_slots_costs_under_five_seconds` still shows the bug.

@@ -67,11 +67,11 @@ fn a_night_ends_soon_after_its_maps_though_a_rack_is_being_repaired() {
 
 #[test]
 fn a_new_leader_does_not_wait_for_a_rack_from_which_nobody_has_come() {
-    let NightlyResult { map_bound_s, report, .. } = &*WITHOUT_A_RACK;
-    // The first wave was finished before the loss, so the new leader closes it as soon as it goes on.
-    let idle_s = report.waves[0].mapped_s.unwrap() - 0.72 * map_bound_s;
-    // The election takes two seconds, and the workers get two more. Single late ones would get six.
-    assert!(idle_s < 6.0, "the job went on {idle_s} s after the loss");
+    let trace = WITHOUT_A_RACK.trace.as_ref().unwrap();
+    // The trace is the new leader's, and has its first sample when the job goes on.
+    let idle_s = trace.progress[0].at_s - trace.since_s;
+    // All workers get two seconds. Single late ones would get six.
+    assert!((1.5..3.0).contains(&idle_s), "the job went on {idle_s} s after the election");
 }
 
 #[test]
