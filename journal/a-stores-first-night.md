@@ -34,7 +34,7 @@ A step is *thin* if the cluster has over 32 workers, and each has at most 8 GiB 
 - **A round has up to 32 files for each worker,** and 8,192 at most. A mapper's segments for one reducer can then wait together, and cross in one transfer. Those of two rounds cannot.
 - **The receiver forwards the segments** to the second home every three seconds, and that computes its copy, [as after an adoption](first-count.md#a-night-in-one-pass). The switch has work while the maps run, so they flush less often.
 - **One home receives for its whole set.** [Homes come in sets of three](homes.md), which take turns at being a range's first. The first home gets the second copy, and makes the sums. There are still two receivers for each slot.
-- **A small reference gets three times as many ranges,** here 223. This holds for every new store. A reference of under 0.8 Mb or over 200 Mb has the same ranges as before.
+- **A small reference got three times as many ranges,** here 223. That was built, is in the figures below, and [was taken out again](#why-the-ranges-stay).
 
 ## What each change gains
 
@@ -112,6 +112,12 @@ The larger flushes compressed the repeated people better still, which distinct p
 
 The account gives 21 s after the maps to full slots, 7 s to one slow port, and 12 s to waiting for two machines' tasks. **The delivery did not gain,** although three times as many machines rendered it, and the model says 13 s. The client reported nothing moved for its first 17 s.
 That has not been traced. A step ends with its slowest machine, and the formats of a delivery are rendered and written one after another, so those are the first suspects.
+
+## Why the ranges stay
+
+More ranges gave the simulated night 17 of its 30 s, since a home can gather only if there are enough ranges. But a human reference has that many already, so only this test's reference of 18 Mb gained, and only once.
+Every later night of a small cluster paid a fifth more, the real delivery was no faster, and stores and folders of two releases could no longer exchange files. So `grid` is as it was. Commit dcc406dc has the other design.
+With its 76 ranges this night is the row "One round, forwarded".
 
 ## What stands in the way of 67 s
 

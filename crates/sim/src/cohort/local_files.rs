@@ -15,7 +15,7 @@ use std::sync::Arc;
 
 // Those of the night on 240 machines (`journal/a-stores-first-night.md`).
 /// As `variants` divides its reference.
-const RANGES: u32 = 223;
+const RANGES: u32 = 76;
 /// Each person had twelve names, so her pileups were compressed in the shuffle.
 const BATCH_GROWTH: f64 = 1.5;
 const DELIVERED_BYTES: f64 = 3.4e9;

@@ -47,8 +47,6 @@ use std::io::Write;
 /// busy, but each costs every night a few tasks and blobs.
 const MIN_RANGES: usize = 48;
 const MAX_RANGES: usize = 1024;
-/// A small reference gets up to three times as many, until they are enough for a large cluster. See `journal/a-stores-first-night.md`.
-const ENOUGH_RANGES: usize = 256;
 
 /// What some samples have for one allele. Each number wraps, since a change may be negative.
 #[derive(Clone, Copy, Debug, Default, PartialEq)]
@@ -203,9 +201,7 @@ fn sexes(style: &Style) -> Remarks {
 fn grid(reference: &Reference) -> Vec<Vec<u8>> {
     let genome = Regions::whole(reference);
     let windows = genome.windows().count();
-    let root = windows.isqrt();
-    let ranges = ENOUGH_RANGES.clamp(root, 3 * root).clamp(MIN_RANGES, MAX_RANGES);
-    let step = windows.div_ceil(ranges).max(1);
+    let step = windows.div_ceil(windows.isqrt().clamp(MIN_RANGES, MAX_RANGES)).max(1);
     genome.windows().step_by(step).skip(1).map(|window| window.key().to_vec()).collect()
 }
 

@@ -590,7 +590,7 @@ fn the_keys_tell_which_jobs_share_a_store_and_its_sums() {
         assert!(of(options).key != of("").key && of(options).grid == of("").grid, "{options}");
         assert_eq!(of(options).is_worth_filling, !options.contains("regions"));
     }
-    for (bases, ranges) in [(40_000, 14), (800_000, 44), (2_000_000, 73)] {
+    for (bases, ranges) in [(40_000, 14), (2_000_000, 47)] {
         bench.write("ref.fa", format!(">one\n{}\n", "A".repeat(bases)));
         assert_eq!(of("").grid.len() + 1, ranges);
     }
