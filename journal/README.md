@@ -76,6 +76,7 @@ These ten, in this order, explain most of the design. They use today's names and
 - [Separate machines](separate-machines.md), [400 of them](four-hundred-machines.md), [a rack that fails on them](rack-on-separate-machines.md), and [a worker that only the leader can reach](unreachable-workers.md)
 - [Where the time goes](where-the-time-goes.md): the night on 400 machines, phase by phase.
 - [Four nights on 240 separate machines](nights-on-240-machines.md): where their time goes, before and after the work on it.
+- [Two regressions of version 8](two-regressions.md): the job that we compare with Spark, and small jobs beside a night.
 
 **Rules in place of guards**
 - [Input is complete, or the command fails](complete-input.md)
