@@ -1,5 +1,6 @@
 """The table of jobs. Suites, runs of the checker and tests of deployments are found, and need no entry."""
 
+import math
 import shlex
 import subprocess
 from dataclasses import replace
@@ -106,6 +107,12 @@ def of_suite(name: str, folder: Path, host_cores: int) -> list[Job]:
     return [job]
 
 
+def cores_of(job: Job, host_cores: int) -> int:
+    """A suite that runs fewer tests at once on a small host needs fewer cores there, and takes longer."""
+    threads = THREADS_OF.get(job.name, 1)
+    return math.ceil(LONGEST.get(job.name, job.cores) * min(host_cores, threads) / threads)
+
+
 def select(words: list[str], host_cores: int) -> list[Job]:
     """The jobs that these words name, and those that they need, in the order in which to start them.
 
@@ -123,7 +130,7 @@ def select(words: list[str], host_cores: int) -> list[Job]:
         wanted += [needed for needed in jobs[name].needs if needed not in wanted]
 
     return [
-        replace(jobs[name], cores=LONGEST.get(name, jobs[name].cores), head_start_s=HEAD_STARTS_S.get(name, 0))
+        replace(jobs[name], cores=cores_of(jobs[name], host_cores), head_start_s=HEAD_STARTS_S.get(name, 0))
         for name in [*LONGEST, *(name for name in jobs if name not in LONGEST)]
         if name in wanted
     ]
