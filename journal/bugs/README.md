@@ -379,6 +379,7 @@ Each page is as it was written. [Rules](../README.md#all-entries) have since rep
 - [A small reference that could not be saved failed its task](small-cache-fails-tasks.md)
 - [A sort of even keys is sometimes divided, and takes up to five times as long](even-sort-is-divided.md)
 - [A sound check before `&&` failed a `stream` job](sound-check-before-and-fails-a-stream-job.md)
+- [A sound file is set aside for a copy that was never proved](sound-file-is-set-aside-for-an-unproved-copy.md)
 - [A sparse CRAM was decoded with the wrong reference](sparse-cram-other-reference.md)
 - [A split was raced only once](two-hung-tries-of-one-split.md)
 - [A split went back for ever to a worker that could not fetch it](remote-read-across-a-cut-for-ever.md)
