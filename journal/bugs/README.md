@@ -415,6 +415,7 @@ Each page is as it was written. [Rules](../README.md#all-entries) have since rep
 - [A task that had never been measured was said to make progress](late-tick-reports-progress.md)
 - [A temporary file that had gone was taken for no output](vanished-file-is-taken-for-no-output.md)
 - [A test in a script for `sh` took the other branch](sh-tests-differed-from-dash.md)
+- [A test of hashing maps depended on which thread reports](test-of-hashing-maps-named-the-reporter.md)
 - [A test of ignored signals raced with the start of its own threads](test-of-ignored-signals-raced-with-its-threads.md)
 - [A test of resuming failed by chance](test-of-resuming-fails-by-chance.md)
 - [A test of reuse after a first night needed a quiet machine](test-of-reuse-needs-a-quiet-machine.md)

@@ -256,7 +256,9 @@ async fn the_maps_of_an_unproved_copy_hash_it_in_any_order() {
         id: None,
         inspection: Default::default(),
     };
-    assert_eq!(leader.hear().await, Some(ToLeader::HashedCopy(hashed)));
+    let Some(ToLeader::HashedCopy(heard)) = leader.hear().await else { panic!("it is not hashed") };
+    // The thread that goes over the earlier splits may be the first to find it whole, and that also tells the file's id.
+    assert_eq!(HashedCopy { id: None, ..heard }, hashed);
 }
 
 #[tokio::test]
