@@ -568,6 +568,8 @@ pub const REGROUP_AFTER: Duration = Duration::from_secs(600);
 pub const REGROUP_MARGIN: f64 = 1.25;
 /// How often all ranges are looked at, for what no event reports, such as a disk that fills up.
 pub const REVIEW_HOMES_EVERY: Duration = Duration::from_secs(30);
+/// A move changes two workers' loads, which may make another worthwhile. So the next such review comes this soon.
+pub const REVIEW_AFTER_MOVE: Duration = Duration::from_secs(5);
 /// A worker to which a range was hurried keeps it for so long after it was last asked for.
 pub const KEEP_GUEST: Duration = Duration::from_secs(60);
 /// One transfer of a range's blobs has so many at most, and takes no more once it has so many bytes.

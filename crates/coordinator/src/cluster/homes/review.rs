@@ -7,7 +7,9 @@ use super::choice::Scales;
 use crate::cluster::Cluster;
 use crate::cluster::holdings::RangeId;
 use crate::cluster::repair_queue::Need;
-use crate::tuning::{RECORD_HOLDERS_EVERY, REVIEW_HOMES_EVERY, STORE_STEP_BLOBS};
+use crate::tuning::{
+    RECORD_HOLDERS_EVERY, REVIEW_AFTER_MOVE, REVIEW_HOMES_EVERY, STORE_STEP_BLOBS,
+};
 use sluice_catalog::cohort::{Placement, StoreChange, StoreId};
 use sluice_protocol::BlobId;
 use sluice_slots::NodeId;
@@ -127,6 +129,7 @@ impl Cluster {
         {
             self.homes.set(id, self.homes[id].future_homes().collect(), None);
             self.replicas.holdings.changed.insert(id);
+            self.homes.next_review = self.homes.next_review.min(self.now + REVIEW_AFTER_MOVE);
         }
     }
 
