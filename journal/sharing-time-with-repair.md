@@ -66,3 +66,8 @@ So the loss costs 76 s in place of 253, and the 44 s of 9f91f8c7 are not won bac
 The time from the last map to the commit fell from 72 s to 17 s. But the maps ended after 69, 95 and 109 s on half, 90% and all of the machines.
 The first wave closed only after 78 s, so the survivors seem to have had no finished wave, and mapped again all that the rack had mapped. Idle workers read 11 GB from them, and the slots were full throughout.
 We did not try to keep those reads from holders of one core too. In the simulator that gained 0.4 and 0.2 s.
+
+## Only copies
+
+CI showed that the rule for holders of one core also left the holders of only copies alone: `busy_workers_relieve_slow_holders_of_only_copies_and_no_others` failed. Such input can be spread far more unevenly, and relieving it
+[shortened a real night](what-a-fault-costs.md#holders-of-only-copies). So the rule now holds only for input that has several copies, as all of the 240 machines' has.

@@ -395,6 +395,7 @@ Each page is as it was written. [Rules](../README.md#all-entries) have since rep
 - [A store that lacked room deleted a sound copy, and kept a rotten one](cramped-store-kept-a-rotten-copy.md)
 - [A store was called full after a relabel had divided a sum](divided-sum-was-not-lacking.md)
 - [A store was called full though it lacked an added contig](store-was-called-full-without-a-contig.md)
+- [A store's ranges were balanced by one step in each review](homes-balance-one-step-in-a-review.md)
 - [A stream program could fill its disk unseen](stream-write-refused-unseen.md)
 - [A stream program filled the disks](stream-fills-the-disks.md)
 - [A stream program filled the table of processes](stream-fills-the-process-table.md)
@@ -417,6 +418,7 @@ Each page is as it was written. [Rules](../README.md#all-entries) have since rep
 - [A test in a script for `sh` took the other branch](sh-tests-differed-from-dash.md)
 - [A test of hashing maps depended on which thread reports](test-of-hashing-maps-named-the-reporter.md)
 - [A test of ignored signals raced with the start of its own threads](test-of-ignored-signals-raced-with-its-threads.md)
+- [A test of region lists failed by its own `cat`](test-of-lists-failed-by-its-own-cat.md)
 - [A test of resuming failed by chance](test-of-resuming-fails-by-chance.md)
 - [A test of reuse after a first night needed a quiet machine](test-of-reuse-needs-a-quiet-machine.md)
 - [A test stopped its client too early](a-test-stopped-its-client-too-early.md)

@@ -19,9 +19,9 @@ fn three_people() -> Sandbox {
 #[track_caller]
 fn carriers(sandbox: &Sandbox, options: &str) -> String {
     sandbox.shell(&format!(
-        "cat list | sluice run variants {REFERENCE} --overwrite -o out {options} reads"
+        "sluice run variants {REFERENCE} --overwrite -o out {options} reads < <(cat list)"
     ));
-    let asked = carriers_in(sandbox, &format!("cat list | sluice fetch study {options}"));
+    let asked = carriers_in(sandbox, &format!("sluice fetch study {options} < <(cat list)"));
     assert_eq!(carriers_of_folder(sandbox, "out"), asked, "{options}");
     asked
 }
