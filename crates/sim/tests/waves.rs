@@ -123,3 +123,33 @@ fn holders_of_only_copies_are_relieved_though_short_transfers_take_all_slots() {
         assert!(mapped_s < 73.0 && result.peak_transfers <= 4, "mapped in {mapped_s} s");
     }
 }
+
+/// This is expected to fail: see the known issues. The figures are those of a real night, whose one stage took twice as long.
+#[test]
+#[should_panic(expected = "it shuffles all pileups")]
+fn slow_round_trips_at_a_jobs_start_do_not_make_it_shuffle_all_pileups() {
+    let load = sluice_plan::StagedLoad {
+        map_end_s: 24.8,
+        held_until_s: 0.0,
+        is_ordered: true,
+        mappers: 240,
+        workers: 240,
+        round_trip_s: 0.018,
+        transfer_overhead_s: None,
+        wave_map_s: 0.43,
+        map_output_bytes: 60.5e9,
+        direct_reduce_s: 5139.0,
+        early_bytes: 2.12e9,
+        broadcast_bytes: 2.42e6,
+        last_bytes: 4.94e9,
+        output_bytes: 4.4e9,
+        early_map_s: 207.0,
+        stage_map_s: 1385.0,
+        row_part: 0.77,
+        early_reduce_s: 136.0,
+        reduce_s: 977.0,
+    };
+    let switch = Switch { slots: 29, port_rate: 125e6 };
+    let layout = sluice_plan::choose_staged_layout(load, switch, None, None);
+    assert!(load.should_begin_staged(switch, layout, 240, 25.6), "it shuffles all pileups");
+}
