@@ -72,3 +72,54 @@ stands for one flow through the switch, so we did not try that.
 
 **The question.** The simulator says that shared copies, repair's half of the time, larger rounds and a price for transfers shorten the four nights. It was wrong about them before, and neither it nor 32 machines show
 the 138,000 transfers. So the same 240 machines run the four nights again, once with a first build, whose results guide the rest of the work, and then with the last in turn with the old one.
+
+The first build's machines mapped a third slower than the others, so its figures are only in the pages of the four changes: [shared copies](sharing-unproved-copies.md), [repair](sharing-time-with-repair.md),
+[the store's first night](a-stores-first-night.md) and [small transfers](small-transfers.md).
+
+Then 694b8602 ran twice, 7fc86f04 once, and 694b8602 again, on one set of machines. Each adoption began with new nodes, touched files and empty page caches. The rack and the leader were stopped with SIGSTOP, 28 s into a second job.
+406,000 cells of twelve outputs were compared with the generator's counts, and none was wrong. Those of the undisturbed whole VCF were not among them. There was no meter, so these runs say nothing about the slots.
+
+| | `data adopt`, then the whole VCF | `run --adopt` | A rack and the leader are lost | A store's first night |
+|---|---|---|---|---|
+| 7fc86f04, delivered, s | 44.6 | 129 | 171 | 123 + 18 |
+| **694b8602, delivered, s** | **40.2, 43.9, 82.3** | **56.1, 55.4, 60.5** | **99.8, 79.5, 117.8** | **89.8, 94.2, 93.9** + 18 to 19 |
+| The target | 44 | 50 | 75 | 80 in all |
+| The limit, s | Tm: 31, 33, 30 | Tm with the hashing: 45, 45, 47 | about 40 | 31 to map, and 26 for its 48 GB at 64 MB/s a slot |
+| ÷ the limit | 1.3, 1.3, **2.8** | 1.3, 1.2, 1.3 | **2.5, 2.0, 2.9** | **2.9, 3.0, 3.0** |
+| Mapping ended on half, 90% and all, s | 33, 33, 34; 36, 36, 36; 32, 33, 33 | 48, 48, 48, twice; 52, 52, 52 | 45, 56, 67; 45, 56, 63; 51, 73, 79 | 29, 29, 31; 29, 31, 31; 31, 31, 33 |
+| Committed, s | 36, 41, 62 | 53, 51, 56 | 76, 72, 103 | 62, 64, 68 |
+| The same at 7fc86f04 | 42 | 120 | 156 | 102 |
+| The delivery after that, s | 1.7 in the second, and 19 in the third | 3 in the last two | 23, 7, 14 | 28, 30, 24; it was 21 |
+| Up to the 90%: computing | 84 to 88% | 84 to 89% | 50 to 62% | 87 to 89% |
+| the tunnel and the host | 8 to 11% | 9 to 10% | 7 to 11% | 10 to 12% |
+| waiting for the disk | 0.1% | 0.1% | 0.1% | 0.0% |
+| idle | 4 to 5% | 2 to 6% | 30 to 39% | 1% |
+| Idle after the 90% | 79 to 88% | 86 to 87% | 72 to 78% | 74 to 77% |
+| Input that was mapped again; at 7fc86f04 | none | none; 529 GB | up to 49 GB; 30 GB | none |
+
+The adoptions took 18 to 29 s. The first night was not run on 400 machines, since the targets did not hold.
+
+## What stands in the way
+
+- **The whole VCF met its target twice, and then took twice as long. That is a regression.** While the third job was planned, the median worker's round trip was 18 ms in place of 3. The planner took three of those for each transfer, expected
+  82 s of its stages, and chose one stage, whose estimate charges nothing for its 57,600 pairs. So it shuffled 29 GB in place of 0.6. `one_stage_end_s` should charge them the same overhead. We found this too late to change it.
+  The gain over 7fc86f04 is small in any case, at 1.30 and 1.35 × Tm against 1.30.
+- **`run --adopt` is computing.** Hashing two copies beside the maps raises Tm from 31 to 45 s, of which BLAKE3 itself should need 2. Most of the rest is the kernel's time, and has not been profiled. It now beats adopting first, which takes 62 s at best.
+- **After a rack's loss, a few holders map alone.** They had shared most with that rack, and their one core serves no faster than it maps, so the maps end 18 to 28 s after the median's. The delivery then takes 7 to 23 s, which is not traced.
+- **The store's first night** commits a third sooner. But its delivery is slower than it was, which is not traced, and its sums still wait for the whole shuffle and use 77 machines. Its bytes fell from 105 GB to 48,
+  and [much of that](a-stores-first-night.md#what-each-change-gains) is owed to this input's repeated people.
+
+## On one host
+
+Both builds ran in turn on 32 cores that ran nothing else, with seed 880417. Every answer was right, and transfers never outnumbered the slots.
+
+| | 7fc86f04 | 694b8602 |
+|---|---|---|
+| `first-night`, delivered, s | 57.4, 56.6, 56.4 | 51.9, **72.6**, 52.4 |
+| Its transfers | 36,000 | 15,300, 10,000, 15,300 |
+| Its CPU seconds | 360, 380, 369 | 275, 239, 271 |
+| `rack-loss`, delivered, s | 32.5, 32.1, 34.1 | 30.2, 31.1, 33.0 |
+| Its undisturbed night | 26.4, 27.2, 26.7 | 26.5, 26.7, 26.7 |
+| The adoption before that | 34 | 33 to 34 |
+
+The run of 72.6 s has fewer transfers, so it had another plan. Its logs were not kept.

@@ -38,6 +38,7 @@ LONGEST = {
     "sluice/worker_death": 2,
     # It can use every core that the others leave, so none idles once it has started.
     "sim/randomized": 1,
+    "sim/randomized/variations": 1,
 }
 CORES_OF_A_SUITE = 2
 
@@ -51,6 +52,10 @@ HEAD_STARTS_S = {"checker/slow-disks": 30}
 LARGEST_CLUSTER = "the_largest_cluster"
 # The benchmarks' suite runs one lab at a time. So its tests that have any of these in their names are a second job.
 FAULTS_AND_RIVALS = ("only_time", "reducer", "leader", "rival", "beside")
+# The simulator's tests that have this in their names are a job of their own, which takes over two hours of a core.
+# `all` has it only on a host with so many cores.
+VARIATIONS, VARIATIONS_JOB = "every_promise_holds_when", "sim/randomized/variations"
+CORES_FOR_VARIATIONS = 16
 
 
 def groups(host_cores: int) -> dict[str, list[Job]]:
@@ -94,7 +99,11 @@ def of_suite(name: str, folder: Path, host_cores: int) -> list[Job]:
     command = f'cd {shlex.quote(str(folder))} && CARGO_MANIFEST_DIR="$PWD" {shlex.quote(str(suites.LINKS / name))}'
     if name.startswith("sim/"):
         # The simulator's time is virtual.
-        return [Job(name, command, Kind.BACKGROUND, needs=("build",))]
+        job = Job(name, command, Kind.BACKGROUND, needs=("build",))
+        if name != "sim/randomized":
+            return [job]
+        variations = replace(job, name=VARIATIONS_JOB, command=f"{command} {VARIATIONS}")
+        return [replace(job, command=f"{command} --skip {VARIATIONS}"), variations]
     threads = min(host_cores, THREADS_OF.get(name, THREADS))
     job = Job(name, f"{command} --test-threads={threads}", cores=CORES_OF_A_SUITE, needs=FOR_TESTS)
     if name == "sluice/upgrade":
@@ -126,6 +135,9 @@ def select(words: list[str], host_cores: int) -> list[Job]:
         if not named and word not in table:
             raise SystemExit(f"There is no job or group `{word}`. `make test JOBS=--list` shows them.")
         wanted += [job.name for job in table[word]] if word in table else named
+    if "all" in words and host_cores < CORES_FOR_VARIATIONS:
+        print(f"{VARIATIONS_JOB} is left out on {host_cores} cores. Run it with `make test JOBS=variations`.")
+        wanted = [name for name in wanted if name != VARIATIONS_JOB]
     for name in wanted:
         wanted += [needed for needed in jobs[name].needs if needed not in wanted]
 
