@@ -134,7 +134,7 @@ held at most 1.4 GB of anonymous memory. The memory itself was not limited, and 
 
 ## On eight cores
 
-CI moved to eight cores, with a limit of 90 minutes. There the tests' build takes about 13 minutes, and all jobs but the randomized simulation took about 45 more, beside other work. That simulation needs 14,000 CPU seconds, or
-29 minutes of those cores, which left no margin. So its 26 tests called `every_promise_holds_when…` are a job of their own, which `all` has only on 16 cores or more. No test has fewer seeds.
+CI moved to eight cores, with a limit of 90 minutes. There the tests' build takes about 13 minutes, and all jobs but the randomized simulation took 49 more, beside other work. That simulation took 14,000 CPU seconds on one
+host and 7,100 on another. So it needs up to 29 minutes of those cores, which left no margin. So its 26 tests called `every_promise_holds_when…` are a job of their own, which `all` has only on 16 cores or more. No test has fewer seeds.
 
 `survival` and `end_to_end` each had six cores set aside, for 32 and 16 tests at once. With eight at once they would have run one after the other, so their share now falls with their threads.
