@@ -102,7 +102,7 @@ The adoptions took 18 to 29 s. The first night was not run on 400 machines, sinc
 ## What stands in the way
 
 - **The whole VCF met its target twice, and then took twice as long. That is a regression.** While the third job was planned, the median worker's round trip was 18 ms in place of 3. The planner took three of those for each transfer, expected
-  82 s of its stages, and chose one stage, whose estimate charges nothing for its 57,600 pairs. So it shuffled 29 GB in place of 0.6. `one_stage_end_s` should charge them the same overhead. We found this too late to change it.
+  82 s of its stages, and chose one stage, whose estimate charges nothing for its 57,600 pairs. So it shuffled 29 GB in place of 0.6. [Both plans now pay](bugs/slow-round-trips-choose-one-stage.md) the same for a transfer.
   The gain over 7fc86f04 is small in any case, at 1.30 and 1.35 × Tm against 1.30.
 - **`run --adopt` is computing.** Hashing two copies beside the maps raises Tm from 31 to 45 s, of which BLAKE3 itself should need 2. Most of the rest is the kernel's time, and has not been profiled. It now beats adopting first, which takes 62 s at best.
 - **After a rack's loss, a few holders map alone.** They had shared most with that rack, and their one core serves no faster than it maps, so the maps end 18 to 28 s after the median's. The delivery then takes 7 to 23 s, which is not traced.

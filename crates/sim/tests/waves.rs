@@ -124,9 +124,8 @@ fn holders_of_only_copies_are_relieved_though_short_transfers_take_all_slots() {
     }
 }
 
-/// This is expected to fail: see the known issues. The figures are those of a real night, whose one stage took twice as long.
+/// The figures are those of a real night, whose one stage took twice as long as its two would have.
 #[test]
-#[should_panic(expected = "it shuffles all pileups")]
 fn slow_round_trips_at_a_jobs_start_do_not_make_it_shuffle_all_pileups() {
     let load = sluice_plan::StagedLoad {
         map_end_s: 24.8,
