@@ -60,10 +60,8 @@ Reading `/proc/self/stat` before every command of a subshell first made its loop
 
 A program that exists and fails can go unseen in these places. The output is then that of a plain shell.
 
-- In the text of a `trap`, before `&&` or at the start of its last pipeline. `BASH_COMMAND` does not name those commands, so a failure cannot be told from a test's "no".
-- [A job that is never waited for](bugs/job-outlasts-its-script.md), if it fails in the moment before an `exec` or during an EXIT trap that calls `exit`, or if the script has such a trap and uses `kill`.
-  To refuse those would refuse `helper & trap 'kill $!' EXIT`, which is common and sound.
-- Such a job that is ended by HUP, INT or TERM, or by KILL once any script of the try has used `kill`, or has that word and an EXIT trap.
+- [A job that is never waited for](bugs/job-outlasts-its-script.md), if it fails in the moment before an `exec` or before [a trap](bugs/failure-in-a-trap-goes-unseen.md) calls `exit`. Bash takes its status then, and no command of ours follows.
+- Such a job that is ended by a signal from outside the sandbox, in a script that has the word `kill` itself.
 - Before `&&` in text that cannot be read, if the script has the same command elsewhere and tests it there.
 - `$(<absent)` inside another expansion, in a here-document, or with a name that a substitution gives.
 

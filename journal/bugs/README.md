@@ -95,6 +95,7 @@ Each page is as it was written. [Rules](../README.md#all-entries) have since rep
 - [A failed command in a `stream` script did not always fail the job](failures-that-errexit-skips.md)
 - [A failed copy of a relative's pileups was taken for an empty one](failed-copy-was-taken-for-an-empty-one.md)
 - [A failed join left a file behind](failed-join-leaves-a-file.md)
+- [A failure in a `stream` script's trap went unseen](failure-in-a-trap-goes-unseen.md)
 - [A failure in a background pipeline committed a short answer](failure-in-a-background-pipeline-commits.md)
 - [A false hash poisoned another user's base](false-hash-poisons-anothers-base.md)
 - [A few unshifted reads stopped a night](a-few-unshifted-reads-stop-a-night.md)
@@ -708,6 +709,7 @@ Each page is as it was written. [Rules](../README.md#all-entries) have since rep
 - [Sexes that named no sample were dropped](sexes-that-name-no-sample.md)
 - [Six ways in which an adopted file stayed at one copy](missed-copies-that-were-given-up.md)
 - [Slow disks missed their limit](slow-disks-miss-their-limit.md)
+- [Slow round trips made a job shuffle all of its pileups](slow-round-trips-choose-one-stage.md)
 - [Slow syncs prevented every election](no-election-with-slow-syncs.md)
 - [Slow syncs stopped repair and uploads](slow-syncs-stop-repair.md)
 - [Small faults in the operator's commands](operators-small-faults.md)

@@ -3,7 +3,8 @@
 //!
 //! It inherits the background jobs of a script that ends without waiting for them, and so learns their
 //! statuses. A watched shell lists those jobs in `/proc/2/fd/9`: a process id and a text on each line.
-//! It adds the line `kill` before its script sends a signal.
+//! It adds the line `kill` before its script sends a signal, `signal` if a program of the script might, and a
+//! process id after a minus sign when a trap dismisses that job.
 //! Other orphans are not judged, since nothing tells whether their failure was expected.
 
 use std::collections::HashMap;
@@ -23,8 +24,10 @@ const WNOHANG: c_int = 1;
 const LIST_FD: c_int = 9;
 /// Process 1 takes the end of this pipe for ours, so the command must not inherit it.
 const RUNNING_FD: c_int = 7;
-/// The signals by which a job is told to stop, or that its reader has enough: HUP, INT, PIPE and TERM.
-const DISMISSALS: [c_int; 4] = [1, 2, 13, 15];
+/// The signals by which a job is told to stop: HUP, INT and TERM. They may also come from outside the sandbox.
+const DISMISSALS: [c_int; 3] = [1, 2, 15];
+/// The job's reader has enough.
+const SIGPIPE: c_int = 13;
 /// The kernel sends this one too, when memory is short.
 const SIGKILL: c_int = 9;
 /// Many programs close their output just before they end.
@@ -44,6 +47,7 @@ struct Jobs {
     line: Vec<u8>,
     running: HashMap<u32, String>,
     has_script_killed: bool,
+    may_script_signal: bool,
 }
 
 impl Jobs {
@@ -64,6 +68,7 @@ impl Jobs {
             line: Vec::new(),
             running: HashMap::new(),
             has_script_killed: false,
+            may_script_signal: false,
         })
     }
 
@@ -72,18 +77,23 @@ impl Jobs {
         let mut status = 0;
         let child = waitpid(-1, &mut status, options);
         while self.list.read_until(b'\n', &mut self.line)? > 0 && self.line.ends_with(b"\n") {
-            if let Some((job, text)) = String::from_utf8_lossy(&self.line).split_once(' ') {
+            let line = String::from_utf8_lossy(&self.line);
+            if let Some((job, text)) = line.split_once(' ') {
                 self.running.extend(job.parse().map(|job| (job, text.trim().to_owned())));
+            } else if let Some(Ok(job)) = line.trim().strip_prefix('-').map(str::parse) {
+                self.running.remove(&job);
             }
-            self.has_script_killed |= self.line == b"kill\n";
+            self.has_script_killed |= line == "kill\n";
+            self.may_script_signal |= self.has_script_killed || line == "signal\n";
             self.line.clear();
         }
         let Ok(child @ 1..) = u32::try_from(child) else { return Ok(None) };
         let status = ExitStatus::from_raw(status);
         let status = status.code().unwrap_or_else(|| 128 + status.signal().unwrap_or(0));
         let signal = status - 128;
-        let is_dismissed =
-            DISMISSALS.contains(&signal) || (signal == SIGKILL && self.has_script_killed);
+        let is_dismissed = signal == SIGPIPE
+            || (DISMISSALS.contains(&signal) && self.may_script_signal)
+            || (signal == SIGKILL && self.has_script_killed);
         let has_failed = status != 0 && !is_dismissed;
         if let Some(text) = self.running.remove(&child).filter(|_| has_failed) {
             fs::write("/proc/1/fd/8", format!("failed with status {status} in `{text}`\n"))?;

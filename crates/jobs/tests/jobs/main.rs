@@ -6,4 +6,5 @@ mod sort;
 mod stream;
 mod stream_refusals;
 mod stream_shells;
+mod stream_traps;
 mod wordcount;

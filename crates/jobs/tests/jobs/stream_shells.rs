@@ -131,13 +131,17 @@ diff f <(TOOL) >g || true
 trap 'echo oops' ERR; TOOL; echo end"#;
 
 /// The ways to run the file `script`, each with the first line that it gets.
-const IN_SH: [(&str, &str); 3] =
+pub const IN_SH: [(&str, &str); 3] =
     [("#!/bin/sh", "./script"), ("#!/bin/sh -u", "./script"), ("", "sh -c \"$(cat script)\"")];
-const IN_BASH: [(&str, &str); 2] =
+pub const IN_BASH: [(&str, &str); 2] =
     [("#!/usr/bin/env bash", "./script"), ("", "bash -c \"$(cat script)\"")];
 
 /// Runs each line in each way, and demands that its outcome `is_right`, given what a plain shell prints.
-fn check(lines: &str, ways: &[(&str, &str)], is_right: fn(&Result<String, Failure>, &str) -> bool) {
+pub fn check(
+    lines: &str,
+    ways: &[(&str, &str)],
+    is_right: fn(&Result<String, Failure>, &str) -> bool,
+) {
     let fixture = Fixture::new();
     fixture.shell("seq 50000 >input");
     let text = |bytes| String::from_utf8(bytes).unwrap();
@@ -160,15 +164,15 @@ fn check(lines: &str, ways: &[(&str, &str)], is_right: fn(&Result<String, Failur
     assert!(wrong.is_empty(), "{}", wrong.join("\n"));
 }
 
-fn is_same(outcome: &Result<String, Failure>, plain: &str) -> bool {
+pub fn is_same(outcome: &Result<String, Failure>, plain: &str) -> bool {
     !plain.is_empty() && outcome.as_deref() == Ok(plain)
 }
 
-fn has_failed(outcome: &Result<String, Failure>, _: &str) -> bool {
+pub fn has_failed(outcome: &Result<String, Failure>, _: &str) -> bool {
     matches!(outcome, Err(Failure::Retryable(why)) if why.contains("failed with status"))
 }
 
-fn is_same_or_advised(outcome: &Result<String, Failure>, plain: &str) -> bool {
+pub fn is_same_or_advised(outcome: &Result<String, Failure>, plain: &str) -> bool {
     is_same(outcome, plain)
         || matches!(outcome, Err(Failure::Retryable(why)) if why.contains("--lenient-shell"))
 }
@@ -432,21 +436,6 @@ fn a_form_whose_failures_cannot_be_seen_is_refused_unless_the_shell_is_lenient()
             "{form}: {outcome:?}"
         );
     }
-}
-
-/// This is expected to fail, and so is the next: see the known issues.
-#[test]
-#[should_panic = "Ok(\"end\\n\")"]
-fn a_job_that_is_never_waited_for_is_judged_beside_a_trap_that_kills() {
-    let line =
-        "trap 'kill -0 $$' EXIT; perl -e 'sleep 1 while -e qq(/proc/@ARGV); exit 3' $$ & echo end";
-    check(line, &IN_BASH[..1], has_failed);
-}
-
-#[test]
-#[should_panic = "Ok(\"end\\n\")"]
-fn a_failure_before_and_is_seen_in_the_text_of_a_trap() {
-    check("trap 'cat absent && echo more; echo end' EXIT", &IN_BASH[..1], has_failed);
 }
 
 #[test]

@@ -6,6 +6,7 @@
 
 # The system's own scripts are judged by their status, like its other programs.
 [[ ! -v BASH_EXECUTION_STRING && $0 == ?(/usr)/@(bin|sbin|lib|share)/* && ${0##*/} != @(bash|sh|dash) ]] && return
+. /sluice/scripts/traps.bash
 
 # Takes a status and a command. Process 1 holds the pipe for verdicts, and outlives the signal.
 __sluice_fail() {
@@ -299,7 +300,7 @@ __sluice_leave_jobs() {
     while IFS= read -r __line; do
         [[ $__line == @('['+([0-9])']'[-+\ ]|'    ')+( )+([0-9])' '* ]] || continue
         read -r __job __line <<<"${__line#'['*']'?}"
-        [[ ! -e /proc/$__job ]] || __left[__job]=${__line##*'  '}
+        [[ ! -e /proc/$__job || ${__sluice_dismissed[__job]-} ]] || __left[__job]=${__line##*'  '}
     done <<<"$(builtin jobs -l)"
     for __job in "${!__left[@]}"; do
         # Bash tells the statuses at a pipeline's start only once its end is over, or with job control.
@@ -321,7 +322,8 @@ __sluice_leave_jobs() {
         __state=$(/bin/sleep 0.005)
         set +m
     fi
-    [[ $__sluice_lax != *e* && ($__sluice_lax != *x* || $__sluice_script != *kill*) ]] || return 0
+    [[ $__sluice_lax != *e* ]] || return 0
+    [[ $__sluice_script != *kill* ]] || builtin echo signal >>/proc/2/fd/9
     # Bash has the statuses of those programs of a pipeline that have ended before the others.
     while [[ ${#__left[@]} != 0 ]] && IFS= read -r __line; do
         [[ $__line != '['* ]] || __state= __runs=
@@ -446,11 +448,13 @@ __sluice_look() {
         __job=$(builtin jobs -l || :)
         if [[ $__job == *" $! "* ]]; then
             __job=${__job#*" $! "} __job=${__job%%$'\n'*} __sluice_jobs[$!]=${__job##*'  '} __has_job=yes
-            [[ ! $__sluice_is_piping || ! $__sluice_has_late_text || ${__sluice_piped[$!]-} || -o pipefail || $__sluice_lax == *[ep]* ]] ||
+            [[ ! $__sluice_is_piping || ! $__sluice_has_late_text$__sluice_trapping || ${__sluice_piped[$!]-} || -o pipefail || $__sluice_lax == *[ep]* ]] ||
                 __sluice_decline "a failure before \`| $__sluice_last &\` could not be seen in text that the script does not contain; write \`set -o pipefail\` first"
         fi
     fi
-    if [[ ${1##* } != @(0|141) ]]; then
+    if [[ $__sluice_trapping == "$BASHPID" ]]; then
+        __sluice_look_in_trap "$2" "${1##* }"
+    elif [[ ${1##* } != @(0|141) ]]; then
         [[ $1 != "$__sluice_judged" ]] || __is_same=yes
         [[ $__is_same && $__is_new$__has_job ]] || __sluice_judge_command "${1##* }" "$2" "$__is_same"
     fi
@@ -458,19 +462,7 @@ __sluice_look() {
         __sluice_judge_pipeline $1
     fi
     __sluice_judged=$1
-    if [[ $__sluice_last == 'trap '* ]]; then
-        local __name
-        for __name in ERR EXIT; do
-            eval "set -- $(trap -p "$__name")"
-            [[ ${3-} != *__sluice_* ]] || continue
-            [[ ${3:--} != - ]] || set --
-            [[ $__name$# != ERR4 ]] || __sluice_lax+=t
-            [[ $__name$# != EXIT4 ]] || __sluice_lax+=x
-            # BASH_COMMAND does not name the commands of a trap.
-            [[ $__name$# != EXIT4 || $__sluice_script != *kill* ]] || builtin echo kill >>/proc/2/fd/9
-            trap -- "${__sluice_traps[$__name]}"$'\n'"${3-}"$'\n'"${__sluice_traps[after $__name]-}" "$__name"
-        done
-    fi
+    [[ $__sluice_last != 'trap '* || $__sluice_trapping == "$BASHPID" ]] || __sluice_wrap_traps
     # A job keeps the option that it began with, and nothing else tells of a pipeline in the background.
     if [[ $__sluice_has_jobs && ! -o pipefail && $__sluice_lax != *[ep]* ]]; then
         __sluice_find "| $BASH_COMMAND"
@@ -503,7 +495,7 @@ __sluice_look() {
         ;;
     esac
     __sluice_usual="2 0 $BASHPID ${!-}"
-    [[ $__sluice_judged == 0 && ! $__sluice_failed$__sluice_has_jobs$__sluice_local && $BASH_COMMAND != 'trap '* ]] || __sluice_usual=
+    [[ $__sluice_judged == 0 && ! $__sluice_failed$__sluice_has_jobs$__sluice_local$__sluice_trapping && $BASH_COMMAND != 'trap '* ]] || __sluice_usual=
 }
 
 # Runs before each command, with PIPESTATUS and then `$_`, which is thereby restored.
@@ -525,8 +517,9 @@ __sluice_step() {
     esac
     __sluice_last=$BASH_COMMAND __sluice_depth=${#FUNCNAME[@]} __sluice_file=${BASH_SOURCE[1]-} \
         __sluice_recent[++__sluice_steps % 32]=$BASH_COMMAND __sluice_at_depth[__sluice_depth]=$BASH_COMMAND
+    [[ $__sluice_trapping != "$BASHPID" ]] || __sluice_last='(a trap)' __sluice_recent[__sluice_steps % 32]=
     # That takes time. A pipeline that these begin is noticed at its next command.
-    [[ ! $__sluice_is_wary || (! $__sluice_has_late_text$__sluice_is_piping && $BASH_COMMAND == @(?('IFS= ')read|echo|printf|'['|'[['|for|case)' '*) ]] ||
+    [[ ! $__sluice_is_wary || (! $__sluice_has_late_text$__sluice_is_piping$__sluice_trapping && $BASH_COMMAND == @(?('IFS= ')read|echo|printf|'['|'[['|for|case)' '*) ]] ||
         __sluice_listen
 }
 
@@ -535,6 +528,10 @@ __sluice_step() {
 __sluice_error() {
     [[ ${BASH_SOURCE[1]-} == /sluice/scripts/* ]] && return "$1"
     [[ ($1 == 141 || $__sluice_lax == *e*) && $__sluice_lax != *t* ]] && return "$1"
+    if [[ $__sluice_trapping == "$BASHPID" ]]; then
+        [[ $__sluice_has_returned ]] || __sluice_judge_trap "$1"
+        return "$1"
+    fi
     # A subshell may end with a search that finds nothing, or with a count of 0.
     [[ $BASHPID == "$$" || "$1 $__sluice_last" == @('1 '@(?([efz])grep|expr|diff|which)|@(1|127)' command -v')' '* ]] ||
         __sluice_fail "$1" "$__sluice_last"

@@ -34,11 +34,12 @@ pub const BASH: &str = "/sluice/bash";
 /// What makes each bash set the traps.
 pub const VARIABLE: &str = "BASH_ENV=/sluice/scripts/failures.bash";
 
-const SCRIPTS: [(&str, &str); 6] = [
+const SCRIPTS: [(&str, &str); 7] = [
     ("bash.bash", include_str!("bash.bash")),
     ("as-asked.bash", include_str!("as-asked.bash")),
     ("command.bash", include_str!("command.bash")),
     ("failures.bash", include_str!("failures.bash")),
+    ("traps.bash", include_str!("traps.bash")),
     ("as-sh.bash", include_str!("as-sh.bash")),
     ("sh.bash", include_str!("sh.bash")),
 ];
