@@ -662,6 +662,7 @@ Each page is as it was written. [Rules](../README.md#all-entries) have since rep
 - [One emptied copy failed every night](one-emptied-copy-fails-every-night.md)
 - [One error in reading the old folder let `--overwrite` delete the job's input](overwrite-guard-opens-on-a-read-error.md)
 - [One expired scheduler ended a waiting `run`](expired-scheduler-ended-a-run.md)
+- [One export after a trial bound the folder to the trial's reference](trial-binds-an-export-to-its-reference.md)
 - [One failed `stat` published an output on S3 without one of its files](s3-output-lacks-a-file-after-a-stat-error.md)
 - [One file put every worker out of the cluster](one-file-locks-every-worker-out.md)
 - [One flipped bit in a packed reference failed a job](one-flipped-bit-in-the-reference-cache.md)

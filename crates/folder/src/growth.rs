@@ -2,7 +2,8 @@
 //!
 //! The files with reads on those contigs are *outgrown*, and no version can be made until they are counted again. If one is
 //! gone, the cohort can go back to its earlier reference. So that it always can, it counts no new file meanwhile, and its head
-//! keeps the earlier members of the files that it has counted again.
+//! keeps the earlier members of the files that it has counted again. An export also goes back with its data set, if that
+//! can replace each member and keeps the counts for the longer reference.
 
 use crate::input::Source;
 use crate::manifest::Manifest;
@@ -25,7 +26,7 @@ impl Snapshot<'_> {
 }
 
 impl Cohort {
-    fn open_plain_job(&self, snapshot: &Snapshot<'_>) -> Result<Box<dyn Job>> {
+    pub(crate) fn open_plain_job(&self, snapshot: &Snapshot<'_>) -> Result<Box<dyn Job>> {
         self.open_job(
             snapshot,
             &snapshot.settings()?,
@@ -75,13 +76,14 @@ impl Cohort {
     }
 
     /// Gives the cohort these settings if it has had them before, and says whether it has. Returns nothing if it must
-    /// try again.
+    /// try again. The `replaceable` members may stay for now, though they need the longer reference.
     pub(crate) fn go_back(
         &self,
         snapshot: &Snapshot<'_>,
         wanted: &Settings,
         spec: &CohortSpec,
         host: &Host,
+        replaceable: Option<&Members>,
     ) -> Result<Option<bool>> {
         let manifest = &snapshot.manifest;
         let present = snapshot.settings()?;
@@ -100,10 +102,16 @@ impl Cohort {
         let earlier_job = self.registry.open(&wanted.program(), host)?;
         let longer = snapshot.unsuited_to(&*earlier_job, &manifest.current.union(&of_head))?;
         let register = snapshot.register(&Scope::whole())?;
-        let exchanges = register.earlier_members(&longer, &of_head.difference(&manifest.erased));
+        let mut exchanges =
+            register.earlier_members(&longer, &of_head.difference(&manifest.erased));
         // Counts on the new contigs are given up only while no version could have them.
         let is_stranded = !snapshot.unsuited_to(&*present_job, &manifest.current)?.is_empty();
-        if longer.intersects(&of_head)
+        if let Some(replaceable) = replaceable {
+            exchanges.clear();
+            if !longer.intersection(&manifest.current).difference(replaceable).is_empty() {
+                return Ok(Some(false));
+            }
+        } else if longer.intersects(&of_head)
             || exchanges.len() < longer.len()
             || !longer.is_empty() && !is_stranded
         {

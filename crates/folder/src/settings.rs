@@ -100,7 +100,7 @@ impl Cohort {
             self.check_remarks_agree(&remarks)?;
         }
         let has_gone_back = log::latest(&self.place)?.is_some()
-            && self.retrying(|snapshot| self.go_back(snapshot, &settings, &spec, &host))?;
+            && self.retrying(|snapshot| self.go_back(snapshot, &settings, &spec, &host, None))?;
         let founding =
             if has_gone_back { Founding::Shortened } else { self.found(&settings, &spec, &host)? };
         if founding == Founding::Grown {
@@ -165,7 +165,7 @@ impl Cohort {
         Ok(spec_of(&*own)?.summary_key == self.settings_for(program)?.1.summary_key)
     }
 
-    fn settings_for(&self, program: &Program) -> Result<(Settings, CohortSpec, Host)> {
+    pub(crate) fn settings_for(&self, program: &Program) -> Result<(Settings, CohortSpec, Host)> {
         let mut host = self.host()?;
         for file in &program.on_demand {
             offer(&mut host, file.hash)?;

@@ -35,7 +35,7 @@ pub use fills::fill_target;
 pub use imports::keys_of;
 pub use index_chores::{IndexChore, chore_among};
 pub use layers::{Index, Layer, Sums};
-pub use references::Reference;
+pub use references::{Reference, reference_of};
 pub use units::{Forfeits, Summed, Units};
 
 use crate::MetaState;

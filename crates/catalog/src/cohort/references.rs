@@ -9,7 +9,7 @@ use super::{MemberKey, Store, Version, cohort_of};
 use crate::{MetaState, hash_of};
 use rustc_hash::{FxHashMap, FxHashSet};
 use serde::{Deserialize, Serialize};
-use sluice_protocol::{DataFile, JobSpec, MemberId, Members};
+use sluice_protocol::{ContentHash, DataFile, JobSpec, MemberId, Members};
 use std::collections::{BTreeMap, BTreeSet};
 
 /// Stands for the reference genome of a job, and for its sites if it is [widened](sluice_protocol::CohortSpec::is_widened).
@@ -20,9 +20,13 @@ pub struct Reference(pub(super) u64);
 impl Reference {
     pub fn of(spec: &JobSpec) -> Reference {
         let files = Vec::from_iter(spec.program.on_demand.iter().map(|file| file.hash));
-        let sites = cohort_of(spec).and_then(|cohort| cohort.descent.narrow_key);
-        Reference(hash_of(&(files, sites)).id().0)
+        Reference(reference_of(&files, cohort_of(spec).and_then(|it| it.descent.narrow_key)))
     }
+}
+
+/// The number that [a store lists](sluice_protocol::StoredFile::references) for a job with these files on demand.
+pub fn reference_of(files: &[ContentHash], sites: Option<ContentHash>) -> u64 {
+    hash_of(&(files, sites)).id().0
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]

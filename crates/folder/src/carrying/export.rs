@@ -180,6 +180,9 @@ impl Errand<'_> {
         }
         self.check_file_names(transcript, &register)?;
         let is_ahead = cohort.has_outgrown(&settings, &program)?;
+        if is_ahead && cohort.follow_back(transcript, &program)? {
+            return Ok(None);
+        }
         let wanted = self.wanted_files(transcript, &register, had, is_ahead);
         let remarks = remarks_to_follow(&transcript.roll, &description, &register);
         let is_unnamed = register.lacks_names();

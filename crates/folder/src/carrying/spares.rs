@@ -6,8 +6,9 @@ use super::export::{Passage, Source};
 use crate::register::{Register, Scope};
 use crate::settings::{Settings, spec_of};
 use crate::{Cohort, Snapshot};
+use sluice_catalog::cohort::reference_of;
 use sluice_mapreduce::cohort::indivisible;
-use sluice_mapreduce::{Description, LabelRules, Opened, PartBytes, Result};
+use sluice_mapreduce::{Description, LabelRules, Opened, PartBytes, Program, Result};
 use sluice_protocol::{
     CarriedFile, LEDGER, MemberId, Members, StoreOrigin, StoreOutline, StoredFile, Transcript,
 };
@@ -182,6 +183,30 @@ impl Errand<'_> {
 }
 
 impl Cohort {
+    /// Goes back to the shorter reference of a store's latest job, if the store has also had the cohort's and no counts
+    /// are given up: it can replace each member, and has that as a spare. Says whether the cohort has changed.
+    pub(super) fn follow_back(&self, transcript: &Transcript, program: &Program) -> Result<bool> {
+        let (settings, spec, host) = self.settings_for(program)?;
+        self.retrying(|snapshot| {
+            let job = self.open_plain_job(snapshot)?;
+            let longer = reference_of(&job.on_demand(), spec_of(&*job)?.descent.narrow_key);
+            let has_longer = |holding: &Holding<'_>| {
+                holding.members().any(|(_, stored)| stored.references.contains(&longer))
+            };
+            if !Holding::all(transcript).any(|holding| has_longer(&holding)) {
+                return Ok(Some(false));
+            }
+            let register = snapshot.register(&Scope::whole())?;
+            let replaceable = Holding::all(transcript).filter_map(|holding| {
+                let own = register.files.get(&holding.file.name)?;
+                let is_kept = own.hash != holding.file.attribution.content || has_longer(&holding);
+                (is_kept && holding.own.member.is_some() && !holding.own.is_wanted)
+                    .then(|| own.member_id())
+            });
+            self.go_back(snapshot, &settings, &spec, &host, Some(&replaceable.collect()))
+        })
+    }
+
     /// The origin for a store that an import makes, if it needs one to serve shorter references than the cohort's.
     pub(super) fn origin(
         &self,

@@ -217,6 +217,32 @@ fn a_nightly_export_keeps_the_counts_for_the_earlier_reference_until_their_file_
 }
 
 #[test]
+fn a_nightly_export_goes_back_with_its_data_set_after_a_trial_with_a_longer_reference() {
+    for is_new in [false, true] {
+        let sandbox = cohort();
+        night(&sandbox, "reference.fa");
+        if !is_new {
+            sandbox.ok("data export cohort copy");
+        }
+        for (reference, carriers) in [("grown.fa", WITH_VIRUS), ("reference.fa", WITHOUT)] {
+            night(&sandbox, reference);
+            sandbox.ok("data export cohort copy");
+            assert_eq!(carriers_in(&sandbox, "sluice fetch copy"), carriers);
+        }
+        sandbox.write("reads/cleo.sam", sam("Cleo", &[("c", 400), ("virus", 11)]));
+        sandbox.shell("sluice data add cohort --adopt $PWD/reads");
+        let all = night(&sandbox, "reference.fa");
+        sandbox.shell("sluice data export cohort copy; sluice cohort verify copy");
+        assert_eq!(carriers_in(&sandbox, "sluice fetch copy"), all);
+
+        let other = imported(&sandbox);
+        assert_eq!(night(&other, "reference.fa"), all);
+        other.ok("data drop cohort cleo.sam");
+        assert_eq!(night(&other, "grown.fa"), WITH_VIRUS);
+    }
+}
+
+#[test]
 fn a_withdrawal_from_an_export_leaves_the_others_counts_for_each_reference() {
     let sandbox = with_a_shared_file(&["Wilhelmina", "Cleo"]);
     sandbox.shell(
