@@ -439,6 +439,16 @@ fn a_form_whose_failures_cannot_be_seen_is_refused_unless_the_shell_is_lenient()
 }
 
 #[test]
+fn only_a_search_says_no_with_its_status_however_it_is_called() {
+    let careless = r#"command cat absent >g && cat g; echo end
+x=$(command -p cat absent) && echo "$x"; echo end
+ln -s /bin/false mygrep; ./mygrep && echo more; echo end"#;
+    check(careless, &[IN_SH[0], IN_BASH[1]], has_failed);
+    let sound = "command grep -q x f && echo x; /bin/grep -q x f && echo x; echo end";
+    check(sound, &[IN_SH[0], IN_BASH[1]], is_same);
+}
+
+#[test]
 fn a_builtin_has_the_status_and_the_words_that_dash_gives_it() {
     let same = r#"cd absent || echo $?; cd /usr && pwd; cd - >/dev/null; ls f
 command -v nosuchtool || echo $?; command -v cat; command -V nosuchtool || echo $?

@@ -25,6 +25,7 @@ __sluice_is_answer() {
     local __words=${2#\\}
     while [[ $__words == +([[:word:]])=*' '* && $__words != +([[:word:]])=?(\")'$('* ]]; do __words=${__words#* }; done
     [[ $__words != +([[:word:]])=?(\")'$('* ]] || __words=${__words#*'('}
+    while [[ $__words == @(command|builtin)' '[!-]* || $__words == 'command -p '* ]]; do __words=${__words#* } __words=${__words#-p }; done
     # A look at a file or for a program, whose complaint is thrown away.
     [[ $__words == *@('2> /dev/null'|'&> /dev/null'|'> /dev/null 2>&1')* &&
         $__words == @(@(ls|stat|touch|mkdir|rmdir|rm|cd|unalias|unset|complete)' '|*' --'@(version|help)' ')* ]] && return 0
@@ -39,7 +40,7 @@ __sluice_is_answer() {
     [[ $1 == 1 || "$1 $__words" == '127 '@(type|'command -'[vV])' '* ]] || return 1
     case ${__words%% *} in
     '[' | '[[' | '(('* | test | let | false | read | return | command | type | hash | kill | shift | getopts) ;;
-    *grep | rg | cmp | diff | expr | which) ;;
+    grep | [efzp]grep | z[ef]grep | [bx]zgrep | zstdgrep | */grep | */[efz]grep | rg | cmp | diff | expr | which) ;;
     *) return 1 ;;
     esac
 }
