@@ -147,7 +147,8 @@ impl Chance {
             Vec::from_iter((0..SAMPLED_PAIRS).map(draw).filter(|[one, other]| one != other))
         };
         let by_loci = linkage::measure(genotypes, &pairs[..pairs.len().min(PAIRS_FOR_LINKAGE)]);
-        let by_pairs = spread_of(genotypes, &pairs).filter(|_| samples >= MIN_SAMPLES);
+        let by_pairs =
+            spread_of(genotypes, &pairs, by_loci.factor()).filter(|_| samples >= MIN_SAMPLES);
         let linkage = by_pairs.into_iter().fold(by_loci.factor(), f64::max);
         Chance { linkage, by_loci, segments: linkage::segments(genotypes), reach }
     }
@@ -244,8 +245,9 @@ impl Chance {
     }
 }
 
-/// How much more some pairs' kinship varies than that of strangers at markers that are not linked.
-fn spread_of(genotypes: &Genotypes, pairs: &[[usize; 2]]) -> Option<f64> {
+/// How much more some pairs' kinship varies than that of strangers at markers that are not linked. If most are
+/// related, even by this much `linkage`, they vary by their degrees, which tells nothing of strangers.
+fn spread_of(genotypes: &Genotypes, pairs: &[[usize; 2]], linkage: f64) -> Option<f64> {
     let score = |&[one, other]: &[usize; 2]| {
         let shared = genotypes.compare(one, other);
         // This is KING's estimate within families, which a sample with too few heterozygotes does not lower.
@@ -259,7 +261,7 @@ fn spread_of(genotypes: &Genotypes, pairs: &[[usize; 2]]) -> Option<f64> {
     let quantile = |share: f64| scores.get((share * scores.len() as f64) as usize).copied();
     // Linked markers widen both sides. A large family widens only the upper, and mixed ancestry only the lower.
     let [lower, median, upper] = [quantile(0.16)?, quantile(0.5)?, quantile(0.84)?];
-    Some((upper - median).min(median - lower))
+    (median < DEVIATIONS_FROM_A_RIVAL * linkage).then(|| (upper - median).min(median - lower))
 }
 
 /// The pairs of relatives that have a chosen sample, each with the lower number first.
@@ -352,6 +354,27 @@ mod tests {
             ([2, 1999], Duplicate),
         ];
         assert_eq!(relatives(&samples, 200), due);
+    }
+
+    #[test]
+    fn a_cohort_that_is_one_family_shows_its_parents() {
+        let rng = &mut StdRng::seed_from_u64(1);
+        let founder =
+            |_| Vec::from_iter((0..6000).map(|_| [(); 2].map(|()| rng.random_range(0..2u8))));
+        let mut people = Vec::from_iter((0..4).map(founder));
+        let parents = [[0, 1], [0, 1], [2, 4], [2, 4], [2, 4], [3, 5], [3, 5], [3, 5]];
+        for [father, mother] in parents {
+            let both = people[father].iter().zip(&people[mother]);
+            let child = both.map(|(his, hers)| [his, hers].map(|two| two[rng.random_range(0..2)]));
+            people.push(child.collect());
+        }
+        let calls = |person: &Vec<[u8; 2]>| person.iter().map(|[a, b]| Some(a + b)).collect();
+        let found = relatives(&Vec::from_iter(people.iter().map(calls)), people.len());
+        let is_found = |pair| found.iter().any(|(other, _)| *other == pair);
+        for (child, parents) in (4..).zip(parents) {
+            assert!(parents.iter().all(|parent| is_found([*parent, child])), "{found:?}");
+        }
+        assert!(found.iter().all(|([_, later], _)| *later >= 4), "{found:?}");
     }
 
     #[test]
