@@ -137,12 +137,14 @@ struct Line {
     is_on_unknown_contig: bool,
     /// Whether one of its alleles changes several bases, as no row does.
     is_complex: bool,
+    /// Whether it names no change of bases, as with `<DEL>` or a dot.
+    is_symbolic: bool,
 }
 
 impl Reader<'_> {
     fn read(&self, path: &Path, copy: &Path, holders: &mut dyn Holders) -> Result<Vec<Entry>> {
         let (mut entries, mut lines, mut unknown, mut complex) = (Vec::new(), 0u64, 0, 0);
-        let mut sample = Sample::default();
+        let (mut sample, mut symbolic) = (Sample::default(), 0);
         let is_meant = |entry: &Entry| {
             self.regions.is_none_or(|all| all.contains(entry.contig, entry.position.into()))
         };
@@ -152,6 +154,7 @@ impl Reader<'_> {
             lines += 1;
             unknown += u64::from(line.is_on_unknown_contig);
             complex += u64::from(line.is_complex);
+            symbolic += u64::from(line.is_symbolic);
         })?;
         let file = path.display();
         if lines == 0 {
@@ -168,6 +171,11 @@ impl Reader<'_> {
             holders.warn(&format!(
                 "{file}: {complex} lines change several bases at once, and so match no row; use \
                  bcftools norm --atomize"
+            ));
+        }
+        if symbolic > 0 {
+            holders.warn(&format!(
+                "{file}: {symbolic} lines have a symbolic allele or none, and so match no row"
             ));
         }
         sample.check(holders, path, self.lengths)?;
@@ -243,7 +251,8 @@ impl Reader<'_> {
         let old = normalized(reference);
         for alternative in alternatives.split(',').map(str::trim).filter(|_| position > 0) {
             let is_symbolic = matches!(alternative, "." | "*")
-                || alternative.contains(['<', '[', ']'])
+                || alternative.starts_with('<') && alternative.ends_with('>')
+                || alternative.contains(['[', ']']) && alternative.contains(':')
                 || alternative.starts_with('.') != alternative.ends_with('.');
             if is_symbolic {
                 continue;
@@ -265,6 +274,7 @@ impl Reader<'_> {
                 code: code_of(old[skipped], &change),
             });
         }
+        line.is_symbolic = line.entries.is_empty() && !line.is_complex;
         Ok(line)
     }
 }
@@ -285,7 +295,10 @@ fn cells_of(row: TableRow<'_>) -> Option<([&str; 4], &[&str])> {
         }
         // The rows of a VCF without its header.
         TableRow::Plain(&[contig, position, id, old, new, ref rest @ ..])
-            if is_number(position) && !are_bases(id) && !is_number(id) && id != "-" =>
+            if is_number(position)
+                && (!are_bases(id) || id == "NA")
+                && !is_number(id)
+                && id != "-" =>
         {
             Some(([contig, position, old, new], rest))
         }

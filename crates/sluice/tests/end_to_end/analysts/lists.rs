@@ -44,6 +44,16 @@ fn no_allele_of_a_line_is_dropped() {
 }
 
 #[test]
+fn no_line_passes_in_silence_for_a_symbolic_allele_or_an_id_that_is_missing() {
+    let sandbox = study("");
+    refuses(&sandbox, "CHROM,POS,REF,ALT\nc,100,A,['C']\n", "must be bases");
+    assert_eq!(listed(&sandbox, "c 100 NA A C\nc 200 rs1 A C\n", ""), "Ann@100 Bea@200");
+    sandbox.write("list", "CHROM,POS,REF,ALT\nc,100,A,<DEL>\nc,200,A,A[c:300[\nc,200,A,C\n");
+    let said = sandbox.shell("sluice fetch study --carriers --alleles-file list 2>&1");
+    assert!(said.contains("2 lines have a symbolic allele") && said.contains("Bea"), "{said}");
+}
+
+#[test]
 fn a_further_alt_in_a_cell_of_its_own_is_not_dropped() {
     let sandbox = study("");
     for list in ["c:100:A:C,benign\nc:200:A:G,C,benign\n", "c:100:A:G, C\n", "c:100:A:G;C\n"] {
