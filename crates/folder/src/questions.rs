@@ -313,9 +313,12 @@ impl Cohort {
                         format: whole()?,
                     },
                     // Few questions need the reference, which is large.
-                    Some((look_up, Err(_)))
-                        if asked.has_given_options && self.restore_files(snapshot, settings)?.1 =>
+                    Some((look_up, answer))
+                        if (answer.is_err() || !asked.warnings.borrow().is_empty())
+                            && asked.has_given_options
+                            && self.restore_files(snapshot, settings)?.1 =>
                     {
+                        asked.warnings.take();
                         look_up.answer(&mut asked, is_printed)?
                     }
                     Some((_, answer)) => answer?,

@@ -110,7 +110,7 @@ impl LookUp for Asked {
                 let file = self.table_file("carriers.tsv", "carriers.parquet")?;
                 let answers = self.ask(holders)?;
                 file.answer(
-                    &split_indels::recheck(holders, &self.query, answers)?,
+                    &split_indels::recheck(holders, &self.query, answers, self.if_partial)?,
                     holders.scratch(),
                 )
             }

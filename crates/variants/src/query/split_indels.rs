@@ -14,6 +14,7 @@ use super::client::options_of;
 use super::filters::Filters;
 use super::frame::{Frame, Value};
 use super::names::SampleNames;
+use super::partial::IfPartial;
 use super::series::for_each_in;
 use super::spellings::{Amendment, all_spellings, for_each_row_of, totals_of};
 use super::{Query, Question};
@@ -39,6 +40,7 @@ pub(super) fn recheck(
     holders: &mut dyn Holders,
     query: &Query,
     answers: Vec<PathBuf>,
+    if_partial: IfPartial,
 ) -> Result<Vec<PathBuf>> {
     if !query.filters.rechecks_indels {
         return Ok(answers);
@@ -48,6 +50,7 @@ pub(super) fn recheck(
     let mut check = Recheck {
         holders,
         query,
+        if_partial,
         reference: ReferenceState::Unopened,
         counts_mates_once: false,
         served: FxHashSet::default(),
@@ -95,6 +98,7 @@ enum ReferenceState {
 struct Recheck<'a> {
     holders: &'a mut dyn Holders,
     query: &'a Query,
+    if_partial: IfPartial,
     reference: ReferenceState,
     /// This is known once the reference is open.
     counts_mates_once: bool,
@@ -234,10 +238,11 @@ impl Recheck<'_> {
             self.reference = match opened {
                 Ok(reference) => ReferenceState::Open(Box::new(reference)),
                 Err(failure) => {
-                    self.holders.warn(&format!(
+                    let lack = format!(
                         "an indel may seem new or rare, or lack a carrier, since reads show it at another position, which \
                          only the job's reference can tell ({failure}); put it on this machine"
-                    ));
+                    );
+                    self.if_partial.apply(self.holders, &lack)?;
                     ReferenceState::Lacking
                 }
             };

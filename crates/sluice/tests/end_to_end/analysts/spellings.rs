@@ -154,6 +154,20 @@ fn split_between_spellings(sandbox: &Sandbox, genome: &str, sample: &str, firsts
 }
 
 #[test]
+fn a_cohort_adds_up_spellings_by_its_own_reference_on_a_machine_that_lacks_it() {
+    let (sandbox, genome) = with_reference();
+    split_between_spellings(&sandbox, &genome, "kid", [1001, 1002]);
+    count(&sandbox, "study", "");
+    sandbox.shell("rm *.fa");
+    for (cache, options) in [("one", ""), ("other", "--allow-partial")] {
+        let ask = format!(
+            "SLUICE_CACHE=$PWD/{cache} sluice fetch ./study --carriers --min-fraction 0.4 {options}"
+        );
+        assert_eq!(sandbox.shell(&format!("{ask} 2>&1 | grep -c kid")), "1\n");
+    }
+}
+
+#[test]
 fn a_carrier_whose_reads_are_split_between_spellings_passes_by_all_of_them() {
     let (sandbox, genome) = with_reference();
     split_between_spellings(&sandbox, &genome, "kid", [1001, 1002]);
