@@ -227,7 +227,7 @@ impl Cohort {
                 if left.is_empty() {
                     return Ok(Some(()));
                 }
-                self.check_growth_can_end(&snapshot.manifest, &left, entries)?;
+                self.check_growth_can_end(snapshot, (&left, &addition.other_shares), entries)?;
                 let total_bytes =
                     *total_bytes.get_or_insert(left.iter().map(|source| source.bytes).sum());
                 let sources = next_round(&left);

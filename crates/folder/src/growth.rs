@@ -12,7 +12,7 @@ use crate::settings::{Settings, spec_of};
 use crate::{Cohort, Snapshot};
 use sluice_mapreduce::cohort::{CohortSpec, of_other_reference};
 use sluice_mapreduce::{Description, Failure, Host, Job, LabelRules, Result};
-use sluice_protocol::{LEDGER, MemberId, Members};
+use sluice_protocol::{LEDGER, MemberId, Members, name_hash};
 use std::collections::BTreeMap;
 
 impl Snapshot<'_> {
@@ -53,18 +53,21 @@ impl Cohort {
         noted.map(drop)
     }
 
-    /// Refuses to count new files, unless all outgrown ones are among the `sources`. Those have these `entries`.
+    /// Refuses to count new files, unless all outgrown ones are among the `sources`, which have these `entries`, or are
+    /// in the `other_shares` of an array.
     pub(crate) fn check_growth_can_end(
         &self,
-        manifest: &Manifest,
-        sources: &[&Source],
+        snapshot: &Snapshot<'_>,
+        (sources, other_shares): (&[&Source], &[Source]),
         entries: &BTreeMap<String, Entry>,
     ) -> Result<()> {
-        let outgrown = manifest.outgrown.intersection(&manifest.current);
+        let outgrown = snapshot.manifest.outgrown.intersection(&snapshot.manifest.current);
         if outgrown.is_empty() || sources.iter().all(|source| entries.contains_key(&source.name)) {
             return Ok(());
         }
-        match outgrown.difference(&entries.values().map(Entry::member_id).collect()).len() {
+        let others = snapshot.entries(other_shares.iter().map(|source| name_hash(&source.name)))?;
+        let at_hand = entries.values().chain(others.values()).map(Entry::member_id).collect();
+        match outgrown.difference(&at_hand).len() {
             0 => Ok(()),
             count => Err(Failure::Input(format!(
                 "no new file was counted, since {count} of the cohort's have yet to be counted on its new contigs; \

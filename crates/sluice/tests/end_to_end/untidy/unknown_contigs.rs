@@ -113,6 +113,27 @@ fn so_does_a_cohort_in_a_folder() {
 }
 
 #[test]
+fn an_array_counts_new_files_beside_those_that_a_gained_contig_has_outgrown() {
+    let sandbox = Sandbox::new();
+    write_files(&sandbox);
+    let write = |numbers: std::ops::Range<u32>| {
+        for number in numbers {
+            let reads = sam(&format!("S{number}"), &[("c", 400 + number), ("virus", 10 + number)]);
+            sandbox.write(&format!("reads/s{number}.sam"), reads);
+        }
+    };
+    for (reference, numbers) in [("reference.fa", 0..9), ("grown.fa", 9..18)] {
+        write(numbers);
+        sandbox.shell(&format!(
+            "sluice cohort init study --reference {reference}
+             for part in 1 2 3; do sluice cohort add study reads --skip-unknown --part $part/3; done
+             sluice cohort update study"
+        ));
+    }
+    assert_eq!(carriers_in(&sandbox, "sluice fetch study").matches("@virus").count(), 19);
+}
+
+#[test]
 fn an_export_follows_a_reference_that_has_gained_a_contig() {
     let sandbox = Sandbox::with_cluster("--threads 1 --schedulers 1");
     write_files(&sandbox);
