@@ -196,6 +196,7 @@ Each page is as it was written. [Rules](../README.md#all-entries) have since rep
 - [A leader whose clock said 1970 refused everyone](leader-clock-1970-stops-cluster.md)
 - [A line of ploidy for a contig that the reference lacks was ignored](ploidy-line-for-no-contig-is-ignored.md)
 - [A list of alleles lost entries with status 0](lists-of-alleles-lost-entries.md)
+- [A list of alleles lost lines in silence](allele-list-drops-bracketed-lines.md)
 - [A living link of 40 kbit/s looked dead](crawling-holder-remaps-for-ever.md)
 - [A log beside a BAM file was called compressed](text-log-beside-a-bam-is-called-compressed.md)
 - [A long deletion killed workers](long-deletion-kills-workers.md)
@@ -513,6 +514,7 @@ Each page is as it was written. [Rules](../README.md#all-entries) have since rep
 - [An allele with a wrong `REF` got another's row](wrong-ref-gets-anothers-row.md)
 - [An analyst could export a folder that was closed to her](export-reads-a-closed-folder.md)
 - [An archived file whose copies once differed stopped all jobs for good](archived-file-with-a-differing-copy-stops-all-jobs.md)
+- [An array of `add` tasks never got anywhere after the reference had grown](array-cannot-end-a-references-growth.md)
 - [An earlier batch's third copy waited for a night's commit](earlier-third-copy-waited-for-a-night.md)
 - [An earlier job by path keeps her pileups](earlier-job-by-path-keeps-her-pileups.md)
 - [An edit ended the comparison of lazily adopted copies](edit-ended-the-comparison-of-copies.md)
@@ -532,11 +534,14 @@ Each page is as it was written. [Rules](../README.md#all-entries) have since rep
 - [An expiry, a recount or a restore had a store unlink its batches](expired-version-is-deleted-for-good.md)
 - [An export after a readmission advised dropping a shared file](export-after-a-readmission-advises-a-drop.md)
 - [An export carried the counts of another reference](export-took-another-references-members.md)
+- [An export could not be imported after a sample was renamed and withdrawn](import-offers-a-withdrawn-file-for-ever.md)
 - [An export dropped a file that had been added to the folder again](export-drops-a-returned-file.md)
 - [An export kept counting a withdrawn person's lane that it had got without a sheet](export-kept-a-lane-without-a-sheet.md)
 - [An export kept the header's name of a withdrawn read group](export-keeps-a-header-name-of-version-7.md)
+- [An export left out somebody whose reads have no group](export-drops-ungrouped-reads-beside-a-withdrawn-sample.md)
 - [An export left out the counts for other references](export-left-out-the-other-references-counts.md)
 - [An export lost a renamed file until the next night](export-drops-a-renamed-file-early.md)
+- [An export missed the relabel of a file that was dropped on the same day](export-misses-the-relabel-of-a-dropped-file.md)
 - [An export missed the renaming of a file that had left](export-missed-the-renaming-of-a-former-file.md)
 - [An export that had been moved erased a readmitted sample](moved-export-erases-a-readmitted-sample.md)
 - [An export to `s3a://` stayed on the client's disk](mistyped-url-became-a-local-folder.md)
@@ -544,6 +549,7 @@ Each page is as it was written. [Rules](../README.md#all-entries) have since rep
 - [An export undid a relabel that was made in the folder](export-undoes-a-relabel.md)
 - [An export undid the folder's relabel of files that had been renamed](export-undoes-a-relabel-of-renamed-files.md)
 - [An export went on answering by its first night's options and sexes](export-answers-by-earlier-options.md)
+- [An import after a restore stopped all nights of its data set](import-after-a-restore-stops-the-nights.md)
 - [An import failed with keys that could only read](import-needs-more-than-the-right-to-read.md)
 - [An import from another study gave two persons one column](import-pools-namesakes.md)
 - [An import gave up a sum of two samples without asking](carried-withdrawal-confirmed-a-loss.md)
@@ -614,6 +620,7 @@ Each page is as it was written. [Rules](../README.md#all-entries) have since rep
 - [Emptying the folder of kept runs ended reuse](emptied-kept-folder-ends-reuse.md)
 - [Every stream job hung where another filter refuses fallocate](stream-hangs-where-fallocate-is-refused.md)
 - [Failed jobs were forgotten at once when 10,000 outputs were kept](new-jobs-forgotten-once-outputs-fill-the-table.md)
+- [Filtered carriers were wrong on a machine without the reference](carriers-without-the-reference-are-wrong.md)
 - [Filters went by one spelling of an indel](filters-go-by-one-spelling.md)
 - [Four adoptions blocked all others](four-adoptions-block-all-others.md)
 - [Four more kinds of copy counted twice](four-more-copies-count-twice.md)
@@ -821,6 +828,7 @@ Each page is as it was written. [Rules](../README.md#all-entries) have since rep
 - [Workers that were drained long ago hold up every withdrawal](old-drained-workers-hold-up-withdrawals.md)
 - [Workers that were long gone idled a new leader's slots](gone-workers-idle-a-new-leaders-slots.md)
 - [`--groups` took S001 for a misspelt S010](groups-take-s010-for-s001.md)
+- [`--kinship` found no relatives in a cohort that is one family](kinship-misses-a-cohort-that-is-one-family.md)
 - [`--overwrite` asked about input before the delivery, and not after it](overwrite-asks-about-input-too-early.md)
 - [`--overwrite` deleted adopted files](overwrite-deletes-adopted-input.md)
 - [`--overwrite` deleted input on S3](overwrite-deletes-s3-input.md)
@@ -836,6 +844,7 @@ Each page is as it was written. [Rules](../README.md#all-entries) have since rep
 - [`cluster down` deleted a user's `.pem` files](down-deletes-a-users-pem.md)
 - [`cluster down` deleted a user's files in a node's subfolders](down-deletes-a-users-file-in-scratch.md)
 - [`cluster up` advised deleting the data](cluster-up-advises-deleting-the-data.md)
+- [`command tool && next` hid the tool's failure from `stream`](command-hides-a-failure.md)
 - [`data add` of equal files made earlier backups lose them](adding-equal-files-voids-the-backup.md)
 - [`errexit` cut sound `stream` scripts short](errexit-cut-sound-scripts-short.md)
 - [`eval`, a piped script and `bash --posix` hid a failure from `stream`](eval-and-posix-bash-hid-a-failure.md)

@@ -36,7 +36,9 @@ impl Register {
         let (mut ruling, mut preview) = self.persons.plan_withdrawal(&files, &request)?;
         if !preview.unread.is_empty() {
             for name in &preview.unread {
-                request.ungrouped.entry(name.clone()).or_insert_with(|| self.has_ungrouped(name));
+                // A file that an export is bringing has no columns yet, and its data set has kept it for those reads.
+                let may_have = || self.files[name].member.is_none() || self.has_ungrouped(name);
+                request.ungrouped.entry(name.clone()).or_insert_with(may_have);
             }
             (ruling, preview) = self.persons.plan_withdrawal(&files, &request)?;
         }

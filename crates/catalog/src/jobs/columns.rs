@@ -11,7 +11,7 @@ use crate::cohort::{NewVersion, StoreId, cohort_of};
 use crate::persons::NameHash;
 use crate::{Entry, MetaState, Rules};
 use serde::{Deserialize, Serialize};
-use sluice_protocol::{JobId, Member, MemberId, Members, Resource, name_hash};
+use sluice_protocol::{DataFile, JobId, Member, MemberId, Members, Resource, name_hash};
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
@@ -83,6 +83,17 @@ impl MetaState {
     /// Those of a new version's members that its review is to describe.
     pub fn unrecorded_members(&self, store: StoreId, members: &Members) -> Members {
         self.member_records.lacking(store, members)
+    }
+
+    /// Whether a cohort store has counted reads without a group in a file, which may be archived by now.
+    pub(crate) fn has_counted_ungrouped(&self, entry: &Entry, file: &DataFile) -> bool {
+        let listed = entry.persons().list(file);
+        self.stores_of(&entry.dataset.name).any(|store| {
+            let records = self.member_records.0.get(&store.id);
+            let record = store.member_of(file).and_then(|member| records?.records.get(&member));
+            let mut presumed = listed.presumed.difference(&listed.samples);
+            record.is_some_and(|record| presumed.any(|name| record.labels.contains(name)))
+        })
     }
 
     /// The names of a committed job's columns, if they are recorded.

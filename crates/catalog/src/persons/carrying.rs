@@ -215,6 +215,35 @@ impl Persons {
         }
         editor.finish();
     }
+
+    /// Gives withdrawn persons the read groups that another table has for them in some present files. A cohort takes
+    /// those out of a file's header, so that this alone leaves such a person without a place.
+    pub(crate) fn place_as_told(&mut self, files: &[CarriedFile], numbering: &mut Numbering) {
+        let mut editor = Editor::new(self, numbering);
+        for CarriedFile { attribution: told, .. } in files {
+            let lacks_places = |place: &Place| {
+                let record = editor.table.record(*place);
+                record.content == Some(told.content) && !record.unplaced.is_empty()
+            };
+            let Some(place) = editor.table.present.get(&told.name).copied().filter(lacks_places)
+            else {
+                continue;
+            };
+            editor.change(place, |record, numbering| {
+                let theirs = FileRecord::as_told(told, LaneId::default);
+                let is_lost = |lane: &&Lane| {
+                    record.lane(lane.part).is_none()
+                        && lane.holder.is_some_and(|name| record.unplaced.contains(&name))
+                };
+                let lost = Vec::from_iter(theirs.withdrawn().filter(is_lost));
+                record.unplaced.retain(|name| lost.iter().all(|lane| lane.holder != Some(*name)));
+                let lanes =
+                    lost.into_iter().map(|lane| Lane { id: numbering.lane(), ..lane.clone() });
+                record.lanes.splice(..0, lanes);
+            });
+        }
+        editor.finish();
+    }
 }
 
 impl Editor<'_> {

@@ -43,7 +43,7 @@ impl Errand<'_> {
         let mut night = None;
         if self.is_export {
             night = Some(self.check_export(transcript, snapshot, register, &settings)?);
-            register.follow_names_of(&transcript.roll);
+            register.follow_names_of(transcript);
             roll = register.roll();
         } else {
             self.check_import(transcript, register, &roll, &settings)?;

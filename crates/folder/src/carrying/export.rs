@@ -12,8 +12,8 @@ use sluice_mapreduce::{
     Description, Failure, Job, Opened, PartBytes, Result, Sheet, disk, unwritable,
 };
 use sluice_protocol::{
-    BasePart, CarriedFile, CopyOrder, LEDGER, MemberId, Members, Partition, Review, Roll,
-    StoreOutline, StoredFile, Transcript, WhichStore,
+    AttributedLane, BasePart, CarriedFile, CopyOrder, Grounds, LEDGER, MemberId, Members,
+    Partition, Review, Roll, StoreOutline, StoredFile, Transcript, WhichStore,
 };
 use std::collections::{BTreeMap, BTreeSet};
 use std::fs::File;
@@ -231,8 +231,10 @@ impl Errand<'_> {
                     && (!own.is_wanted || stored.is_wanted)
             };
             let is_better = |own: &Entry| !own.is_wanted && (stored.is_wanted || is_ahead);
-            let mut lanes =
-                file.attribution.lanes.iter().filter(|lane| lane.has_reads == Some(true));
+            // A sheet may have given somebody reads without a group that nobody has looked for.
+            let may_have_reads =
+                |lane: &&AttributedLane| lane.has_reads.unwrap_or(lane.grounds == Grounds::Settled);
+            let mut lanes = file.attribution.lanes.iter().filter(may_have_reads);
             match stored.member {
                 _ if had.contains(&stored.mark) => {}
                 _ if lanes.all(|lane| rolls::is_withheld(lane, &transcript.roll.withdrawn)) => {}

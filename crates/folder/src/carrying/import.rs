@@ -120,7 +120,11 @@ fn files_for<'a>(data_set: &Roll, cohort: &'a Roll) -> Vec<&'a CarriedFile> {
     let is_news = |file: &&CarriedFile| {
         let told = &file.attribution;
         let Some(CarriedFile { attribution: known, .. }) = present.get(&file.name) else {
-            return !renamed.contains(&told.content);
+            // The cohort may keep a file of which only now its columns show that all is withdrawn.
+            let mut filled = told.lanes.iter().filter(|lane| lane.has_reads != Some(false));
+            let is_all_withdrawn = told.withdrawn_names().next().is_some()
+                && filled.all(|lane| lane.grounds == Grounds::Withdrawn);
+            return !renamed.contains(&told.content) && !is_all_withdrawn;
         };
         let is_open = |part| {
             let lane = known.lane(part).filter(|_| known.detail == told.detail);

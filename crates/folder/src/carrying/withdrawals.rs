@@ -9,18 +9,26 @@ use super::{Errand, Standing};
 use crate::register::{Register, Scope};
 use sluice_mapreduce::{Failure, Result, Sheet};
 use sluice_protocol::{
-    CarriedFile, CohortEvent, Consent, LinkStep, Roll, Transcript, Withdraw, name_hash,
+    CarriedFile, CohortEvent, Consent, LinkStep, Transcript, Withdraw, name_hash,
 };
-use std::collections::BTreeSet;
+use std::collections::{BTreeSet, HashMap};
 
 impl Register {
-    /// Gives those of its files that a data set has too to the persons that are recorded there.
-    pub(super) fn follow_names_of(&mut self, data_set: &Roll) {
+    /// Gives those of its files that a data set has too, or has just dropped, to the persons that are recorded there.
+    pub(super) fn follow_names_of(&mut self, transcript: &Transcript) {
+        let data_set = &transcript.roll;
         self.persons.follow_former(&data_set.others, &mut self.numbering);
         let is_common = |file: &&CarriedFile| {
             self.files.get(&file.name).is_some_and(|own| own.hash == file.attribution.content)
         };
-        let common = Vec::from_iter(data_set.files.iter().filter(is_common).cloned());
+        let mut common = Vec::from_iter(data_set.files.iter().filter(is_common).cloned());
+        let former = data_set.others.iter().map(|told| ((told.name, told.content), told));
+        let former = HashMap::<_, _>::from_iter(former);
+        common.extend(self.files_dropped_by(transcript).iter().filter_map(|name| {
+            let own = self.persons.carried(&self.files[name].as_file(name))?;
+            let told = former.get(&(own.attribution.name, own.attribution.content))?;
+            Some(CarriedFile { attribution: (*told).clone(), ..own })
+        }));
         let revision = self.persons.revision();
         self.persons.learn(&common, true, &mut self.numbering);
         if data_set.has_sheet && !self.persons.has_sheet() {
@@ -108,7 +116,7 @@ impl Errand<'_> {
             let mut has_returned = false;
             if follows {
                 self.check_names_may_follow(transcript, register)?;
-                register.follow_names_of(data_set);
+                register.follow_names_of(transcript);
                 register.persons.learn_former(&data_set.others, &mut register.numbering);
             }
             let roll = register.roll();

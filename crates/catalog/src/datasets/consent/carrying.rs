@@ -66,8 +66,12 @@ impl MetaState {
     /// Completes that, now that the files are present.
     pub(crate) fn name_carried_persons(&mut self, name: &str, change: &ConsentChange) {
         if let Step::Carry { roll, .. } = &change.step {
+            let rules = self.rules;
             self.change_persons(name, |persons, _, numbering| {
                 persons.learn(&roll.files, false, numbering);
+                if rules == crate::Rules::Present {
+                    persons.place_as_told(&roll.files, numbering);
+                }
                 BTreeSet::new()
             });
         }

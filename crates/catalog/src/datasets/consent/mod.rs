@@ -104,7 +104,14 @@ impl MetaState {
     ) -> Result<(ConsentChange, Preview), Refusal> {
         let name = &entry.dataset.name;
         let (step, preview) = match consent {
-            Consent::Withdraw(request) => self.plan_withdrawal(entry, request)?,
+            Consent::Withdraw(request) => {
+                let mut request = request.clone();
+                let files = entry.dataset.files.iter();
+                let unreadable = files.filter(|file| request.unreadable.contains(&file.name));
+                let counted = unreadable.filter(|file| self.has_counted_ungrouped(entry, file));
+                request.ungrouped.extend(counted.map(|file| (file.name.clone(), true)));
+                self.plan_withdrawal(entry, &request)?
+            }
             Consent::Readmit(labels) => {
                 let withdrawn = entry.persons.withdrawn_names();
                 if let Some(label) =

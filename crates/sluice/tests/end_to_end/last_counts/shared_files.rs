@@ -46,6 +46,101 @@ fn a_folder_asks_before_it_gives_up_a_sum_of_two_persons() {
     assert_eq!(carriers(&sandbox, "study"), "Bea@2 Cleo@3");
 }
 
+/// A cluster that has counted Ada's read group and some reads without a group in one file, which is archived.
+fn with_ungrouped_reads(options: &str) -> Sandbox {
+    let sandbox = Sandbox::with_cluster("--threads 1 --schedulers 1");
+    write_files(&sandbox, ["Ada", "Bea"]);
+    let lines = "Ada,pair.sam,g1\nBeatrice,pair.sam,\nCleo,cleo.sam,\n";
+    sandbox.write("sheet", format!("sample,file,read_group\n{lines}"));
+    sandbox.shell(
+        "sed -i '/ID:g2/d; s/\tRG:Z:g2//' reads/pair.sam; sluice data adopt cohort $PWD/reads",
+    );
+    night(&sandbox, options);
+    sandbox.shell("rm reads/*; touch reads/README");
+    sandbox
+}
+
+#[test]
+fn an_export_keeps_the_ungrouped_reads_beside_a_withdrawn_persons_in_an_archived_file() {
+    for (options, due) in [("--sample-sheet sheet", "Beatrice@2 Cleo@3"), ("", "pair@2 Cleo@3")] {
+        let sandbox = with_ungrouped_reads(options);
+        sandbox.shell("sed -i /Ada/d sheet; sluice data withdraw cohort Ada --outputs --confirm");
+        assert_eq!(night(&sandbox, options), due);
+        sandbox.ok("data export cohort study");
+        assert_eq!(carriers(&sandbox, "study"), due);
+        assert_eq!(sandbox.ok("data export cohort study")["bytes"], 0);
+    }
+}
+
+#[test]
+fn a_withdrawal_erases_the_ungrouped_reads_of_an_archived_file_also_from_the_trash() {
+    let sandbox = with_ungrouped_reads("--sample-sheet sheet");
+    sandbox.shell(
+        "sed -i /Beatrice/d sheet; sluice data withdraw cohort Beatrice --outputs --confirm",
+    );
+    assert_eq!(night(&sandbox, "--sample-sheet sheet"), "Ada@1 Cleo@3");
+    until("no worker has her", || {
+        crate::store_homes::files_with(&sandbox, "?", "Beatrice").is_empty()
+    });
+}
+
+#[test]
+fn an_export_can_be_imported_after_an_archived_sample_was_renamed_and_withdrawn() {
+    let sandbox = Sandbox::with_cluster("--threads 1 --schedulers 1");
+    write_files(&sandbox, ["Ada", "Bea"]);
+    sandbox.write(
+        "sheet",
+        "sample,file,read_group\nAda,pair.sam,g1\nBea,pair.sam,g2\nClio,cleo.sam,g3\n",
+    );
+    sandbox.shell("sluice data adopt cohort $PWD/reads");
+    night(&sandbox, "--sample-sheet sheet");
+    sandbox.shell(
+        "sluice data export cohort study; rm reads/*; touch reads/README; sed -i s/Clio/Chloe/ sheet
+         sluice data relabel cohort --sample-sheet sheet; sed -i /Chloe/d sheet
+         sluice data withdraw cohort Chloe --outputs --confirm",
+    );
+    night(&sandbox, "--sample-sheet sheet");
+    sandbox.shell("sluice data export cohort study; sluice data import drill study");
+    assert_eq!(carriers(&sandbox, "data:drill"), "Ada@1 Bea@2");
+}
+
+#[test]
+fn an_export_follows_the_relabel_of_a_file_that_has_been_dropped_since() {
+    let sandbox = Sandbox::with_cluster("--threads 1 --schedulers 1");
+    write_files(&sandbox, ["Ada", "Bea"]);
+    write_sheet(&sandbox, ["Ada", "Bea"]);
+    sandbox.shell("sluice data adopt cohort $PWD/reads");
+    night(&sandbox, "--sample-sheet sheet");
+    sandbox.shell(
+        "sluice data export cohort study; sed -i 's/^Bea/Cleo/; t; s/^Cleo/Bea/' sheet
+         sluice data relabel cohort --sample-sheet sheet; sluice data drop cohort cleo.sam
+         sed -i /cleo.sam/d sheet",
+    );
+    night(&sandbox, "--sample-sheet sheet");
+    sandbox.shell(
+        "sluice data export cohort study; sluice data withdraw cohort Cleo --outputs; sed -i /Cleo/d sheet",
+    );
+    night(&sandbox, "--sample-sheet sheet");
+    sandbox.ok("data export cohort study");
+    assert_eq!(carriers(&sandbox, "study"), "Ada@1");
+}
+
+#[test]
+fn an_import_brings_back_a_shared_file_that_a_restore_has_lost_with_its_withdrawal() {
+    let sandbox = Sandbox::with_cluster("--threads 1");
+    write_files(&sandbox, ["Ada", "Bea"]);
+    sandbox.shell("sluice data adopt cohort $PWD/reads cleo.sam");
+    night(&sandbox, "");
+    sandbox.shell("sluice admin backup before; sluice data add cohort --adopt $PWD/reads");
+    night(&sandbox, "");
+    sandbox.ok("data withdraw cohort Ada --outputs");
+    night(&sandbox, "");
+    sandbox.shell("sluice data export cohort study; rm reads/*; touch reads/README");
+    crate::backup::wipe_and_restore(&sandbox, "before");
+    sandbox.ok("data import cohort study");
+    assert_eq!(night(&sandbox, ""), "Bea@2 Cleo@3");
+}
+
 #[test]
 fn a_relabel_that_gives_half_a_sum_to_a_withdrawn_person_erases_it_only_once_that_is_confirmed() {
     let sandbox = Sandbox::with_cluster("--threads 1 --schedulers 1");
