@@ -188,9 +188,8 @@ A test finds all 24 mixtures of trimming, realigning, renaming, flattening and a
 
 ## Reads that cross a border
 
-`samtools view all.bam chr1:1-1000` and `chr1:1001-2000` both have the reads that cross position 1000. Both records count, and that is the specified count. The table is defined as that of `samtools mpileup` on the given files, and nothing but a flag or
-the mapping quality drops a read. `touching_regions_count_each_record_as_one_file_of_them_would` asserts it. The only other choice is to refuse. But pieces by region have been accepted since the comparison began, and real ones share a read in a million,
-which is far under [the smallest overlap](#what-no-program-can-tell) that a stored record can show. To drop the second record instead would make a member's pileups depend on the other files, and be wrong once its neighbour is dropped.
+`samtools view all.bam chr1:1-1000` and `chr1:1001-2000` both have the reads that cross position 1000. Both records used to count, as they do for `samtools mpileup`, and real pieces share too few reads for any sample to show.
+They are now [compared read by read](#read-by-read), and refused. To drop the second record instead would make a member's pileups depend on the other files, and be wrong once its neighbour is dropped.
 
 ## An index for nights
 
@@ -242,6 +241,32 @@ and so were two copies that only their few errors show. One sound pair was refus
 **Not built.** An ordinary job's leader still gets the samples, and compares them. To shuffle them to one worker would move the same bytes through the switch, and give every map output a segment in the last wave, so that a lost worker's share would always be mapped again.
 To ask for them only when the mapping ends would send each file's once, but has the same price after a loss. They are now [asked for just before that price would be due](hashed-reads-and-samples.md#samples-of-reads).
 
+## Read by read
+
+**Problem.** A sample of a large file has no read of [an extract of one gene](bugs/extract-counts-twice-beside-its-source.md), nor any that crosses into the next piece. No stored record of a fixed size can have them. We had held that a job must give the verdict of a night with archived files, and so had never read a file again. That bought equal verdicts with wrong counts.
+
+| option | why, or why not |
+|---|---|
+| Shuffle a hash of every read of the two files, in a job of its own. | It is exact at any size, but needs a new kind of step, and 8 bytes through the switch for each read of every sample that comes in chunks. Not built. |
+| Seek the small file's sampled reads in the large one. | It saves a round, but 128 reads miss an overlap of 1%. Not built. |
+| Let the sample's refusals be overruled by the files. | A renamed copy has no name in common either, and a folder's `update` has no files. So the comparison only adds refusals, and the [false ones](bugs/recalibrated-lanes-and-deep-panels-are-refused.md) were mended in the sample's rules. |
+| Have each file list its reads where it lies, and compare the lists. | Chosen (`read_sample/exact.rs`). The lists are the answers to a question that workers can be asked, and the same rounds run on one machine. |
+
+**Who is compared** (`read_sample/footprint.rs`). A map notes each contig's first and last start, and the hashes of the read groups' IDs. Files are suspects if they share a sample and a read group, and their starts overlap. So lanes with IDs of their own, files by chromosome, pieces that were cut by
+their starts, and different people whose groups are all called `1` are not read again. A night looks only at the files of its new files' samples, whose records it reads anyway. A member of version 8 has no footprint, and is taken to have any group anywhere.
+
+Chunks of one run are suspects, and cost one more pass without pileups. For whole genomes that pass would take minutes on one thread, and gain little. So files of over a million reads are let off if the sketches show each to have 32 reads of its own where another has reads too. An extract has none, and nor has a piece by region.
+
+**How.** Each file lists up to 32,768 reads from the places in common, those with the lowest hashes of their names. A file that had to leave out far more than another is then searched for that one's names. An extract is thus sought in all of its source, and the reads on a border are all listed.
+An upload is asked block by block, since each block is stored with the header. The lists go to the leader without a slot, and have up to about 300 kB for a file.
+
+Lanes whose reads are numbered from 0 agree in a few whole records by chance. But they also use most names for different reads, which pieces of one run never do. So two files are refused if more of their common names are on the same reads than on different ones. That needs no model of chance.
+
+**At hand.** A night goes on without a file that is gone or has changed. It waits for a holder that has just left. If that stays away, it warns, and leaves those members to the next review. A folder keeps no paths, so its `add` compares with the files that it is given again or that lie beside the new ones.
+For that it reads the whole list of files, but only if the cohort knows one of the new samples. A copy that the samples show is still refused only by `update`, so that a file can be added in another format before the old one is dropped.
+
+Nothing of this was timed.
+
 ## What no program can tell
 
 **A copy without names and qualities.** Take a lane, drop or trim some reads, number the rest anew and flatten their qualities. A sequencer could have read just those bases at those places from other molecules, and the same tools would then give the same bytes.
@@ -249,13 +274,14 @@ One history has duplicates and the other has none. That history is likely only i
 
 **A small overlap.** A night must judge a new file against one that is archived, by what it stored. Let the old file have any subset of n possible reads that differ only in their names, so that the pileups do not tell which. If fewer than n bits were stored, two subsets gave
 the same record. A new file with a read that only one of them has must be refused in one history and counted in the other. So a record that finds every overlap grows with the reads, and a fixed one has a smallest overlap. A job that has both files
-could read them again, but its verdict must be that of a night. The limit depends on the record's size, which is a choice.
+[reads them again](#read-by-read). The limit depends on the record's size, which is a choice.
 
 ## Left
 
 CRAM of over 256 MiB has at most 64 probes, so that a panel's reads may miss them all, and it is then compared by its sample and its anchors alone.
 
-The sample's rules take equal qualities on equal reads for evidence, and so may refuse sound files whose qualities follow from their bases. That happened to 7 of those 500 inputs, as it did in version 7.
+Only the samples compare files that share no sample or no read group, of which one is archived, or that two tasks add to a folder at the same time. So they do an upload of gzipped SAM in several blocks. Two large files that cover the same places
+pass if they share under 1% of their reads, and so do large pieces whose many regions alternate, if none of the listed reads lies on a border.
 
 The refusal comes when the mapping ends, not when the job begins. A night's comes after its last batch.
 

@@ -120,6 +120,7 @@ Each page is as it was written. [Rules](../README.md#all-entries) have since rep
 - [A file's name forged lines of the log](forged-lines-in-log-and-listing.md)
 - [A file's reads without a group kept its old name](returned-file-kept-its-old-name.md)
 - [A filter lost a carrier whose reads were split between an indel's spellings](split-spellings-lose-their-carrier.md)
+- [A filtered copy of an amplicon counted twice](filtered-amplicon-counts-twice.md)
 - [A finished wave could be lost with the leader](finished-wave-was-not-yet-logged.md)
 - [A first delivery could not be completed on a store without conditions](first-s3-delivery-is-not-completed.md)
 - [A first night committed before its copies were compared](first-night-commits-before-copies-are-compared.md)
@@ -543,6 +544,7 @@ Each page is as it was written. [Rules](../README.md#all-entries) have since rep
 - [An export undid a relabel that was made in the folder](export-undoes-a-relabel.md)
 - [An export undid the folder's relabel of files that had been renamed](export-undoes-a-relabel-of-renamed-files.md)
 - [An export went on answering by its first night's options and sexes](export-answers-by-earlier-options.md)
+- [An extract counted twice beside its source](extract-counts-twice-beside-its-source.md)
 - [An import failed with keys that could only read](import-needs-more-than-the-right-to-read.md)
 - [An import from another study gave two persons one column](import-pools-namesakes.md)
 - [An import gave up a sum of two samples without asking](carried-withdrawal-confirmed-a-loss.md)
@@ -698,6 +700,7 @@ Each page is as it was written. [Rules](../README.md#all-entries) have since rep
 - [Quick resets hid a transfer's progress](quick-resets-hide-progress.md)
 - [Reads of storage outlived their slot](storage-reads-outlive-their-slot.md)
 - [Reads without names were all each other's mates](nameless-reads-lose-bases.md)
+- [Recalibrated lanes and two runs of a deep panel were refused as copies](recalibrated-lanes-and-deep-panels-are-refused.md)
 - [Regions skipped CRAM slices that had their reads](cram-regions-skip-later-slices.md)
 - [Requests just under the limit on memory dropped every worker](swelling-requests-drop-the-workers.md)
 - [Retired workers counted towards --expect-workers](lazy-adoption-counts-retired-workers.md)

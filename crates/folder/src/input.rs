@@ -98,7 +98,7 @@ impl Source {
     }
 
     /// Hashes an ordinary file, on so many threads.
-    fn hash(&self, threads: usize) -> Result<ContentHash> {
+    pub(crate) fn hash(&self, threads: usize) -> Result<ContentHash> {
         let starts = (0..self.bytes).step_by(PIECE_BYTES as usize);
         let mut hasher = ContentHasher::default();
         for (hash, bytes) in side_by_side(threads, starts, |start| self.hash_piece(start))?.concat()
@@ -140,6 +140,11 @@ impl<'a> Incoming<'a> {
             Ok(Coming { source, local, download })
         });
         coming.map(Incoming)
+    }
+
+    /// The name of each, and where it lies once it is downloaded.
+    pub fn files(&self) -> impl Iterator<Item = (String, PathBuf)> {
+        self.0.iter().map(|one| (one.source.name.clone(), one.local.clone()))
     }
 
     /// Copies the objects. If there are no other sources, it also does something `meanwhile`, which is given their readers.

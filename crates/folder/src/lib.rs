@@ -42,6 +42,7 @@ mod questions;
 mod reader;
 mod register;
 mod round;
+mod same_reads;
 mod set_aside;
 mod settings;
 mod stored_files;

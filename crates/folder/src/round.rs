@@ -96,7 +96,7 @@ impl Round<'_> {
     }
 
     /// Enters its files. The new ones are left without a member.
-    fn enter(&self, register: &mut Register) -> Result<Vec<Fate>> {
+    pub(crate) fn enter(&self, register: &mut Register) -> Result<Vec<Fate>> {
         let refused = |refusal| self.cohort.refused(refusal);
         register.persons.check_room_for(self.arrivals.len()).map_err(refused)?;
         self.check_names_are_apart(register)?;
@@ -344,7 +344,7 @@ impl Round<'_> {
         self.cohort.open_job(snapshot, settings, order.rules.clone(), description)
     }
 
-    fn local_options(&self) -> LocalOptions {
+    pub(crate) fn local_options(&self) -> LocalOptions {
         let work = &self.cohort.work;
         let workspace = Workspace::new(work.scratch.clone(), work.memory_bytes);
         LocalOptions { threads: work.threads, workspace, split_bytes: None }
@@ -376,6 +376,8 @@ impl Round<'_> {
         progress: &(dyn Fn(u64) + Sync),
     ) -> Result<Option<Vec<Fate>>> {
         let mut register = snapshot.register_to_edit(&self.scope())?;
+        // It has only the persons that these files concern.
+        let knows_some = register.persons.person_records().next().is_some();
         let (fates, new, order) = self.plan(&mut register)?;
         let job = &*self.open_job(snapshot, settings, &order)?;
         let key = |new: &&Arrival<'_>| {
@@ -398,6 +400,9 @@ impl Round<'_> {
         let sound =
             Round { arrivals: self.arrivals.iter().filter(is_sound).cloned().collect(), ..*self };
         let new = Vec::from_iter(new.into_iter().filter(is_sound));
+        if job.refuses_equal_inputs() {
+            sound.refuse_shared_reads((snapshot, settings), job, (&new, &mapped), knows_some)?;
+        }
         let keys = Vec::from_iter(new.iter().map(|new| key(new).expect("it has a hash").0));
         // The sound files are entered again if the register has others.
         let mut entered = mapped.bad_files.is_empty().then_some((register, fates));

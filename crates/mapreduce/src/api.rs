@@ -535,6 +535,11 @@ pub trait Emit {
     /// Says which reads the split has given to which labels. The job fails if two files have the
     /// same and it [refuses equal inputs](Job::refuses_equal_inputs), or if two give a label their name.
     fn reads(&mut self, reads: FileReads);
+    /// Present if the split is read again because of its [footprint](FileReads::footprint). The mapper then gives this
+    /// the reads that count, and need make no records.
+    fn lister(&mut self) -> Option<&mut crate::ReadLister> {
+        None
+    }
     /// Claims that the input is ordered: no record that comes from a later place in this file will
     /// have a group below `group`. The engine may then finish early partitions while later ones are
     /// still being mapped. A false claim costs time, but never changes the output.

@@ -26,6 +26,7 @@ mod input;
 pub mod kept;
 mod labels;
 mod layout;
+mod listed_reads;
 mod local;
 mod look_up;
 mod merge;
@@ -56,8 +57,10 @@ pub use input::{COMPACT_PART_END, Lines, Opened, Reader, hidden_content};
 pub use kept::Reusable;
 pub use labels::OutputLabels;
 pub use layout::{Layout, Placement, Shards};
+pub use listed_reads::list_reads;
 pub use local::{
-    AFTER_A_PAUSE, Arriving, LocalOptions, LocalOutput, MappedFiles, run_locally, run_locally_as,
+    AFTER_A_PAUSE, Arriving, LocalOptions, LocalOutput, MappedFiles, compare_files, run_locally,
+    run_locally_as,
 };
 pub use look_up::{Answer, Holders, LocalHolders, LookUp};
 pub use output::{
@@ -81,6 +84,7 @@ pub use sluice_protocol::{
     DeclaredGroup, FilePart, FileRule, Inspection, LabelRules, Naming, PersonId, Sheet, SheetLines,
     Whose, name_hash,
 };
+pub use sluice_protocol::{Footprint, ReadLister};
 pub use sorter::Sorter;
 pub use stages::{
     Append, Base, StageInput, Staged, stage_finish, stage_forward, stage_map, stage_reduce,

@@ -489,4 +489,6 @@ pub struct Findings {
     pub judged: Judged,
     /// As many of [`ReviewOrder::to_describe`] as one message takes. The next review is asked for the rest.
     pub described: Vec<Member>,
+    /// The members whose files must be compared read by read before it is committed, as far as those are at hand.
+    pub suspects: Vec<crate::Suspects>,
 }

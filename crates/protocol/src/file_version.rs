@@ -150,6 +150,25 @@ pub enum Question {
     Content(crate::BlobId),
     /// Which files of a list [are rewritten](Question::Rewritten), cut short or [relinked](Question::Relinked).
     StampCheck(crate::StampCheck),
+    /// Some reads of an input file, as the job's maps would count them.
+    Reads(Box<ReadsQuestion>),
+}
+
+/// A [`Question::Reads`].
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct ReadsQuestion {
+    /// A job that is open on the worker.
+    pub job: JobId,
+    /// The file's name.
+    pub name: String,
+    /// Where to read.
+    pub source: Source,
+    /// The whole file's length.
+    pub file_bytes: u64,
+    /// The bytes in which the reads begin.
+    pub range: std::ops::Range<u64>,
+    /// Which of them to list.
+    pub query: crate::ReadQuery,
 }
 
 /// The answer to a [`Question`].
@@ -175,6 +194,8 @@ pub enum Finding {
     Failed(crate::Failure),
     /// This has come of looking at the list.
     StampCheck(crate::StampsChecked),
+    /// The file has these.
+    Reads(crate::ReadList),
 }
 
 /// What the catalog says of one worker's copy of an adopted file.

@@ -97,6 +97,7 @@ pub use memo::*;
 pub use profile::*;
 pub use quorum::*;
 pub use read_sample::{AnchorSampler, Anchors, KeyKind, PackedSample, ReadSketch, ReadSketcher};
+pub use read_sample::{Footprint, ReadComparison, ReadList, ReadLister, ReadQuery, Span, Suspects};
 pub use read_sample::{ReadContent, ReadName, ReadPlace, ReadSample, ReadSampler};
 pub use refusal::*;
 pub use request::*;

@@ -273,6 +273,16 @@ impl Goal {
         }
     }
 
+    /// Has the next review of the store compare these members again.
+    pub fn leave_unjudged(&mut self, members: &Members) {
+        if let Goal::Store(step) = self
+            && let Work::Version(version) = &mut step.work
+            && let Some(Review::Sound(findings)) = &mut version.review
+        {
+            findings.judged.distinct = findings.judged.distinct.difference(members);
+        }
+    }
+
     /// Takes in what the files have given, now that all of them are in map outputs.
     pub fn take_input(&mut self, input: &MapStage) {
         if let Goal::Store(step) = self

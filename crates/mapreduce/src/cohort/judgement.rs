@@ -7,21 +7,25 @@ use super::misfits::{Misfits, find_misfits};
 use super::same_reads::Comparison;
 use super::{Members, summarizer};
 use crate::{Cautions, Failure, Job, Result};
-use sluice_protocol::{DeclaredGroup, Judged, MemberId, NamedGroups, Review, ReviewOrder};
+use sluice_protocol::{
+    DeclaredGroup, Judged, MemberId, NamedGroups, Review, ReviewOrder, Suspects,
+};
 use std::collections::{BTreeSet, HashSet};
 use std::ops::ControlFlow;
 
 /// The read groups that a review reports take about so many bytes at most. The next one reports further ones.
 const MAX_READ_GROUP_BYTES: usize = 8 << 20;
+/// The suspects that it reports have about so many spans at most, of some 15 bytes each.
+const MAX_SPANS: usize = 1 << 18;
 
-/// Goes on with what is then settled, or breaks with what must be done first. Fails if two files have the same reads, or would
+/// Goes on with what is settled once its suspects are cleared, or breaks with what must be done first. Fails if two files have the same reads, or would
 /// be one label only by their names.
 pub fn judge_members(
     job: &dyn Job,
     batches: &Batches<'_>,
     index: &LedgerIndex<'_>,
     ReviewOrder { members, earlier, excused, judged, .. }: &ReviewOrder,
-) -> Result<ControlFlow<Review, Judged>> {
+) -> Result<ControlFlow<Review, (Judged, Vec<Suspects>)>> {
     let summarizer = summarizer(job)?;
     let labelling_key = summarizer.labelling_key();
     let unfitted = match labelling_key == judged.labelling_key {
@@ -51,7 +55,15 @@ pub fn judge_members(
         true => members.difference(&repeating),
         false => judged.distinct.intersection(members),
     };
-    Ok(ControlFlow::Continue(Judged { labelling_key, fit: members.difference(&mixed), distinct }))
+    let (mut suspects, mut spans) = (Vec::from_iter(verdict.suspects), 0);
+    for all in &mut suspects {
+        spans += all.places.len();
+        if spans > MAX_SPANS {
+            all.widen();
+        }
+    }
+    let judged = Judged { labelling_key, fit: members.difference(&mixed), distinct };
+    Ok(ControlFlow::Continue((judged, suspects)))
 }
 
 /// The warnings for a version that has these labels, or why it must be refused. Only a sample sheet, which itself has a

@@ -8,8 +8,8 @@ use super::batch::Batches;
 use super::file_names::name_to_store;
 use super::scan::Scan;
 use super::trailer::{decode, encode};
-use super::{Members, Schema, Summarizes, malformed};
-use crate::{Accumulators, ContentHash, Failure, FileReads, KeyRange, Result};
+use super::{Members, Schema, Summarizes, malformed, summarizer};
+use crate::{Accumulators, ContentHash, Failure, FileReads, Job, KeyRange, PartBytes, Result};
 use serde::{Deserialize, Serialize};
 use sluice_protocol::{MemberId, PackedSample, ReadSample};
 use std::collections::BTreeSet;
@@ -45,8 +45,13 @@ impl FileFacts {
             format: _,
             sketch,
             anchors,
+            footprint,
         } = reads;
         let drawn = (PackedSample::from(sample), sketch, anchors);
+        let mut reads = encode(&(lanes, named_after_file, ReadSample::default(), drawn));
+        if !footprint.is_absent() {
+            reads.extend(encode(footprint));
+        }
         encode(&Entry {
             name: &self.name,
             labelling_key: labelling_key.id().0,
@@ -54,7 +59,7 @@ impl FileFacts {
             notes: &encode(&self.notes),
             counters: &encode(counters),
             marks: &encode(marks),
-            reads: &encode(&(lanes, named_after_file, ReadSample::default(), drawn)),
+            reads: &reads,
             is_renamed: false,
         })
     }
@@ -88,6 +93,21 @@ pub(super) fn for_each_record(
         scan.peek().filter(|(_, found)| *found == member).ok_or_else(malformed)?;
         scan.take(|record| visit(member, record))
     })
+}
+
+/// What each of these members has given to whom, by the ledger's blobs of their batches.
+pub fn reads_of(
+    job: &dyn Job,
+    ledger: PartBytes<'_>,
+    members: &Members,
+) -> Result<Vec<(MemberId, FileReads)>> {
+    let (schema, batches) = (summarizer(job)?.schema(), Batches::pop(&mut ledger.into())?);
+    let mut all = Vec::new();
+    for_each_record(schema, &batches, members, |member, record| {
+        all.push((member, Entry::parse(record)?.reads()?));
+        Ok(())
+    })?;
+    Ok(all)
 }
 
 impl<'a> Entry<'a> {
@@ -168,7 +188,10 @@ impl<'a> Entry<'a> {
         if reads.sample != ReadSample::default() {
             return Err(of_unreleased_build());
         }
-        let (sample, sketch, anchors): (PackedSample, _, _) = decode(rest)?;
+        let ((sample, sketch, anchors), last): ((PackedSample, _, _), _) =
+            postcard::take_from_bytes(rest).map_err(|_| malformed())?;
+        // One of version 8 ends here.
+        let footprint = if last.is_empty() { Default::default() } else { decode(last)? };
         let sample = ReadSample::from(sample);
         // Bytes that cannot be unpacked give no reads, and any copy of the file would then pass.
         if sample.owners().next().is_none()
@@ -176,7 +199,7 @@ impl<'a> Entry<'a> {
         {
             return Err(malformed());
         }
-        Ok(FileReads { sample, sketch, anchors, ..reads })
+        Ok(FileReads { sample, sketch, anchors, footprint, ..reads })
     }
 }
 

@@ -56,7 +56,7 @@ pub use carve::{carve, indivisible};
 pub use index::index;
 pub use index_labels::{Index, IndexLayer};
 pub use label_order::sort_by_label;
-pub use ledger::FileFacts;
+pub use ledger::{FileFacts, reads_of};
 pub use local::{LocalStore, LocalVersion};
 pub use misfits::of_other_reference;
 pub use provisional::Settled;

@@ -36,7 +36,7 @@ pub fn review(
         let missing =
             MissingIndexes::make(summarizer(job)?.schema(), &batches, partition.workspace)?;
         let index = LedgerIndex::open(&batches, &missing, threads)?;
-        let judged = match judge_members(job, &batches, &index, order)? {
+        let (judged, suspects) = match judge_members(job, &batches, &index, order)? {
             ControlFlow::Continue(judged) => judged,
             ControlFlow::Break(misfits) => return Ok(misfits),
         };
@@ -66,6 +66,7 @@ pub fn review(
             read_groups: read_groups_of(job, &index, &order.lacking_groups)?,
             warnings: judge_cautions(job, &cautions, &index, order, &listed)?,
             judged,
+            suspects,
             described: describe(&batches, &order.to_describe)?,
         };
         findings

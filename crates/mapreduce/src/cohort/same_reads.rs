@@ -10,7 +10,7 @@ use super::suspects::{self, Groups};
 use super::{Members, Schema};
 use crate::{FileReads, Result};
 use rustc_hash::{FxHashMap, FxHashSet};
-use sluice_protocol::{KeyKind, MemberId, compare_reads};
+use sluice_protocol::{KeyKind, MemberId, Suspects, compare_reads};
 use std::collections::BTreeSet;
 
 /// Groups are compared together until they have so many members.
@@ -24,6 +24,8 @@ pub struct Verdict {
     /// The renamed members that may have the same reads as another file of their label. The checksums of a file's
     /// reads depend on its labels, so only its map can tell. Their numbers and their first names do not.
     pub doubtful: Vec<MemberId>,
+    /// The members of which only their files can tell.
+    pub suspects: BTreeSet<Suspects>,
 }
 
 /// A comparison among the members of a version.
@@ -40,22 +42,24 @@ impl Comparison<'_> {
     pub fn of_reads(&self, new: &Members, earlier: &Members) -> Result<Verdict> {
         let changed = new.union(&earlier.difference(self.members));
         let groups = suspects::by_samples(self.index, self.members, &changed)?;
-        self.judge(groups, suspects::by_keys(self.index, self.members, new)?, true)
+        self.judge(groups, suspects::by_keys(self.index, self.members, new)?, Some(new))
     }
 
     /// Only refuses two files that would be one sample by their names, and of which one is `new`.
     pub fn of_names(&self, new: &Members) -> Result<Verdict> {
         let unnamed = self.index.unnamed(self.members);
         let groups = suspects::by_samples(self.index, &unnamed, &unnamed.intersection(new))?;
-        self.judge(groups, Vec::new(), false)
+        self.judge(groups, Vec::new(), None)
     }
 
+    /// It compares the reads only if it is told which members are `new`.
     fn judge(
         &self,
         groups: Groups,
         pairs: Vec<[MemberId; 2]>,
-        compares_reads: bool,
+        new: Option<&Members>,
     ) -> Result<Verdict> {
+        let compares_reads = new.is_some();
         let renamed =
             if compares_reads { self.index.renamed(self.members) } else { Members::default() };
         let mut verdict = Verdict::default();
@@ -77,6 +81,11 @@ impl Comparison<'_> {
                 verdict.refusal =
                     verdict.refusal.or_else(|| compare_reads(&files, compares_reads).err());
                 verdict.doubtful.extend(may_repeat_reads(&group, &files, &renamed));
+                if let Some(new) = new {
+                    let reads = group.iter().copied().zip(files.iter().map(|(_, reads)| reads));
+                    let is_new = |member| new.contains(member);
+                    verdict.suspects.extend(Suspects::among(&Vec::from_iter(reads), is_new));
+                }
             }
             // A doubt comes before a refusal, so it must still be sought.
             if verdict.refusal.is_some() && renamed.is_empty() {

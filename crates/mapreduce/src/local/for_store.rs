@@ -4,7 +4,8 @@ use super::mapping::OnBadFile;
 use super::{Arriving, BATCHES_PER_THREAD, Executor, LocalOptions, files};
 use crate::cohort::{self, FileFacts, FileRecords, Labelling};
 use crate::{
-    BadFiles, Failure, FlushInput, Job, MapResult, PartitionBounds, Result, Run, Workspace,
+    BadFiles, Failure, FileReads, FlushInput, Job, MapResult, PartitionBounds, Result, Run,
+    Workspace,
 };
 use sluice_protocol::{Member, MemberId, Partition, compare_reads};
 use std::collections::HashMap;
@@ -15,6 +16,8 @@ use std::path::PathBuf;
 pub struct MappedFiles {
     /// Those of the given files that are left out. The others keep their order.
     pub bad_files: BadFiles,
+    /// What each of the others has given to whom. Their [suspects](sluice_protocol::Suspects) have yet to be compared.
+    pub reads: Vec<FileReads>,
     files: Vec<(Labelling, bool)>,
     runs: Vec<Run>,
     /// The runs lie in these.
@@ -67,7 +70,7 @@ impl MappedFiles {
             }));
         }
         compare_reads(&reads, job.refuses_equal_inputs()).map_err(Failure::Input)?;
-        drop(reads);
+        let reads = reads.into_iter().map(|(_, reads)| reads).collect();
 
         let groups = in_groups(splits, executor.threads() * BATCHES_PER_THREAD);
         let runs = executor.each(groups, |mut group| {
@@ -79,12 +82,23 @@ impl MappedFiles {
             let files = group.chunk_by_mut(|one, next| one.file == next.file).map(of_one_file);
             cohort::flush(job, files.collect(), ranges, executor.workspace())
         })?;
-        Ok(MappedFiles { bad_files, files: described, runs, _folders: executor.into_folders() })
+        Ok(MappedFiles {
+            bad_files,
+            reads,
+            files: described,
+            runs,
+            _folders: executor.into_folders(),
+        })
     }
 
     /// Whether the file at this place has given any record.
     pub fn has_records(&self, file: usize) -> bool {
         self.files[file].1
+    }
+
+    /// The labels of all of its files.
+    pub fn labels(&self) -> impl Iterator<Item = &String> {
+        self.files.iter().flat_map(|(labelling, _)| &labelling.labels)
     }
 
     /// The members that its files become, which have these keys.

@@ -8,9 +8,11 @@ mod executor;
 mod files;
 mod for_store;
 mod mapping;
+mod same_reads;
 
 pub use files::Arriving;
 pub use for_store::MappedFiles;
+pub use same_reads::compare_files;
 
 use crate::tasks::catching_panics;
 use crate::{
@@ -19,7 +21,7 @@ use crate::{
 };
 use executor::Executor;
 use mapping::OnBadFile;
-use sluice_protocol::{FileReads, MapOutputId, compare_reads};
+use sluice_protocol::{FileReads, MapOutputId, Suspects, compare_reads};
 use std::collections::{BTreeSet, HashMap};
 use std::fs::File;
 use std::path::{Path, PathBuf};
@@ -112,7 +114,14 @@ pub fn run_locally_as(
         outputs.iter().for_each(|output| reads.absorb(&output.accumulators.reads));
         (file.name.as_str(), reads)
     });
-    compare_reads(&Vec::from_iter(reads), job.refuses_equal_inputs()).map_err(Failure::Input)?;
+    let reads = Vec::from_iter(reads);
+    compare_reads(&reads, job.refuses_equal_inputs()).map_err(Failure::Input)?;
+    if job.refuses_equal_inputs() {
+        let numbered = Vec::from_iter((0..).zip(reads.iter().map(|(_, reads)| reads)));
+        let suspects = Suspects::among(&numbered, |_| true);
+        executor.compare_suspects(suspects, &|number| files.get(number as usize))?;
+    }
+    drop(reads);
     let mapped = Vec::from_iter(mapped.into_iter().flatten());
 
     let mut accumulators = Accumulators::default();

@@ -4,8 +4,11 @@
 //! recalibrating qualities changes.
 
 use super::read::{FIRST_OF_PAIR, Qualities, REVERSE, Read, SECOND_OF_PAIR};
-use crate::input::{Group, Samples};
-use sluice_mapreduce::{FileReads, Fingerprint, FirstReads, Lane, ReadName, RecordTotals};
+use crate::input::{Group, ReadGroup, Samples};
+use sluice_mapreduce::{
+    FileReads, Fingerprint, FirstReads, Footprint, Lane, ReadName, RecordTotals,
+};
+use std::collections::BTreeSet;
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
 /// Each lane takes about 100 bytes in the report of each map output. A file of more read groups has
@@ -147,6 +150,23 @@ impl<'a> Fingerprints<'a> {
             return true;
         }
         false
+    }
+
+    /// The [groups](Footprint::groups) of the reads that count, among those of the header. Reads that are pooled and have
+    /// no sample may be anybody's, and so are left out.
+    pub fn groups(&self, listed: &[ReadGroup], is_pooled: bool) -> BTreeSet<u32> {
+        let group = |number: usize| {
+            let own = number.checked_sub(1).map(|at| &listed[at]);
+            let is_somebodys = !is_pooled || own.is_some_and(|own| !own.sample.is_empty());
+            match self.by {
+                LanesBy::Group => {
+                    is_somebodys.then(|| Footprint::group(own.map_or(&[], |own| &own.id)))
+                }
+                LanesBy::Sample | LanesBy::File => Some(Footprint::ANY_GROUP),
+            }
+        };
+        let counts = |number: &usize| self.lanes[*number].0.counted.totals.records > 0;
+        (0..self.lanes.len()).filter(counts).filter_map(group).collect()
     }
 
     /// Adds the sums to what was `sampled`.

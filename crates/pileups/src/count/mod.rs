@@ -8,6 +8,7 @@ mod fingerprints;
 mod interval;
 mod kernel;
 pub(crate) mod lanes;
+mod listing;
 pub mod mates;
 mod order;
 mod plain;
@@ -126,6 +127,8 @@ pub struct Counter<'a> {
     next_region: Cell<NextRegion>,
     fingerprints: Fingerprints<'a>,
     sampling: Sampling,
+    /// Whether the reads are only [listed](listing), and none is counted.
+    is_listing: bool,
 }
 
 impl<'a> Counter<'a> {
@@ -141,6 +144,7 @@ impl<'a> Counter<'a> {
             header.samples.lanes.declared().iter().for_each(|sample| out.label(sample));
             marks(options, &header.read_groups).into_iter().for_each(|mark| out.mark(mark));
         }
+        let is_listing = out.lister().is_some();
         let memory_bytes = split.workspace.memory_bytes;
         let builders = PileupBuilders::new(&header.samples.units, out, memory_bytes / 3);
         let kernel =
@@ -166,6 +170,7 @@ impl<'a> Counter<'a> {
             next_region: Cell::default(),
             fingerprints: Fingerprints::new(&header.samples, header.read_groups.len()),
             sampling: Sampling::new(options, reference, header, split.file_bytes, format),
+            is_listing,
         }
     }
 
@@ -232,6 +237,9 @@ impl<'a> Counter<'a> {
                         return Err(
                             bad("it reaches beyond position 2³²; divide its contig".into()),
                         );
+                    }
+                    if self.is_listing {
+                        return self.list(read, (contig, position), details);
                     }
                     let group @ Group { sample, .. } = self.group_of(read).map_err(bad)?;
                     self.add_counted(read, (contig, position), span as u32, group, details)?;
@@ -329,6 +337,7 @@ impl<'a> Counter<'a> {
         };
         let content = self.sampling.content(read, place, group, reference)?;
         self.sampling.count(&content);
+        self.sampling.note_start(place);
         if !self.sampling.wants(&content, span) {
             return self.fingerprints.add(read, place, group, true, details);
         }
@@ -478,7 +487,8 @@ impl<'a> Counter<'a> {
         if self.saw_ungrouped {
             out.label(&samples.names[Samples::UNGROUPED as usize]);
         }
-        out.reads(self.fingerprints.finish(self.saw_ungrouped, self.sampling.finish()));
+        let groups = self.fingerprints.groups(&self.header.read_groups, self.options.pileup.pooled);
+        out.reads(self.fingerprints.finish(self.saw_ungrouped, self.sampling.finish(groups)));
         out.note(Note::write(
             self.options,
             self.file,

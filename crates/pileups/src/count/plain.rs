@@ -189,6 +189,12 @@ impl Counter<'_> {
             }
         }
         let counted = self.filter(run.reads, wanted);
+        if counted != 0 {
+            for index in [counted.trailing_zeros(), counted.ilog2()] {
+                self.sampling
+                    .note_start((run.precedent.contig, run.reads[index as usize].position));
+            }
+        }
         let remarkable = with_lanes!(self.simd(), |_lanes| self.add_unremarkable(run, counted));
         if remarkable != 0 {
             with_lanes!(self.simd(), |_lanes| self.add_counted_reads(run, remarkable, details))?;

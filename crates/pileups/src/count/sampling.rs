@@ -6,8 +6,10 @@ use crate::input::{Format, Group, Header, ReadGroup};
 use crate::options::MapOptions;
 use crate::reference::Reference;
 use sluice_mapreduce::{
-    AnchorSampler, FileReads, ReadContent, ReadPlace, ReadSample, ReadSampler, ReadSketcher, Result,
+    AnchorSampler, FileReads, Footprint, ReadContent, ReadPlace, ReadSample, ReadSampler,
+    ReadSketcher, Result,
 };
+use std::collections::BTreeSet;
 use std::ops::Range;
 use std::sync::Arc;
 
@@ -20,6 +22,7 @@ pub struct Sampling {
     sampler: ReadSampler,
     anchors: AnchorSampler,
     sketcher: ReadSketcher,
+    footprint: Footprint,
     /// By the [number](Group::number) of the read group.
     owners: Vec<u64>,
     /// See [`Reference::ranks`].
@@ -60,6 +63,7 @@ impl Sampling {
                 costly_positions.is_some(),
             ),
             sketcher: ReadSketcher::new(file_bytes, format.bits_per_base(), costly_positions),
+            footprint: Footprint::default(),
             owners,
             ranks: reference.ranks(),
             cigar: Vec::new(),
@@ -137,6 +141,18 @@ impl Sampling {
         Ok(())
     }
 
+    /// What samples call a position on this contig of the reference.
+    #[inline(always)]
+    pub fn place(&self, (contig, position): (u32, u32)) -> ReadPlace {
+        ReadPlace { contig: self.ranks[contig as usize], position }
+    }
+
+    /// Notes that a read which counts begins there. Of reads that are in order, the first and the last will do.
+    #[inline(always)]
+    pub fn note_start(&mut self, place: (u32, u32)) {
+        self.footprint.add(self.place(place));
+    }
+
     /// Counts a read, whether or not it is wanted.
     #[inline(always)]
     pub fn count(&mut self, content: &ReadContent) {
@@ -167,8 +183,11 @@ impl Sampling {
         }
     }
 
-    pub fn finish(self) -> FileReads {
+    /// The reads were of these [groups](Footprint::groups).
+    pub fn finish(mut self, groups: BTreeSet<u32>) -> FileReads {
+        self.footprint.groups = groups;
         FileReads {
+            footprint: self.footprint,
             sample: self.sampler.finish(),
             sketch: self.sketcher.finish(),
             anchors: self.anchors.finish(),

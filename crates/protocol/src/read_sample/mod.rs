@@ -12,12 +12,15 @@
 //! of the genome that the file has reads in.
 //!
 //! Two files of one sample are also compared by their [sketches](sketch), which have many more reads. And any two are
-//! compared by their [anchors], which a copy keeps even if no read has its content any more.
+//! compared by their [anchors], which a copy keeps even if no read has its content any more. Files that all of these may be too
+//! coarse for are [nominated](footprint), and [compared read by read](exact).
 //!
 //! Each rule keeps the lowest in some order, and the lowest of a file are among the lowest of its splits.
 //! So a file's sample is the same however the file is split, and in whatever order its reads come.
 
 mod anchors;
+mod exact;
+mod footprint;
 mod keys;
 mod name;
 mod overlap;
@@ -31,6 +34,8 @@ mod tests;
 mod trimmed;
 
 pub use anchors::{AnchorSampler, Anchors};
+pub use exact::{ReadComparison, ReadList, ReadLister, ReadQuery};
+pub use footprint::{Footprint, Span, Suspects};
 pub use keys::KeyKind;
 pub use name::ReadName;
 pub(crate) use overlap::find_overlap;

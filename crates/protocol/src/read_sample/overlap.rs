@@ -6,7 +6,7 @@
 
 use super::keys::pairs_to_compare;
 use super::suspects::share_reads;
-use super::{ABSENT, Anchors, Owned, ReadPlace, ReadSample, SampledRead, trimmed};
+use super::{ABSENT, Anchors, Owned, ReadPlace, ReadSample, ReadSketch, SampledRead, trimmed};
 use crate::FileReads;
 use crate::fingerprint::share_out;
 use std::collections::HashSet;
@@ -65,6 +65,7 @@ pub fn overlap(files @ [ours, theirs]: [&FileReads; 2]) -> bool {
 /// One of two files that are compared.
 struct Side<'a> {
     sample: &'a ReadSample,
+    sketch: &'a ReadSketch,
     /// By rank. A name or qualities that many reads of the file have are taken for absent.
     reads: Vec<Owned>,
     /// The owner that has nothing but the file's name, and so may be anybody.
@@ -72,7 +73,7 @@ struct Side<'a> {
 }
 
 impl<'a> Side<'a> {
-    fn new(FileReads { sample, named_after_file, .. }: &'a FileReads) -> Side<'a> {
+    fn new(FileReads { sample, sketch, named_after_file, .. }: &'a FileReads) -> Side<'a> {
         let mut reads = Vec::from_iter(sample.reads());
         // Mates have one name, and each owner's reads may be numbered from the start.
         reads.sort_unstable_by_key(|(owner, read)| (read.name, *owner));
@@ -83,7 +84,7 @@ impl<'a> Side<'a> {
         alike.filter(|all| all.len() > 1).flatten().for_each(|(_, read)| read.qualities = ABSENT);
         reads.sort_unstable_by_key(|(owner, read)| (read.rank, *owner));
         let unnamed = named_after_file.as_ref().map(|name| ReadSample::owner(name.as_bytes()));
-        Side { sample, reads, unnamed }
+        Side { sample, sketch, reads, unnamed }
     }
 
     /// Whether its reads are piled up at a few starts. No border can then be crossed by less than a whole pile.
@@ -98,6 +99,12 @@ impl<'a> Side<'a> {
         let piled = steps.filter(|step| *step == 0).count()
             + starts.iter().filter(|(_, count)| *count >= AMPLICON_READS).count();
         piled as u64 >= AMPLICON_CONTENTS && piled > 4 * near
+    }
+
+    /// Whether its sketch shows a read for nearly every position of its targets, however far apart those lie.
+    fn is_dense(&self) -> bool {
+        let spans: usize = self.reads.iter().map(|(_, read)| read.span as usize).sum();
+        self.sketch.usual_depth().is_some_and(|depth| 5 * depth * self.reads.len() >= 4 * spans)
     }
 
     /// Whether it has one read at each of some even steps, as only a simulator makes.
@@ -280,6 +287,12 @@ impl<'a> Pair<'a> {
         self.sides.iter().map(|side| side.reads.iter().filter(counts).count()).min().unwrap_or(0)
     }
 
+    /// Whether the other file has each of this one's comparable contents, at least as often.
+    fn is_within(&self, side: usize) -> bool {
+        let mut own = self.sides[side].reads.iter().filter(|(_, read)| self.is_comparable(read));
+        own.all(|own| self.sides[1 - side].find(own).is_some_and(|it| it.1.count >= own.1.count))
+    }
+
     /// Whether these are too many for chance, or else all that one of the files has.
     fn are_enough(&self, same: &[&Match]) -> bool {
         let is_covered = |side: &Side<'_>| side.reads.len() == same.len();
@@ -309,9 +322,27 @@ impl<'a> Pair<'a> {
         let is_proved = named.len() > 1 || named.iter().any(|found| found.is_single());
         let may_be_chance =
             same.len() < MIN_AGREEING && same.iter().all(|found| found.is_named_apart());
-        let is_likely = self.are_enough(&same) && same.len() > others.len() && !may_be_chance;
+        let is_likely = self.are_enough(&same)
+            && same.len() > others.len()
+            && !may_be_chance
+            && !self.may_be_recalibrated(&same, &others);
         let is_chance = || self.agree_by_chance(&same, |read| read.qualities);
         ((is_proved || is_likely) && !is_chance()).then_some(same)
+    }
+
+    /// Whether the `same` qualities may just follow from the bases. That is ruled out only if the files are too much alike
+    /// for two lanes. A smaller overlap is left to the sketches and the anchors, which measure such chances, unless a file has none.
+    fn may_be_recalibrated(&self, same: &[&Match], others: &[&Match]) -> bool {
+        let even = Vec::from_iter(same.iter().copied().filter(|found| found.is_even()));
+        let is_part =
+            others.is_empty() && self.are_enough(&even) && (self.is_within(0) || self.is_within(1));
+        let is_telling =
+            |found: &&&Match| found.is_single() && self.is_comparable(&found.reads[0].1);
+        let singles = self.fewest(|read| read.count == 1);
+        let is_most = same.iter().filter(is_telling).count()
+            >= MIN_BY_CONTENT.max(singles - singles / 5)
+            && !self.is_saturated(same);
+        self.sides.iter().all(|side| !side.sketch.is_absent()) && !is_part && !is_most
     }
 
     /// Binned qualities still rise and fall where the original ones do. A simulated twin's do so no more than
@@ -327,15 +358,21 @@ impl<'a> Pair<'a> {
         (are_many && agreeing >= by_chance + telling - telling / 4).then_some(same)
     }
 
-    /// Names may be mere numbers. So they tell only within one owner, and only if most contents agree in them.
+    /// Names may be mere numbers. So they tell only within one owner, and only if most contents agree in them. A sequencer's
+    /// also tell of a file that is a part of another owner's, which a simulated twin is not.
     fn same_by_names(&self) -> Option<Vec<&Match>> {
-        let verdict =
-            |found: &Match| match found.names().filter(|_| found.owners == Owners::Same)? {
-                agree if found.is_even() => Some(agree),
-                // Reads that are not aligned have no owner, and so may be different people's.
-                true if found.is_aligned() => Some(found.qualities() != Some(false)),
-                _ => None,
-            };
+        let records = self.sides.each_ref().map(|side| side.sample.totals.records);
+        let has_part =
+            [0, 1].into_iter().any(|it| records[it] < records[1 - it] && self.is_within(it));
+        let tells = |found: &Match| {
+            found.owners == Owners::Same || has_part && found.reads[0].1.has_unique_name
+        };
+        let verdict = |found: &Match| match found.names().filter(|_| tells(found))? {
+            agree if found.is_even() => Some(agree),
+            // Reads that are not aligned have no owner, and so may be different people's.
+            true if found.is_aligned() => Some(found.qualities() != Some(false)),
+            _ => None,
+        };
         let [same, others] =
             [true, false].map(|agree| self.matching(|found| verdict(found) == Some(agree)));
         // A merge of numbered lanes has each name many times, but then far more of them agree.
@@ -383,13 +420,15 @@ impl<'a> Pair<'a> {
     }
 
     /// Whether a file has each content once, and a read for nearly every position among these matches. Deep lanes
-    /// without their duplicates are so, and cannot help agreeing.
+    /// without their duplicates are so, and cannot help agreeing in all but their errors.
     fn is_saturated(&self, same: &[&Match]) -> bool {
         let contigs = same.chunk_by(|one, other| one.start().contig == other.start().contig);
         let span = |all: &[&Match]| all[all.len() - 1].start().position - all[0].start().position;
         let positions: u64 = contigs.map(|all| u64::from(span(all))).sum();
+        let have_own_errors = !self.is_within(0) && !self.is_within(1);
         self.sides.iter().any(|side| {
-            side.sample.totals.records >= positions - positions / 5
+            (side.sample.totals.records >= positions - positions / 5
+                || have_own_errors && side.is_dense())
                 && side.reads.iter().all(|(_, read)| read.count == 1)
         })
     }

@@ -228,12 +228,41 @@ impl ReadSketch {
         ReadSketcher { floor, lowest_level, reads_by_level, marks }.finish()
     }
 
+    /// The depth at which half of its reads lie, if it has any.
+    pub(super) fn usual_depth(&self) -> Option<usize> {
+        let reads = self.marks.unpack();
+        let stacks = reads.chunk_by(|one, next| one.probe == next.probe);
+        let mut depths = Vec::from_iter(stacks.flat_map(|all| all.iter().map(|_| all.len())));
+        depths.sort_unstable();
+        depths.get(depths.len() / 2).copied()
+    }
+
     /// Drops what is not in the sketch of `more` splits, which include its own.
     pub(crate) fn narrow_to(&mut self, more: &ReadSketch) {
         let mut draft = Draft { limit: self.marks.limit, reads: self.marks.unpack() };
         draft.prune(more.marks.limit);
         self.marks = Marks::pack(draft);
     }
+}
+
+/// Whether each of these files has reads of its own where another has reads too, as lanes and chunks do. An extract has
+/// none, and nor has a piece by region.
+pub(super) fn are_independent(files: &[&ReadSketch]) -> bool {
+    const MIN_OWN_READS: usize = 32;
+    let limit = files.iter().map(|file| file.marks.limit).min().unwrap_or(0);
+    let mut all = Vec::new();
+    for (number, file) in files.iter().enumerate() {
+        let reads = file.marks.unpack().into_iter().filter(|read| read.priority() < limit);
+        all.extend(reads.map(|read| (read, number)));
+    }
+    all.sort_unstable();
+    let mut own_reads = vec![0; files.len()];
+    let stacks = all.chunk_by(|one, next| one.0.probe == next.0.probe);
+    for stack in stacks.filter(|stack| stack.iter().any(|(_, file)| *file != stack[0].1)) {
+        let alike = stack.chunk_by(|one, next| one.0 == next.0);
+        alike.filter(|all| all.len() == 1).for_each(|all| own_reads[all[0].1] += 1);
+    }
+    own_reads.iter().all(|reads| *reads >= MIN_OWN_READS)
 }
 
 /// Makes the [`ReadSketch`] of a split. The reads that it [wants](Self::wants) are [added](Self::add).

@@ -95,6 +95,67 @@ for name, reads in {"ann": ann, "bob": bob, "part": ann[::3]}.items():
     }
 }
 
+/// Writes `ref.fa`, Ann's two chunks of one run, and an extract of the first that no sample of its reads can show.
+fn chunks_and_an_extract(sandbox: &Sandbox) {
+    sandbox.write(
+        "simulate.py",
+        r#"
+from random import choices, randrange, seed
+seed(1)
+genome = "".join(choices("ACGT", k=400000))
+open("ref.fa", "w").write(f">c\n{genome}\n")
+def read(number, at):
+    return f"A1:7:F:1:{number}\t0\tc\t{at + 1}\t60\t50M\t*\t0\t0\t{genome[at:at + 50]}\t{'F' * 50}\tRG:Z:1\n"
+reads = list(enumerate(sorted(randrange(399900) for _ in range(40000))))
+gene = [one for one in reads[::2] if 300000 < one[1] < 300100]
+for name, own in {"ann": reads[::2], "chunk": reads[1::2], "gene": gene}.items():
+    lines = ["@SQ\tSN:c\tLN:400000\n@RG\tID:1\tSM:Ann\n", *(read(*one) for one in own)]
+    open(f"reads/{name}.sam", "w").writelines(lines)
+"#,
+    );
+    sandbox.shell("mkdir reads; python3 simulate.py");
+}
+
+#[test]
+fn an_extract_is_refused_beside_its_source_wherever_the_two_lie() {
+    let sandbox = Sandbox::with_cluster("--workers 3 --schedulers 1 --threads 1");
+    chunks_and_an_extract(&sandbox);
+    let (job, names) = (|words: &str| format!("{VARIANTS} {words}"), ["ann.sam", "gene.sam"]);
+    assert_refused(&sandbox, &job("reads"), names);
+    sandbox.ok("data put uploaded reads/ann.sam reads/chunk.sam --block-size 1MB");
+    sandbox.shell("mv reads/gene.sam .; sluice data adopt adopted $PWD/reads; mv gene.sam reads");
+    for (set, addition) in [
+        ("uploaded", "add uploaded reads/gene.sam"),
+        ("adopted", "add adopted --adopt $PWD/reads gene.sam"),
+    ] {
+        let night = job(&format!("data:{set}"));
+        assert_accepted(&sandbox, &night);
+        sandbox.shell(&format!("sluice data {addition}"));
+        for _night in 0..2 {
+            assert_refused(&sandbox, &night, names);
+        }
+    }
+}
+
+#[test]
+fn a_folder_refuses_an_extract_of_a_file_that_is_at_hand_and_needs_none_that_is_archived() {
+    let sandbox = Sandbox::new();
+    chunks_and_an_extract(&sandbox);
+    let add = |files: &str| {
+        sandbox.shell(&format!("sluice cohort add study {files} 2>&1 && echo accepted || true"))
+    };
+    let is_refusal = |said: String| said.contains("ann.sam and gene.sam have the same reads");
+    sandbox.ok("cohort init study --reference ref.fa");
+    assert!(is_refusal(add("reads")));
+    assert!(add("reads/ann.sam").ends_with("accepted\n"));
+    assert!(is_refusal(add("reads/gene.sam")));
+    sandbox.shell("mkdir other; mv reads/ann.sam other");
+    assert!(is_refusal(add("other/ann.sam reads/gene.sam")));
+    sandbox.shell("rm other/ann.sam");
+    assert!(add("reads/chunk.sam").ends_with("accepted\n"));
+    sandbox.ok("cohort update study");
+}
+
 #[test]
 fn a_reference_counts_with_the_reads_only_if_the_user_says_so() {
     let sandbox = Sandbox::with_cluster("--workers 2 --schedulers 1 --threads 1");

@@ -161,41 +161,117 @@ fn deep_lanes_pass_although_each_has_one_read_left_at_every_place() {
 }
 
 #[test]
-fn a_file_may_be_divided_by_contigs_and_by_touching_regions() {
+fn a_file_may_be_divided_by_contigs_and_by_where_its_reads_begin() {
     let mut bench = bench!();
     simulate(&bench, "all", &["s"], 19_900, [0, 0]);
-    let mut regions =
-        Vec::from_iter((0..10).map(|n| format!("large:{}-{}", n * 2000 + 1, n * 2000 + 2000)));
-    regions.push("small".into());
     bench.shell(&format!(
-        "samtools view --write-index -b -o all.bam all.sam
-        for region in {} large:3000-6000; do samtools view -b all.bam $region > $region; done",
-        regions.join(" ")
+        r#"{MISREAD} all.sam | samtools view --write-index -b -o all.bam
+        samtools view -b -o small all.bam small
+        for n in {{0..9}}; do
+            samtools view -b -o $n -e "pos > $n * 2000 && pos <= $n * 2000 + 2000" all.bam large
+        done"#
     ));
-    assert_verdict(
-        &mut bench,
-        &Vec::from_iter(regions.iter().map(String::as_str)),
-        true,
-        "touching",
-    );
-    assert_verdict(&mut bench, &["large:2001-4000", "large:3000-6000"], false, "overlapping");
+    let pieces = ["0", "1", "2", "3", "4", "5", "6", "7", "8", "9", "small"];
+    assert_verdict(&mut bench, &pieces, true, "by starts");
+    let rows = |files| bench.run("--min-alt-reads 1", files).unwrap().rows();
+    assert_eq!(rows(&pieces), rows(&["all.bam"]));
 }
 
 #[test]
-fn touching_regions_count_each_record_as_one_file_of_them_would() {
-    let bench = bench!();
+fn pieces_that_both_have_the_reads_across_their_border_are_refused() {
+    let mut bench = bench!();
     simulate(&bench, "all", &["s"], 19_900, [0, 0]);
+    for recipe in ["cat", FLATTEN, "sed s/^r/SRR1234567./"] {
+        bench.shell(&format!(
+            "{recipe} all.sam | samtools view --write-index -b -o all.bam
+            samtools view -b -o left all.bam large:1-10000
+            {CRAM} -o right all.bam large:10001-20000
+            samtools view -b -o overlapping all.bam large:9000-12000"
+        ));
+        assert_verdict(&mut bench, &["left", "right"], false, recipe);
+        assert_verdict(&mut bench, &["left", "overlapping"], false, recipe);
+        assert!(bench.run("--regions large:1-9000", &["left", "right"]).is_ok());
+    }
+}
+
+/// Writes `ref.fa` of so many bases, and `NAME.bam` with so many reads of 75 bases from one run of an archive. They have
+/// flat qualities, and one in twelve has an error.
+fn sequence(
+    bench: &Bench,
+    (name, run): (&str, u64),
+    (bases, reads): (usize, usize),
+    start: impl Fn(&mut SmallRng) -> usize,
+) {
+    let [mut of_genome, mut rng] = [0, run].map(SmallRng::seed_from_u64);
+    let base = |rng: &mut SmallRng| ["A", "C", "G", "T"][rng.random_range(0..4)];
+    let genome = String::from_iter((0..bases).map(|_| base(&mut of_genome)));
+    bench.write("ref.fa", format!(">c\n{genome}\n"));
+    let mut sam = format!("@SQ\tSN:c\tLN:{bases}\n@RG\tID:1\tSM:s\n");
+    for number in 0..reads {
+        let at = start(&mut rng);
+        let mut read = genome[at..][..75].to_owned();
+        if rng.random_bool(1.0 / 9.0) {
+            let error = rng.random_range(0..75);
+            read.replace_range(error..=error, base(&mut rng));
+        }
+        let (flags, mapq) = (16 * rng.random_range(0..2), 10 + number % 50);
+        let place = format!("{flags}\tc\t{}\t{mapq}\t75M\t*\t0\t0", at + 1);
+        writeln!(sam, "SRR{run}.{number}\t{place}\t{read}\t{}\tRG:Z:1", "?".repeat(75)).unwrap();
+    }
+    bench.write("draft.sam", sam);
+    bench.shell(&format!("samtools sort --write-index -o {name}.bam draft.sam"));
+}
+
+#[test]
+fn a_few_reads_of_a_large_file_are_found_beside_it_and_its_chunks_pass() {
+    let mut bench = bench!();
+    sequence(&bench, ("all", 1), (1_000_000, 80_000), |rng| rng.random_range(0..999_900));
     bench.shell(&format!(
-        "{MISREAD} all.sam | samtools view --write-index -b -o all.bam
-        samtools view -b -o left.bam all.bam large:1-10000
-        samtools view -b -o right.bam all.bam large:10001-20000
-        samtools view -b -o whole.bam all.bam large
-        samtools merge -c -o records.bam left.bam right.bam"
+        r"samtools view -b -o gene all.bam c:600000-600200
+        {CRAM} -o genes all.bam c:20000-20100 c:980000-980100
+        for n in 0 1; do
+            samtools view -h all.bam | awk -v n=$n '/^@/ || NR % 2 == n' > chunk$n
+        done
+        (cat chunk1; grep -v ^@ chunk0 | awk 'NR % 4000 == 1000') > overlapping"
     ));
-    let rows = |files| bench.run("--min-alt-reads 1", files).unwrap().rows();
-    let pieces = rows(&["left.bam", "right.bam"]);
-    assert_eq!(pieces, rows(&["records.bam"]));
-    assert_ne!(pieces, rows(&["whole.bam"]), "no row lies under a read that crosses the border");
+    let refuses =
+        |files| bench.run("", files).is_err_and(|why| why.to_string().contains("same reads"));
+    assert!(refuses(&["all.bam", "gene"]));
+    // These span so much that the large file cannot list all of its reads there.
+    assert!(refuses(&["all.bam", "genes"]));
+    assert!(refuses(&["chunk0", "overlapping"]));
+    bench.split_bytes = Some(1 << 20);
+    assert!(bench.run("", &["chunk0", "chunk1"]).is_ok());
+}
+
+#[test]
+fn a_filtered_copy_of_an_amplicon_is_refused_without_qualities_and_read_groups() {
+    let mut bench = bench!();
+    sequence(&bench, ("all", 1), (3000, 6000), |rng| 1000 + 80 * rng.random_range(0..2));
+    bench.shell(&format!(
+        "samtools view -h all.bam | {UNGROUP} | tee one.sam | samtools view -h -q 20 > other.sam"
+    ));
+    assert_verdict(&mut bench, &["one.sam", "other.sam"], false, "filtered");
+}
+
+#[test]
+fn two_runs_of_a_deep_panel_pass_without_their_duplicates_and_a_renamed_copy_does_not() {
+    let mut bench = bench!();
+    for (targets, reads) in [(5, 12_000), (150, 24_000)] {
+        let width = 1500 / targets * reads / 12_000;
+        let start = |rng: &mut SmallRng| {
+            600 * rng.random_range(0..targets) * (150 / targets) + rng.random_range(0..width)
+        };
+        for (name, run) in [("one", 1), ("two", 2)] {
+            sequence(&bench, (name, run), (100_000, reads), start);
+            bench.shell(&format!(
+                "samtools view -h {name}.bam | awk '/^@/ || !seen[$2, $4]++' > {name}.sam"
+            ));
+        }
+        bench.shell("sed s/^SRR/ERR/ one.sam | samtools view -h -q 12 > copy.sam");
+        assert_verdict(&mut bench, &["one.sam", "two.sam"], true, &format!("{targets} targets"));
+        assert_verdict(&mut bench, &["one.sam", "copy.sam"], false, &format!("{targets} targets"));
+    }
 }
 
 /// Cuts so many bases off the left and the right of every read.
@@ -544,11 +620,9 @@ fn a_thin_top_up_passes_though_many_qualities_follow_from_the_place() {
     }
 }
 
-/// This is expected to fail: see the known issues.
 #[test]
-#[should_panic = "the same reads"]
 fn lanes_pass_though_most_qualities_follow_from_the_place() {
-    let mut bench = Bench::new().expect("without the tools, no files have the same reads");
+    let mut bench = bench!();
     let recalibrate = recalibrate(4);
     for seed in 0..12 {
         simulate(&bench, "one", &["s"], 60, [seed, seed]);
@@ -558,6 +632,29 @@ fn lanes_pass_though_most_qualities_follow_from_the_place() {
             {recalibrate} two.sam | awk '/^@/ || NR % 11 == 0' | {RENAME} > b.sam"
         ));
         assert_verdict(&mut bench, &["a.sam", "b.sam"], true, "lanes");
+    }
+}
+
+#[test]
+fn a_sequencers_lanes_and_people_pass_though_all_qualities_follow_from_the_bases() {
+    let mut bench = bench!();
+    let recalibrate = r"awk -v OFS='\t' '!/^@/ { $11 = $10 } 1'";
+    for (starts, other) in [(60, "s"), (60, "t"), (3000, "s"), (3000, "t")] {
+        for (name, run) in [("one", 1), ("two", 2)] {
+            sequence(&bench, (name, run), (20_000, 4000), |rng| {
+                rng.random_range(0..starts) * (18_000 / starts - 1) + rng.random_range(0..2)
+            });
+        }
+        bench.shell(&format!(
+            "samtools view -h one.bam | {recalibrate} > a.sam
+            samtools view -h two.bam | {recalibrate} | sed s/SM:s/SM:{other}/ > b.sam"
+        ));
+        assert_verdict(
+            &mut bench,
+            &["a.sam", "b.sam"],
+            true,
+            &format!("{starts} starts of {other}"),
+        );
     }
 }
 

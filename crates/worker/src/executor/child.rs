@@ -188,6 +188,9 @@ impl OpenJob {
                 };
                 Ok((result.detach(), *lock(&file.reading), kept))
             }),
+            Call::ListReads { file, range, query } => self.answer(worker, || {
+                list_reads(code, &SplitFile::new(file, worker).split(range, None, workspace), query)
+            }),
             Call::Trial { run, labels } => {
                 self.answer(worker, || trial(code, run, &labels, workspace))
             }

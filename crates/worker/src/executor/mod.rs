@@ -97,6 +97,8 @@ pub enum Call {
     /// `(MapResult<DetachedRun>, Duration, Option<(ContentHash, Contents)>)`: the result, how long
     /// the mapper waited for input, and the run's key and contents if it is to be kept and can be.
     Map { file: InputFile, range: Range<u64>, first: Option<u64>, keep: bool },
+    /// `ReadList`
+    ListReads { file: InputFile, range: Range<u64>, query: ReadQuery },
     /// `Vec<ContentHash>`: the keys of the kept runs that the job can use.
     Keys,
     /// `(Vec<Option<Contents>>, BTreeMap<String, String>)`: those, and the file's [`FileReads::named_by_group`].

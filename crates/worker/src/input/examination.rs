@@ -3,7 +3,7 @@
 use crate::files::plain::open_regular;
 use crate::input::Input;
 use crate::input::verdicts::Judge;
-use crate::input::{look, objects, set_aside, stamps, undeclared, unproved, watch};
+use crate::input::{listed_reads, look, objects, set_aside, stamps, undeclared, unproved, watch};
 use crate::worker::Worker;
 use sluice_mapreduce::{Host, Result, local_disk};
 use sluice_protocol::{
@@ -57,7 +57,7 @@ fn answer_now(worker: &Arc<Worker>, examination: &Examination, uplink: &Uplink) 
             report();
         }
     };
-    let mut folders_in_use = BTreeMap::new();
+    let (mut folders_in_use, mut executor) = (BTreeMap::new(), None);
     let mut judge = Judge::new(worker, &examination.folders, &report_if_due);
     let objects = examination.questions.iter().filter_map(|question| match question {
         Question::Rewritten(copy) if is_s3(&copy.listed.path) => Some(copy),
@@ -77,6 +77,10 @@ fn answer_now(worker: &Arc<Worker>, examination: &Examination, uplink: &Uplink) 
                     });
                     input.check_unchanged().and(hash).map(Finding::Hash)
                 })
+            }
+            Question::Reads(question) => {
+                listed_reads::list(worker, &mut executor, *question, &report_if_due)
+                    .map(Finding::Reads)
             }
             Question::Proof(copy) => {
                 unproved::report_hash(worker, &copy, &|_| report_if_due()).map(|()| Finding::Proof)

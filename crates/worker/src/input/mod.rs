@@ -4,6 +4,7 @@
 pub(crate) mod examination;
 mod inspections;
 pub(crate) mod list;
+mod listed_reads;
 pub(crate) mod look;
 mod objects;
 pub(crate) mod range_hashing;

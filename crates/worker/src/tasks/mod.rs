@@ -523,22 +523,7 @@ impl Runner<'_> {
 
     /// This thread's executor, with the job's code open in it.
     fn executor(&mut self) -> Result<&mut Executor> {
-        let (Worker { arrivals, store, registry, .. }, context) = (&**self.worker, &self.context);
-        let program @ Program { kind, revision, .. } = context.program();
-        let host = &self.worker.host_for_jobs();
-        arrivals.unpack(program, host, store)?;
-        let executor = self.thread.executor()?;
-        executor.open(context, || {
-            // This makes the job's common folder, which may be on another disk than the executor's.
-            context.folder_beside(&host.folder)?;
-            // The leader sends no such task. If it did, the output would be wrong without any error.
-            if registry.revisions().get(kind).is_some_and(|ours| ours != revision) {
-                let why = format!("this worker lacks revision {revision} of `{kind}`");
-                return Err(Failure::Fatal(why));
-            }
-            Ok((with_options(program, store)?, context.host(host)))
-        })?;
-        Ok(executor)
+        open_job(self.worker, &self.context, || self.thread.executor())
     }
 
     fn call<T: DeserializeOwned>(&mut self, call: Call, services: Services<'_>) -> Result<T> {
@@ -562,6 +547,30 @@ impl Runner<'_> {
             Failure::Retryable(format!("a task of job {} came before its plan", self.job))
         })
     }
+}
+
+/// Gives an executor in which the job's code is open.
+pub fn open_job<'a>(
+    worker: &Worker,
+    context: &Arc<JobContext>,
+    executor: impl FnOnce() -> Result<&'a mut Executor>,
+) -> Result<&'a mut Executor> {
+    let Worker { arrivals, store, registry, .. } = worker;
+    let program @ Program { kind, revision, .. } = context.program();
+    let host = &worker.host_for_jobs();
+    arrivals.unpack(program, host, store)?;
+    let executor = executor()?;
+    executor.open(context, || {
+        // This makes the job's common folder, which may be on another disk than the executor's.
+        context.folder_beside(&host.folder)?;
+        // The leader sends no such task. If it did, the output would be wrong without any error.
+        if registry.revisions().get(kind).is_some_and(|ours| ours != revision) {
+            let why = format!("this worker lacks revision {revision} of `{kind}`");
+            return Err(Failure::Fatal(why));
+        }
+        Ok((with_options(program, store)?, context.host(host)))
+    })?;
+    Ok(executor)
 }
 
 /// Stands for the copy that was really read, unless a hash vouches for what was read. A later

@@ -205,7 +205,7 @@ impl MapStage {
             cx.job.fail(reason.clone());
             return false;
         }
-        is_settled && self.same_reads.are_compared()
+        is_settled && self.same_reads.are_compared() && self.clear_suspects(cx)
     }
 
     /// Asks all that some worker can answer now.

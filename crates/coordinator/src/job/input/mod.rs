@@ -39,6 +39,7 @@ mod sole_readers;
 mod stalls;
 mod start;
 pub(super) mod strata;
+mod suspects;
 mod trusted;
 mod unproved_splits;
 
@@ -98,6 +99,8 @@ pub(super) struct MapStage {
     labels: Labels,
     label_files: exclusive::LabelFiles,
     same_reads: same_reads::SameReads,
+    /// Present once it is known which files are to be compared read by read.
+    inquest: Option<suspects::Inquest>,
     /// Present until the plan is chosen.
     sample: Option<KeySample>,
     strata: Strata,
@@ -114,6 +117,7 @@ impl MapStage {
             labels: Labels::default(),
             label_files: Default::default(),
             same_reads: Default::default(),
+            inquest: None,
             checks: InputChecks::new(files.len()),
             locality: InputLocality::new(files, cluster),
             readers: Readers::default(),

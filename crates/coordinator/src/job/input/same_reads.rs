@@ -27,7 +27,7 @@ pub(super) struct SameReads {
     /// Those whose workers have yet to answer.
     asked: BTreeMap<MapOutputId, NodeId>,
     /// Brings the verdict of the comparison that is under way. There is one at a time, even if it is outdated.
-    verdict: Option<Receiver<Result<(), String>>>,
+    verdict: Option<Receiver<Result<Vec<Suspects>, String>>>,
     /// Whether the latest comparison is of all the map outputs in use.
     is_current: bool,
 }
@@ -103,7 +103,7 @@ struct Evidence {
 }
 
 impl Evidence {
-    fn judge(self, threads: usize) -> Result<(), String> {
+    fn judge(self, threads: usize) -> Result<Vec<Suspects>, String> {
         let mut files = Vec::from_iter(self.names.into_iter().map(|name| (name, Vec::new())));
         for (file, reads) in self.outputs.iter().flat_map(PackedReads::unpack) {
             // Only a faulty worker names a file that the job lacks.
@@ -201,7 +201,7 @@ impl MapStage {
         let evidence = self.evidence(cx.job);
         if evidence.names.len() <= FEW_FILES || evidence.outputs.iter().all(|reads| reads.is_empty)
         {
-            return self.duplicates.refusal_of_reads = evidence.judge(1).err();
+            return self.heed_verdict(cx, evidence.judge(1));
         }
         let (sender, verdict) = channel();
         self.same_reads.verdict = Some(verdict);
@@ -217,7 +217,7 @@ impl MapStage {
         }
     }
 
-    fn take_verdict(&mut self, cx: &Context) {
+    fn take_verdict(&mut self, cx: &mut Context) {
         let answer = match self.same_reads.verdict.as_ref().map(Receiver::try_recv) {
             None | Some(Err(TryRecvError::Empty)) => return,
             Some(answer) => answer,
@@ -226,7 +226,14 @@ impl MapStage {
         if self.same_reads.is_current {
             // It has got no thread, or has panicked. A panic here is put down to the job.
             let verdict = answer.unwrap_or_else(|_| self.evidence(cx.job).judge(1));
-            self.duplicates.refusal_of_reads = verdict.err();
+            self.heed_verdict(cx, verdict);
+        }
+    }
+
+    fn heed_verdict(&mut self, cx: &mut Context, verdict: Result<Vec<Suspects>, String>) {
+        self.duplicates.refusal_of_reads = verdict.as_ref().err().cloned();
+        if let Some(suspects) = verdict.ok().filter(|suspects| !suspects.is_empty()) {
+            self.suspect(cx, suspects);
         }
     }
 
