@@ -120,6 +120,16 @@ impl Anchors {
         let agreement = self.bare.agreement_with(&original.bare);
         agreement.is_beyond_chance(10.0) && agreement.lacks_at_most_one_in(50)
     }
+
+    /// Whether the other file lacks most of the k-mers that this one has once. In a deep file those are its errors.
+    pub(super) fn have_own_errors(&self, other: &Anchors) -> bool {
+        self.bare.agreement_with(&other.bare).lacks_the_rare()
+    }
+
+    /// Whether no k-mer comes twice with the same qualities, as it would if those followed from the bases.
+    pub(super) fn have_free_qualities(&self) -> bool {
+        self.by_qualities.is_marked() && self.by_qualities.repeats_none()
+    }
 }
 
 /// An anchor of the read at hand.

@@ -6,7 +6,7 @@
 
 use super::keys::pairs_to_compare;
 use super::suspects::share_reads;
-use super::{ABSENT, Anchors, Owned, ReadPlace, ReadSample, ReadSketch, SampledRead, trimmed};
+use super::{ABSENT, Anchors, Owned, ReadPlace, ReadSample, SampledRead, trimmed};
 use crate::FileReads;
 use crate::fingerprint::share_out;
 use std::collections::HashSet;
@@ -65,7 +65,9 @@ pub fn overlap(files @ [ours, theirs]: [&FileReads; 2]) -> bool {
 /// One of two files that are compared.
 struct Side<'a> {
     sample: &'a ReadSample,
-    sketch: &'a ReadSketch,
+    anchors: &'a Anchors,
+    /// It has none if version 7 has mapped it, or if it is not aligned.
+    has_sketch: bool,
     /// By rank. A name or qualities that many reads of the file have are taken for absent.
     reads: Vec<Owned>,
     /// The owner that has nothing but the file's name, and so may be anybody.
@@ -73,7 +75,7 @@ struct Side<'a> {
 }
 
 impl<'a> Side<'a> {
-    fn new(FileReads { sample, sketch, named_after_file, .. }: &'a FileReads) -> Side<'a> {
+    fn new(FileReads { sample, sketch, anchors, named_after_file, .. }: &'a FileReads) -> Side<'a> {
         let mut reads = Vec::from_iter(sample.reads());
         // Mates have one name, and each owner's reads may be numbered from the start.
         reads.sort_unstable_by_key(|(owner, read)| (read.name, *owner));
@@ -84,7 +86,7 @@ impl<'a> Side<'a> {
         alike.filter(|all| all.len() > 1).flatten().for_each(|(_, read)| read.qualities = ABSENT);
         reads.sort_unstable_by_key(|(owner, read)| (read.rank, *owner));
         let unnamed = named_after_file.as_ref().map(|name| ReadSample::owner(name.as_bytes()));
-        Side { sample, sketch, reads, unnamed }
+        Side { sample, anchors, has_sketch: !sketch.is_absent(), reads, unnamed }
     }
 
     /// Whether its reads are piled up at a few starts. No border can then be crossed by less than a whole pile.
@@ -99,12 +101,6 @@ impl<'a> Side<'a> {
         let piled = steps.filter(|step| *step == 0).count()
             + starts.iter().filter(|(_, count)| *count >= AMPLICON_READS).count();
         piled as u64 >= AMPLICON_CONTENTS && piled > 4 * near
-    }
-
-    /// Whether its sketch shows a read for nearly every position of its targets, however far apart those lie.
-    fn is_dense(&self) -> bool {
-        let spans: usize = self.reads.iter().map(|(_, read)| read.span as usize).sum();
-        self.sketch.usual_depth().is_some_and(|depth| 5 * depth * self.reads.len() >= 4 * spans)
     }
 
     /// Whether it has one read at each of some even steps, as only a simulator makes.
@@ -330,8 +326,8 @@ impl<'a> Pair<'a> {
         ((is_proved || is_likely) && !is_chance()).then_some(same)
     }
 
-    /// Whether the `same` qualities may just follow from the bases. That is ruled out only if the files are too much alike
-    /// for two lanes. A smaller overlap is left to the sketches and the anchors, which measure such chances, unless a file has none.
+    /// Whether the `same` qualities may just follow from the bases. That is ruled out if neither file repeats any, or if the two
+    /// are too much alike for lanes. The rest is left to the sketches, which measure such chances, unless a file has none.
     fn may_be_recalibrated(&self, same: &[&Match], others: &[&Match]) -> bool {
         let even = Vec::from_iter(same.iter().copied().filter(|found| found.is_even()));
         let is_part =
@@ -342,7 +338,8 @@ impl<'a> Pair<'a> {
         let is_most = same.iter().filter(is_telling).count()
             >= MIN_BY_CONTENT.max(singles - singles / 5)
             && !self.is_saturated(same);
-        self.sides.iter().all(|side| !side.sketch.is_absent()) && !is_part && !is_most
+        let are_free = self.sides.iter().all(|side| side.anchors.have_free_qualities());
+        self.sides.iter().all(|side| side.has_sketch) && !(are_free || is_part || is_most)
     }
 
     /// Binned qualities still rise and fall where the original ones do. A simulated twin's do so no more than
@@ -425,10 +422,11 @@ impl<'a> Pair<'a> {
         let contigs = same.chunk_by(|one, other| one.start().contig == other.start().contig);
         let span = |all: &[&Match]| all[all.len() - 1].start().position - all[0].start().position;
         let positions: u64 = contigs.map(|all| u64::from(span(all))).sum();
-        let have_own_errors = !self.is_within(0) && !self.is_within(1);
+        // A panel's targets lie too far apart for that, but its runs are told from copies by their errors.
+        let [ours, theirs] = self.sides.each_ref().map(|side| side.anchors);
+        let have_own_errors = ours.have_own_errors(theirs) && theirs.have_own_errors(ours);
         self.sides.iter().any(|side| {
-            (side.sample.totals.records >= positions - positions / 5
-                || have_own_errors && side.is_dense())
+            (side.sample.totals.records >= positions - positions / 5 || have_own_errors)
                 && side.reads.iter().all(|(_, read)| read.count == 1)
         })
     }

@@ -228,15 +228,6 @@ impl ReadSketch {
         ReadSketcher { floor, lowest_level, reads_by_level, marks }.finish()
     }
 
-    /// The depth at which half of its reads lie, if it has any.
-    pub(super) fn usual_depth(&self) -> Option<usize> {
-        let reads = self.marks.unpack();
-        let stacks = reads.chunk_by(|one, next| one.probe == next.probe);
-        let mut depths = Vec::from_iter(stacks.flat_map(|all| all.iter().map(|_| all.len())));
-        depths.sort_unstable();
-        depths.get(depths.len() / 2).copied()
-    }
-
     /// Drops what is not in the sketch of `more` splits, which include its own.
     pub(crate) fn narrow_to(&mut self, more: &ReadSketch) {
         let mut draft = Draft { limit: self.marks.limit, reads: self.marks.unpack() };

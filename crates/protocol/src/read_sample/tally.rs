@@ -170,6 +170,10 @@ impl Tally {
                     marks.push(token.mark());
                 }
                 (1, 2) => agreement.twice += 1,
+                (1, 0) => {
+                    agreement.never += 1;
+                    agreement.lacking += 1;
+                }
                 (ours, theirs) => agreement.lacking += usize::from(theirs < ours),
             }
         }
@@ -178,6 +182,11 @@ impl Tally {
         marks.dedup();
         agreement.has_own_marks = 8 * marks.len() >= 7 * agreement.reads;
         agreement
+    }
+
+    /// Whether it has each token once.
+    pub fn repeats_none(&self) -> bool {
+        self.unpack().all(|(_, count)| count.times == 1)
     }
 
     /// Whether its tokens have marks.
@@ -198,7 +207,8 @@ fn lowest(all: &[(Token, Count)], most: usize) -> (Vec<(Token, Count)>, Option<T
 pub struct Agreement {
     /// Those that it has less often.
     lacking: usize,
-    /// Of those that the other has once, how many it has once, and how many twice.
+    /// Of those that the other has once, how many it has never, once and twice.
+    never: usize,
     once: usize,
     twice: usize,
     /// In at least so many reads are those that both have once.
@@ -216,6 +226,11 @@ impl Agreement {
             reads + 3.0 * reads.sqrt() + slack
         };
         self.reads.pow(2) as f64 > 4.0 * at_most(self.lacking) * at_most(self.twice)
+    }
+
+    /// Whether it lacks most of those that the other has once.
+    pub fn lacks_the_rare(&self) -> bool {
+        self.never > self.once + self.twice
     }
 
     pub fn lacks_at_most_one_in(&self, tokens: usize) -> bool {

@@ -257,7 +257,7 @@ fn a_filtered_copy_of_an_amplicon_is_refused_without_qualities_and_read_groups()
 #[test]
 fn two_runs_of_a_deep_panel_pass_without_their_duplicates_and_a_renamed_copy_does_not() {
     let mut bench = bench!();
-    for (targets, reads) in [(5, 12_000), (150, 24_000)] {
+    for (targets, reads) in [(5, 12_000), (30, 24_000), (150, 24_000)] {
         let width = 1500 / targets * reads / 12_000;
         let start = |rng: &mut SmallRng| {
             600 * rng.random_range(0..targets) * (150 / targets) + rng.random_range(0..width)
@@ -633,6 +633,29 @@ fn lanes_pass_though_most_qualities_follow_from_the_place() {
         ));
         assert_verdict(&mut bench, &["a.sam", "b.sam"], true, "lanes");
     }
+}
+
+#[test]
+fn two_renamed_copies_are_refused_though_each_has_lost_other_reads() {
+    let mut bench = bench!();
+    for bases in [30_000, 1_000_000] {
+        sequence(&bench, ("all", 1), (bases, 12_000), |rng| rng.random_range(0..bases - 75));
+        bench.shell(
+            "samtools view -h all.bam | awk '/^@/ || !seen[$2, $4]++' > single.sam
+            awk '/^@/ || NR % 20 != 0' single.sam > one.sam
+            awk '/^@/ || NR % 20 != 1' single.sam | sed s/^SRR/ERR/ > other.sam",
+        );
+        assert_verdict(&mut bench, &["one.sam", "other.sam"], false, &format!("{bases} bases"));
+    }
+}
+
+#[test]
+fn varied_qualities_show_an_overlap_under_other_names_and_another_sample() {
+    let halves = [
+        "awk '/^@/ || NR % 5 < 3'",
+        &format!("awk '/^@/ || NR % 5 > 1' | {RENAME} | sed s/SM:s/SM:t/"),
+    ];
+    assert_both_refused(&mut bench!(), 19_900, halves);
 }
 
 #[test]
