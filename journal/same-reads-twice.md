@@ -260,7 +260,8 @@ Chunks of one run are suspects, and cost one more pass without pileups. For whol
 **How.** Each file lists up to 32,768 reads from the places in common, those with the lowest hashes of their names. A file that had to leave out far more than another is then searched for that one's names. An extract is thus sought in all of its source, and the reads on a border are all listed.
 An upload is asked block by block, since each block is stored with the header. The lists go to the leader without a slot, and have up to about 300 kB for a file.
 
-Lanes whose reads are numbered from 0 agree in a few whole records by chance. But they also use most names for different reads, which pieces of one run never do. So two files are refused if more of their common names are on the same reads than on different ones. That needs no model of chance.
+Lanes whose reads are numbered from 0 agree in a few whole records by chance. But they also use names for different reads, which pieces of one run never do. So two files pass if any number is on different reads, or most of a sequencer's names are. That needs no model of chance.
+The first form went by the majority for numbers too, and refused two hand-made lanes of one site.
 
 **At hand.** A night goes on without a file that is gone or has changed. It waits for a holder that has just left. If that stays away, it warns, and leaves those members to the next review. A folder keeps no paths, so its `add` compares with the files that it is given again or that lie beside the new ones.
 For that it reads the whole list of files, but only if the cohort knows one of the new samples. A copy that the samples show is still refused only by `update`, so that a file can be added in another format before the old one is dropped.

@@ -8,8 +8,8 @@
 //! So each read of a small file is sought in all of a large one. Two reads are the same if they agree in their name, their
 //! place and their strand. Unless a sequencer has named them, they must agree in their bases and qualities too.
 //!
-//! Lanes may number their reads alike, and a few of those then agree by chance. So two files pass if they use more of their common
-//! names for different reads than for the same.
+//! Simulated lanes number their reads alike, and some of those then agree by chance. So two files pass if they use a number
+//! for different reads. With a sequencer's names they must do so more often than not, since some reads may have been realigned.
 
 use super::footprint::{Span, Suspects, meets};
 use super::{ReadName, ReadPlace};
@@ -27,9 +27,11 @@ const MIN_LISTED_BY_PART: u32 = 2048;
 
 /// A *key* has a hash of the read's name above so many bits, and one of the rest of the read in them.
 const REST_BITS: u32 = 24;
+/// The bit of a key that is set for a name that [a sequencer has given](ReadName::is_unique).
+const UNIQUE: u64 = 1;
 /// A name tells nothing if one file has it on more reads than this.
 const MAX_NAMESAKES: usize = 2;
-/// Two files are numbered alike once so many more of their names are on different reads than on the same.
+/// Two files are named alike once so many more of their names are on different reads than on the same.
 const CLEAR_LEAD: isize = 64;
 
 fn name_in(key: u64) -> u64 {
@@ -102,7 +104,8 @@ impl ReadLister {
         }
         let letters = if name.is_unique { 0 } else { letters() };
         let rest = hash(&[place.contig.into(), place.position.into(), is_reverse.into(), letters]);
-        self.list.keys.push(of_name << REST_BITS | rest >> (64 - REST_BITS));
+        let rest = rest >> (64 - REST_BITS) & !UNIQUE | (UNIQUE * u64::from(name.is_unique));
+        self.list.keys.push(of_name << REST_BITS | rest);
         if self.list.keys.len() > 2 * self.query.most as usize {
             self.prune();
         }
@@ -211,23 +214,26 @@ impl ReadComparison {
         all.sort();
         let equal = all.windows(2).filter(|pair| pair[0].0 == pair[1].0 && pair[0].1 != pair[1].1);
         let pairs = BTreeSet::from_iter(equal.map(|pair| [pair[0].1, pair[1].1]));
-        pairs.into_iter().find(|pair| mostly_agree(pair.map(keys)))
+        pairs.into_iter().find(|pair| name_the_same_reads(pair.map(keys)))
     }
 }
 
-/// Whether more of the names that both lists have are on the same reads than on different ones.
-fn mostly_agree(lists: [&[u64]; 2]) -> bool {
+/// Whether the names that both lists have stand for the same reads in both.
+fn name_the_same_reads(lists: [&[u64]; 2]) -> bool {
     let [ours, mut theirs] = lists;
     let mut lead = 0;
     for own in ours.chunk_by(|one, next| name_in(*one) == name_in(*next)) {
         let name = name_in(own[0]);
         theirs = &theirs[theirs.partition_point(|key| name_in(*key) < name)..];
         let other = &theirs[..theirs.partition_point(|key| name_in(*key) == name)];
-        if !other.is_empty() && own.len().max(other.len()) <= MAX_NAMESAKES {
-            lead += if own.iter().any(|key| other.contains(key)) { 1 } else { -1 };
-        }
-        if lead < -CLEAR_LEAD {
-            break;
+        if other.is_empty() || own.len().max(other.len()) > MAX_NAMESAKES {
+            continue;
+        } else if own.iter().any(|key| other.contains(key)) {
+            lead += 1;
+        } else if own[0] & UNIQUE != 0 && lead > -CLEAR_LEAD {
+            lead -= 1;
+        } else {
+            return false;
         }
     }
     lead > 0

@@ -107,7 +107,7 @@ open("ref.fa", "w").write(f">c\n{genome}\n")
 def read(number, at):
     return f"A1:7:F:1:{number}\t0\tc\t{at + 1}\t60\t50M\t*\t0\t0\t{genome[at:at + 50]}\t{'F' * 50}\tRG:Z:1\n"
 reads = list(enumerate(sorted(randrange(399900) for _ in range(40000))))
-gene = [one for one in reads[::2] if 300000 < one[1] < 300100]
+gene = [one for one in reads[::2] if 250000 < one[1] < 250100]
 for name, own in {"ann": reads[::2], "chunk": reads[1::2], "gene": gene}.items():
     lines = ["@SQ\tSN:c\tLN:400000\n@RG\tID:1\tSM:Ann\n", *(read(*one) for one in own)]
     open(f"reads/{name}.sam", "w").writelines(lines)
