@@ -482,13 +482,13 @@ fn a_version_that_was_stored_in_the_first_form_is_still_read() {
     let path =
         |form| format!("{}/tests/variants/{form}-store-form.bin", env!("CARGO_MANIFEST_DIR"));
     if std::env::var_os("WRITE_STORE_FIXTURE").is_some() {
-        std::fs::write(path("fifth"), postcard::to_stdvec(&fresh).unwrap()).unwrap();
+        std::fs::write(path("sixth"), postcard::to_stdvec(&fresh).unwrap()).unwrap();
     }
     // The second form's ledger has a sample of each file's reads, and its batches say what they were merged from.
     // The third's has the lane map and the sketch of each file. The fourth's blobs name their sections, and its notes their reference.
-    // Neither of those was released. The fifth packs what is drawn of a file's reads.
-    let [stored, second, third, fourth, latest]: [Parts; 5] =
-        ["first", "second", "third", "fourth", "fifth"]
+    // Neither of those was released. The fifth packs what is drawn of a file's reads, and the sixth has their footprint too.
+    let [stored, second, third, fourth, fifth, latest]: [Parts; 6] =
+        ["first", "second", "third", "fourth", "fifth", "sixth"]
             .map(|form| postcard::from_bytes(&std::fs::read(path(form)).unwrap()).unwrap());
     for format in ["vcf", "sites", "new-samples", "changes"] {
         assert_eq!(text(format, &stored), text(format, &fresh));
@@ -498,7 +498,7 @@ fn a_version_that_was_stored_in_the_first_form_is_still_read() {
     // No export reads the ledger or the sums, but the next night does.
     assert!(latest == fresh, "a stored form has changed, and later nights must read the old one");
 
-    [stored, second, latest].iter().for_each(|stored| count_on_from(&bench, stored));
+    [stored, second, fifth, latest].iter().for_each(|stored| count_on_from(&bench, stored));
     [third, fourth].iter().for_each(|unreleased| refuse_a_night_on(&bench, unreleased));
 }
 
