@@ -236,6 +236,26 @@ impl ReadSketch {
     }
 }
 
+/// Whether each of these files has reads of its own where another has reads too, as lanes and chunks do. An extract has
+/// none, and nor has a piece by region.
+pub(super) fn are_independent(files: &[&ReadSketch]) -> bool {
+    const MIN_OWN_READS: usize = 32;
+    let limit = files.iter().map(|file| file.marks.limit).min().unwrap_or(0);
+    let mut all = Vec::new();
+    for (number, file) in files.iter().enumerate() {
+        let reads = file.marks.unpack().into_iter().filter(|read| read.priority() < limit);
+        all.extend(reads.map(|read| (read, number)));
+    }
+    all.sort_unstable();
+    let mut own_reads = vec![0; files.len()];
+    let stacks = all.chunk_by(|one, next| one.0.probe == next.0.probe);
+    for stack in stacks.filter(|stack| stack.iter().any(|(_, file)| *file != stack[0].1)) {
+        let alike = stack.chunk_by(|one, next| one.0 == next.0);
+        alike.filter(|all| all.len() == 1).for_each(|all| own_reads[all[0].1] += 1);
+    }
+    own_reads.iter().all(|reads| *reads >= MIN_OWN_READS)
+}
+
 /// Makes the [`ReadSketch`] of a split. The reads that it [wants](Self::wants) are [added](Self::add).
 pub struct ReadSketcher {
     floor: Floor,
