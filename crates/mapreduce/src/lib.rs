@@ -95,5 +95,5 @@ pub use tasks::{
 };
 pub use temp_folder::{TempFolder, remove_tree};
 pub use trial::trial;
-pub use workspace::{LocalPool, MemoryLoan, MemoryPool, Workspace};
+pub use workspace::{LocalPool, LookUpMemory, MemoryLoan, MemoryPool, Workspace};
 pub use writers::{is_local_and_may_hide_writes, local_disk, shows_next_write};

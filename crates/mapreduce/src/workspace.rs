@@ -99,6 +99,33 @@ impl Drop for MemoryLoan {
     }
 }
 
+/// What the step of a look-up may use that this process is answering. An executor answers one at a time, on many threads.
+/// Any other process has no bound.
+pub struct LookUpMemory;
+
+static OF_LOOK_UP: Mutex<Option<Workspace>> = Mutex::new(None);
+
+impl LookUpMemory {
+    /// Holds until the next call.
+    pub fn set(workspace: Option<Workspace>) {
+        *OF_LOOK_UP.lock().unwrap_or_else(PoisonError::into_inner) = workspace;
+    }
+
+    fn get() -> Option<Workspace> {
+        OF_LOOK_UP.lock().unwrap_or_else(PoisonError::into_inner).clone()
+    }
+
+    /// The most that it should [borrow](LookUpMemory::borrow), if it can do its work in pieces.
+    pub fn most_bytes() -> usize {
+        LookUpMemory::get().map_or(usize::MAX, |workspace| workspace.pool.total_bytes() / 2)
+    }
+
+    /// See [`Workspace::borrow`].
+    pub fn borrow(bytes: usize) -> Option<MemoryLoan> {
+        LookUpMemory::get().map(|workspace| workspace.borrow(bytes))
+    }
+}
+
 #[cfg(test)]
 mod tests {
     use super::*;

@@ -3,7 +3,7 @@
 
 use rand::{Rng, SeedableRng, rngs::StdRng};
 use sluice_mapreduce::*;
-use sluice_protocol::MapOutputId;
+use sluice_protocol::{MapOutputId, StoredRecords};
 use sluice_testing::ReportingAllocator;
 use sluice_variants::Variants;
 use std::path::{Path, PathBuf};
@@ -210,8 +210,139 @@ fn ask_the_index(samples: usize) -> [usize; 2] {
     })
 }
 
+/// Holders that measure the most that they hold at once.
+struct Metered<'a> {
+    holders: LocalHolders<'a>,
+    peak_bytes: usize,
+}
+
+impl Holders for Metered<'_> {
+    fn job(&self) -> JobId {
+        self.holders.job()
+    }
+
+    fn scratch(&self) -> &Path {
+        self.holders.scratch()
+    }
+
+    fn records(&self) -> &StoredRecords {
+        self.holders.records()
+    }
+
+    fn options(&mut self) -> Result<String> {
+        self.holders.options()
+    }
+
+    fn ask(&mut self, reach: Reach, selection: Selection) -> Result<Vec<PathBuf>> {
+        let LocalHolders { parts, scratch, format } = &self.holders;
+        let plan = format.plan_selection(parts[0], &selection).unwrap();
+        let before = HELD.load(Relaxed);
+        PEAK.store(before, Relaxed);
+        let answer = |part: &PartBytes<'_>| {
+            let (mut file, path) =
+                tempfile::NamedTempFile::new_in(scratch).unwrap().keep().unwrap();
+            format.select(*part, &plan.context, reach, &mut file).unwrap();
+            (file.metadata().unwrap().len() > 0).then_some(path)
+        };
+        let answers = parts.iter().filter_map(answer).collect();
+        self.peak_bytes = self.peak_bytes.max(PEAK.load(Relaxed) - before);
+        Ok(answers)
+    }
+
+    fn also_hold(&mut self, other: JobId) -> Result<bool> {
+        self.holders.also_hold(other)
+    }
+
+    fn ask_about(&mut self, other: JobId, selection: Selection) -> Result<Vec<PathBuf>> {
+        self.holders.ask_about(other, selection)
+    }
+}
+
+fn check_lines(table: &str, due: impl Iterator<Item = String>) {
+    let mut lines = table.lines().skip(1);
+    due.for_each(|due| assert_eq!(lines.next(), Some(&*due)));
+    assert_eq!(lines.next(), None);
+}
+
+/// Asks for many lines about enough samples to be shared out among threads, and checks each line.
+fn ask_for_many_lines() {
+    const SAMPLES: usize = 2100;
+    // These positions lie on both sides of a window's end. About every other base of a read is good.
+    const POSITIONS: std::ops::Range<usize> = 2900..3300;
+    let is_counted = |sample: usize, at: usize| {
+        (sample + at).is_multiple_of(2) || (sample + at / 9).is_multiple_of(7)
+    };
+    let folder = tempfile::tempdir().unwrap();
+    let path = |name: &str| folder.path().join(name);
+    std::fs::write(path("ref.fa"), format!(">c\n{}\n", "A".repeat(4000))).unwrap();
+    let job = &*open(folder.path());
+    let mut sam = "@SQ\tSN:c\tLN:4000\n".to_owned();
+    sam.extend((0..SAMPLES).map(|sample| format!("@RG\tID:{sample}\tSM:{sample:04}\n")));
+    let read_of = |sample: usize| {
+        let good_if = |at| if is_counted(sample, at) { 'I' } else { '!' };
+        let (first, length) = (POSITIONS.start + 1, POSITIONS.len());
+        let (bases, qualities) = ("C".repeat(length), String::from_iter(POSITIONS.map(good_if)));
+        format!("r\t0\tc\t{first}\t60\t{length}M\t*\t0\t0\t{bases}\t{qualities}\tRG:Z:{sample}\n")
+    };
+    let reads = Vec::from_iter((0..SAMPLES).map(read_of));
+    let workspace = Workspace::new(path(""), 64 << 20);
+    let mut store = cohort::LocalStore::new(job, workspace).unwrap();
+    let members = store.append(job, &[("all.sam", &(sam + &reads.concat()).into_bytes())]).unwrap();
+    let version = store.version(job, members, None, None).unwrap().unwrap();
+    let parts = store.parts(&version);
+    let parts =
+        Vec::from_iter(parts.iter().map(|file| PartBytes { file, bytes: file.len() as u64 }));
+    let bases = String::from_iter(POSITIONS.map(|at| format!("c\t{at}\t{}\n", at + 1)));
+    std::fs::write(path("bases.bed"), bases).unwrap();
+    let genes = (0..4).map(|gene| format!("c\t{}\t{}\tG{gene}\n", POSITIONS.start, POSITIONS.end));
+    std::fs::write(path("genes.bed"), String::from_iter(genes)).unwrap();
+
+    let ask = |options: &str, regions: &str| {
+        let line = format!("{options} --regions {}", path(regions).display());
+        let fetch = Variants::look_up_options(clap::Command::new("").no_binary_name(true));
+        let look_up = Variants::look_up(&fetch.get_matches_from(line.split(' '))).unwrap().unwrap();
+        let format = look_up.answered_by();
+        let holders = LocalHolders { parts: &parts, scratch: folder.path(), format };
+        let mut metered = Metered { holders, peak_bytes: 0 };
+        let pool = rayon::ThreadPoolBuilder::new().num_threads(2).build().unwrap();
+        let answer = pool.install(|| look_up.answer(&mut metered, true)).unwrap();
+        let mut text = Vec::new();
+        answer.format.print_all(&answer.parts, &mut text).unwrap();
+        (String::from_utf8(text).unwrap(), metered.peak_bytes)
+    };
+    let ask_within = |options: &str, regions: &str| {
+        let (text, peak_bytes) = ask(options, regions);
+        assert!(peak_bytes < 2 * BUDGET, "{options}: {peak_bytes} held");
+        text
+    };
+    let cells = POSITIONS.flat_map(|at| (0..SAMPLES).map(move |sample| (at, sample)));
+    let depths = cells.map(|(at, sample)| {
+        let depth = u8::from(is_counted(sample, at));
+        format!("c\t{at}\t{}\t{sample:04}\t1\t{depth}\t{depth}\t0\t0\t0", at + 1)
+    });
+    check_lines(&ask_within("--coverage --by-region", "bases.bed"), depths);
+    let cells = (0..4).flat_map(|gene| (0..SAMPLES).map(move |sample| (gene, sample)));
+    let gaps = cells.flat_map(|(gene, sample)| {
+        let gaps = POSITIONS.filter(move |at| !is_counted(sample, *at));
+        gaps.map(move |at| format!("c\t{at}\t{}\t{sample:04}\tG{gene}", at + 1))
+    });
+    check_lines(&ask_within("--coverage --gaps 1", "genes.bed"), gaps);
+
+    // A worker with little memory counts the rows of a window in several bands.
+    for options in ["--carriers", "--no-samples --exclude-samples 0000"] {
+        let (unbounded, unbounded_bytes) = ask(options, "genes.bed");
+        LookUpMemory::set(Some(Workspace::new(path(""), 2 << 20)));
+        let (bounded, bytes) = ask(options, "genes.bed");
+        LookUpMemory::set(None);
+        assert!(bounded == unbounded && bounded.lines().count() > POSITIONS.len());
+        assert!(2 * bytes < unbounded_bytes, "{options}: {bytes} held, not {unbounded_bytes}");
+    }
+}
+
 #[test]
 fn extremes_stay_within_the_budget() {
+    ask_for_many_lines();
+
     // Every range pays this in every question, mostly in page faults. A layer stores 9 bytes for each of these samples.
     // The first cohort only starts the threads, whose number depends on the machine.
     let [_, few, many] = [10, 1000, 4000].map(ask_the_index);

@@ -60,6 +60,11 @@ pub fn run_executor(registry: &Registry) -> io::Result<()> {
             Order::Call { job, call } => jobs[&job].call(*call, &worker),
             Order::Format { kind, format, call, part_bytes, shortcut, threads } => {
                 worker.answer(|| {
+                    LookUpMemory::set(matches!(call, FormatCall::Select(..)).then(|| Workspace {
+                        folder: PathBuf::new(),
+                        memory_bytes: budget.task_bytes,
+                        pool: worker.clone(),
+                    }));
                     if !has_render_threads {
                         let selects =
                             matches!(call, FormatCall::PlanSelection(_) | FormatCall::Select(..));

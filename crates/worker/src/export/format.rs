@@ -18,6 +18,8 @@ pub struct FormatInExecutor<'a> {
     pub setup: &'a ExportSetup,
     /// The part that every call is about. The executor reads it by its shortcut.
     pub input: &'a Input,
+    /// Whose pool it borrows memory from.
+    pub user: &'a str,
     pub worker: &'a Worker,
     pub token: &'a CancelToken,
     pub executor: &'a ThreadsExecutor,
@@ -36,6 +38,7 @@ impl FormatInExecutor<'_> {
         let services = Services {
             read: Some(&|offset, buffer| part.file.read_at(offset, buffer)),
             write: Some(&|bytes| out.borrow_mut().write_all(bytes).map_err(failure_of)),
+            memory: Some(self.worker.memory_of(&self.user.into())),
             ..Services::default()
         };
         let run = |executor: &mut Executor| {

@@ -42,3 +42,21 @@ fn genes_have_the_depths_and_the_gaps_that_samtools_finds() {
     sandbox.fails("fetch 3 --coverage --by-name --regions stranded.bed -o none", "has no name");
     sandbox.fails("fetch 3 --gaps 10 -o none", "are for --coverage");
 }
+
+#[test]
+fn long_names_that_no_plan_would_hold_come_back_in_the_answer() {
+    let sandbox = counted();
+    let name_of = |number: u32| {
+        let hash = |salt: u32| sluice_protocol::ContentHash::of(&(2 * number + salt).to_le_bytes());
+        format!("{},{}", hash(0), hash(1))
+    };
+    let line =
+        |number| format!("1\t{0}\t{1}\t{2}\n", number % 9000, number % 9000 + 1, name_of(number));
+    sandbox.write("probes.bed", String::from_iter((0..31_000).map(line)));
+    sandbox.shell(
+        "ask() { sluice fetch 3 --coverage --regions probes.bed --samples flo $1 | tail -n +2; }
+         ask --by-region | cut -f2,6 > depths
+         awk 'NR == FNR { depth[$1] = $2; next } { print $4 \"\\t\" depth[$2] }' depths probes.bed | sort > due
+         ask --by-name | cut -f1,4 | sort | diff - due; [ $(cut -f2 due | sort -u | wc -l) -gt 3 ]",
+    );
+}

@@ -2,8 +2,8 @@
 //!
 //! Pileups come sample by sample, and a VCF goes row by row. A band is filled in the one order and
 //! rendered in the other, each on all threads. A window whose rows take several bands is read once for
-//! each, so a look-up's band goes on to the end of its last window. Its limits are fixed, so the rendered bytes
-//! depend on neither the threads nor the batches.
+//! each, so a look-up's band goes on to the end of its last window. A delivery's limits are fixed, so the rendered bytes
+//! depend on neither the threads nor the batches. A look-up's band is also bounded by its worker's memory, which it borrows.
 
 use super::columns::Columns;
 use super::tile::{Tile, Uncounted};
@@ -14,13 +14,14 @@ use crate::summary::{Pileups, RowsOf, Summary, SummedRow};
 use rayon::iter::{IntoParallelRefIterator, ParallelBridge, ParallelIterator};
 use rustc_hash::FxHashMap;
 use sluice_mapreduce::cohort::{Schema, Subset, Version};
-use sluice_mapreduce::{KeyRange, Records, Result};
+use sluice_mapreduce::{KeyRange, LookUpMemory, MemoryLoan, Records, Result};
 use sluice_pileups::pileup::{Allele, Counts, Elsewhere, Strands, decode_strands};
 use sluice_pileups::window::{Key, Window, undecodable};
 use std::io;
 use std::ops::Range;
 
-/// A cell takes 4 bytes, or about 14 where reads lie deep.
+/// A cell takes 4 bytes, or about so many where reads lie deep.
+const DEEP_CELL_BYTES: usize = 14;
 const MAX_CELLS: usize = 16 << 20;
 /// A window of 100,000 samples has about half as many. A delivery has a band on each thread, and so never goes so far.
 const MAX_CELLS_OF_A_WINDOW: usize = 128 << 20;
@@ -49,13 +50,14 @@ impl Rows {
     }
 
     pub fn of_whole_windows(samples: usize) -> Rows {
-        Rows { most_cells: MAX_CELLS_OF_A_WINDOW, ..Rows::new(samples) }
+        let most_cells = MAX_CELLS_OF_A_WINDOW.min(LookUpMemory::most_bytes() / DEEP_CELL_BYTES);
+        Rows { most_cells, ..Rows::new(samples) }
     }
 
     /// Adds a row. If that begins another band, it returns the rows before it.
     pub fn push(&mut self, row: SummedRow, cohort: Option<AlleleCount>) -> Option<Rows> {
         let goes_on = self.rows.last().is_some_and(|last| last.window == row.window);
-        let most_cells = if goes_on { self.most_cells } else { MAX_CELLS };
+        let most_cells = if goes_on { self.most_cells } else { MAX_CELLS.min(self.most_cells) };
         let is_full = self.rows.len() * self.samples >= most_cells
             || self.rows.len() >= MAX_ROWS
             || self.letters >= MAX_LETTERS;
@@ -109,6 +111,7 @@ pub struct Band {
     carriers: Vec<Carrier>,
     /// By row.
     strays: Vec<Stray>,
+    _loan: Option<MemoryLoan>,
 }
 
 impl Band {
@@ -118,6 +121,7 @@ impl Band {
         Rows { rows, cohort, .. }: Rows,
     ) -> Result<Band> {
         let (samples, mut stretches, mut first_row) = (columns.names.len(), Vec::new(), 0);
+        let _loan = LookUpMemory::borrow(rows.len() * samples * DEEP_CELL_BYTES);
         for same in rows.chunk_by(|one, next| one.window == next.window) {
             let alleles = same.iter().map(|row| row.allele.clone()).collect();
             let mut repeats = Repeats::default();
@@ -152,7 +156,7 @@ impl Band {
         }
         carriers.sort_unstable_by_key(|carrier| carrier.row);
         strays.sort_unstable_by_key(|stray| stray.row);
-        Ok(Band { rows, cohort, samples, stretches, carriers, strays })
+        Ok(Band { rows, cohort, samples, stretches, carriers, strays, _loan })
     }
 
     /// How many rows it has.

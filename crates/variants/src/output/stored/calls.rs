@@ -68,6 +68,11 @@ impl<'a> Calls<'a> {
         self.version.has_index()
     }
 
+    /// How many carriers the sums of a row's reads leave room for.
+    pub fn most_carriers_of(&self, SummedRow { info, .. }: &SummedRow) -> u64 {
+        info.samples.min(info.sums.allele_reads() / self.thresholds.min_reads())
+    }
+
     /// Returns the calls of each of some of the summary's rows, which are in its order. A row has its carriers
     /// only if `wants` takes its cohort's count.
     pub fn read(&self, rows: &[SummedRow], wants: Wants<'_>) -> Result<Vec<RowCalls<'a>>> {

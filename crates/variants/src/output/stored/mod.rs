@@ -21,7 +21,7 @@ use crate::summary::{RowsOf, Summary, SummedRow};
 use band::{Band, Rows, as_row};
 use calls::Calls;
 use sluice_mapreduce::cohort::{Subset, Version};
-use sluice_mapreduce::{Failure, PartBytes, Result};
+use sluice_mapreduce::{Failure, LookUpMemory, PartBytes, Result};
 use sluice_pileups::bgzf;
 use std::cell::OnceCell;
 use std::collections::BTreeMap;
@@ -112,9 +112,9 @@ impl<'a> View<'a> {
         let calls = self.calls()?;
         let takes = self.sieve.as_ref().and_then(|sieve| sieve.takes).unwrap_or(&|_| true);
         let cells = Cells::new(self.style(), &[]);
-        self.for_stretches(places, |rows| {
+        let mut visit_some = |rows: &[SummedRow]| {
             let mut carried = Vec::new();
-            for (row, found) in rows.iter().zip(calls.read(&rows, takes).map_err(io::Error::other)?)
+            for (row, found) in rows.iter().zip(calls.read(rows, takes).map_err(io::Error::other)?)
             {
                 if !found.carriers.is_empty() {
                     let row = as_row(row, &self.summary, &[], &cells)?;
@@ -122,6 +122,17 @@ impl<'a> View<'a> {
                 }
             }
             visit(carried)
+        };
+        // The rest is left to the band in which they are found, and to their lines.
+        let most_carriers = (LookUpMemory::most_bytes() / 4 / size_of::<Carrier<'_>>()) as u64;
+        self.for_stretches(places, |rows| {
+            let mut carriers = 0;
+            let is_full = |row: &SummedRow| {
+                carriers = if carriers >= most_carriers { 0 } else { carriers };
+                carriers += calls.most_carriers_of(row);
+                carriers >= most_carriers
+            };
+            rows.split_inclusive(is_full).try_for_each(&mut visit_some)
         })
     }
 

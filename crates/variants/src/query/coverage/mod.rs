@@ -6,6 +6,7 @@
 //! about many regions in several rounds.
 
 mod gaps;
+mod pileups;
 mod sums;
 mod table;
 
@@ -13,12 +14,15 @@ pub use sums::answer;
 
 use super::client::{ask_records, no_first_part, options_of};
 use super::frame::Frame;
-use super::{MAX_PLANNED_REGIONS, Query, Question, read_packed};
+use super::series::for_each_in;
+use super::{MAX_PLANNED_REGIONS, Query, Question};
 use gaps::Covered;
 use serde::{Deserialize, Serialize};
 use sluice_mapreduce::{Failure, Holders, JobId, Result};
 use sluice_pileups::selection::{Region, Regions};
+use sluice_pileups::window::undecodable;
 use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Range;
 
 const MAX_THRESHOLDS: usize = 16;
 /// The most lines of an answer by region or by name. The client holds their sums in memory.
@@ -57,34 +61,25 @@ pub struct Targets {
     has_more: bool,
 }
 
-/// One part's answer.
+/// The [place](Coverage::places_of_lines) of a region in its round, and a sample's column.
+type Cell = (u32, u32);
+
+/// A part's answer is a series of these. A cell may be in any number of them.
 #[derive(Serialize, Deserialize)]
-struct PartSums {
-    heading: Option<Heading>,
-    found: Found,
+enum Item {
+    /// It comes before all others.
+    Heading(Heading),
+    /// Each cell has its sum of depths, and then its number of positions at each threshold.
+    Sums(Vec<Cell>, Vec<u64>),
+    /// Each has a range without a gap. Those of one cell ascend.
+    Covered(Vec<Cell>, Vec<Range<u32>>),
 }
 
-/// What the samples have, by the [places](Coverage::places_of_lines) of the regions.
-#[derive(Default, Serialize, Deserialize)]
+/// What all samples have, by the places of the regions.
+#[derive(Default)]
 struct Found {
-    /// Each sample has its sum of depths, and then its number of positions at each threshold.
     sums: BTreeMap<usize, Vec<u64>>,
-    /// Or else, where it has no gap.
     covered: BTreeMap<usize, Vec<Covered>>,
-}
-
-impl Found {
-    /// Adds what a later part has, whose places count from this one.
-    fn absorb(&mut self, later: Found, first: usize) {
-        for (place, more) in later.sums {
-            add(self.sums.entry(first + place).or_default(), &more);
-        }
-        for (place, more) in later.covered {
-            let so_far = self.covered.entry(first + place).or_default();
-            so_far.resize(more.len(), Covered::default());
-            so_far.iter_mut().zip(more).for_each(|(covered, more)| covered.append(more));
-        }
-    }
 }
 
 fn add(sums: &mut Vec<u64>, more: &[u64]) {
@@ -183,6 +178,21 @@ impl Coverage {
 
     /// Asks the holders, and makes the table.
     pub(super) fn ask(&self, holders: &mut dyn Holders, query: &Query) -> Result<Vec<Frame>> {
+        // A plan has no room for long names, so each travels as its rank. Those sort alike.
+        let names = Vec::from_iter(BTreeSet::from_iter(query.names.iter().map(|(_, name)| name)));
+        let rank_of = |name| format!("{:09}", names.partition_point(|other| *other < name));
+        let ranked = query.names.iter().map(|(region, name)| (region.clone(), rank_of(name)));
+        let (mut heading, found) =
+            self.ask_rounds(holders, &Query { names: ranked.collect(), ..query.clone() })?;
+        let name_of = |rank: &str| Some(names.get(rank.parse::<usize>().ok()?)?.as_str());
+        for ranks in heading.targets.names.iter_mut().filter(|ranks| !ranks.is_empty()) {
+            let spelt = ranks.split(',').map(name_of).collect::<Option<Vec<_>>>();
+            *ranks = spelt.ok_or_else(undecodable)?.join(",");
+        }
+        Ok(self.frames(&heading, found))
+    }
+
+    fn ask_rounds(&self, holders: &mut dyn Holders, query: &Query) -> Result<(Heading, Found)> {
         let mut found = Found::default();
         let mut heading = self.ask_round(holders, query, 0, &mut found)?;
         while heading.targets.has_more {
@@ -197,14 +207,14 @@ impl Coverage {
             if heading.is_regional { options_of(holders)?.prepared.0.regions } else { None };
         let name = |region| heading.targets.name(region);
         match counted {
-            Some(counted) if query.regions.is_empty() && counted.count() > 0 => self.ask(
+            Some(counted) if query.regions.is_empty() && counted.count() > 0 => self.ask_rounds(
                 holders,
                 &Query { regions: counted.iter().map(name).collect(), ..query.clone() },
             ),
             Some(counted) if let Some(lack) = heading.targets.lack(&counted, holders.job()) => {
                 Err(Failure::Input(lack))
             }
-            _ => Ok(self.frames(&heading, found)),
+            _ => Ok((heading, found)),
         }
     }
 
@@ -217,12 +227,33 @@ impl Coverage {
         found: &mut Found,
     ) -> Result<Heading> {
         let question = Question::Coverage(Coverage { skipped, ..self.clone() });
-        let (query, mut heading) = (Query { question, ..query.clone() }, None);
-        for path in ask_records(holders, &query, "coverage needs the depth at every position")? {
-            let part: PartSums = read_packed(&path)?;
-            heading = heading.or(part.heading);
-            found.absorb(part.found, skipped);
-        }
+        let query = Query { question, ..query.clone() };
+        let answers = ask_records(holders, &query, "coverage needs the depth at every position")?;
+        let (mut heading, width) = (None::<Heading>, self.width());
+        for_each_in(&answers, |item| {
+            let samples = heading.as_ref().map(|heading| heading.samples.len());
+            match (item, samples) {
+                (Item::Heading(first), _) => heading = Some(first),
+                (_, None) => return Err(no_first_part()),
+                (Item::Sums(cells, sums), Some(samples)) => {
+                    for ((place, column), more) in cells.into_iter().zip(sums.chunks(width)) {
+                        let all = found.sums.entry(skipped + place as usize);
+                        let all = all.or_insert_with(|| vec![0; samples * width]);
+                        let own = all.chunks_mut(width).nth(column as usize);
+                        let own = own.ok_or_else(undecodable)?;
+                        own.iter_mut().zip(more).for_each(|(sum, more)| *sum += more);
+                    }
+                }
+                (Item::Covered(cells, ranges), Some(samples)) => {
+                    for ((place, column), range) in cells.into_iter().zip(ranges) {
+                        let all = found.covered.entry(skipped + place as usize);
+                        let all = all.or_insert_with(|| vec![Covered::default(); samples]);
+                        all.get_mut(column as usize).ok_or_else(undecodable)?.push(range);
+                    }
+                }
+            }
+            Ok(())
+        })?;
         heading.ok_or_else(no_first_part)
     }
 }

@@ -1,36 +1,29 @@
 //! One part's sums of depth, from the pileups of a version.
+//!
+//! They are written out whenever a few megabytes have come together, and the client adds those pieces up. So a holder's
+//! memory does not grow with the number of lines that are asked for.
 
-use super::gaps::{self, Covered};
-use super::{Coverage, Found, Heading, Lines, MAX_THRESHOLDS, PartSums};
+use super::gaps;
+use super::pileups::{Held, Reader, stretches_of};
+use super::{Cell, Coverage, Heading, Item, Lines, MAX_THRESHOLDS};
 use crate::output::Columns;
+use crate::query::mistake;
 use crate::query::piece::Piece;
-use crate::query::{mistake, pack};
-use crate::summary::{Pileups, Summary};
-use rayon::iter::{IntoParallelRefIterator, ParallelIterator};
+use crate::query::series::write_item;
+use crate::summary::Summary;
+use rayon::iter::{IntoParallelRefIterator, IntoParallelRefMutIterator, ParallelIterator};
 use rustc_hash::FxHashMap;
-use sluice_mapreduce::cohort::{Subset, Version};
-use sluice_mapreduce::{KeyRange, Records, Result};
+use sluice_mapreduce::Result;
 use sluice_pileups::pileup::{self, Sign};
-use sluice_pileups::selection::Region;
-use sluice_pileups::window::{Key, WIDTH, Window, undecodable};
-use std::collections::BTreeMap;
+use sluice_pileups::window::undecodable;
 use std::io::{self, Write};
 use std::ops::Range;
-use std::sync::{Mutex, PoisonError};
 
-/// A share of the samples reads so many bytes of pileups, which all threads then spell out, so many to a task.
+/// The shares of the samples together hold so many bytes of pileups and of their measures, and as many of sums.
 const HELD_BYTES: usize = 4 << 20;
+const MIN_SHARE_BYTES: usize = 256 << 10;
+/// All threads spell those pileups out, so many bytes to a task.
 const TASK_BYTES: usize = 64 << 10;
-
-/// For each window, the place of each region that touches it, and that region's offsets there.
-pub type Overlaps = BTreeMap<Window, Vec<(usize, Range<usize>)>>;
-
-/// One sample's pileup of one window.
-pub struct Held {
-    pub window: Window,
-    column: usize,
-    pub pileup: Vec<u8>,
-}
 
 /// Writes a part's answer, if it has any.
 pub fn answer(piece: &Piece<'_>, asked: &Coverage, out: &mut dyn Write) -> io::Result<()> {
@@ -38,120 +31,149 @@ pub fn answer(piece: &Piece<'_>, asked: &Coverage, out: &mut dyn Write) -> io::R
     if asked.thresholds.len() > MAX_THRESHOLDS {
         return Err(mistake("there are too many thresholds"));
     }
+    if piece.preamble.is_some() {
+        let heading = Heading {
+            samples: piece.columns()?.0.into_iter().map(String::from).collect(),
+            targets: targets.clone(),
+            is_regional: piece.plan.is_regional,
+        };
+        write_item(&Item::Heading(heading), out)?;
+    }
     let keys = Summary::open(version.summary()).map_err(io::Error::other)?.manifest.keys;
-    let overlaps = overlaps(&targets.regions, &keys);
-    if overlaps.is_empty() && piece.preamble.is_none() {
+    let stretches = &stretches_of(&targets.regions, &keys);
+    if stretches.is_empty() {
         return Ok(());
     }
-    let (samples, _) = piece.columns()?;
-    let (places, found) = (asked.places_of_lines(targets), Mutex::new(Found::default()));
-    let lock = || found.lock().unwrap_or_else(PoisonError::into_inner);
-    let take = |tasks: Vec<Vec<Held>>| {
-        let regions_of = |one: &Held| overlaps[&one.window].iter().map(|(place, _)| places[*place]);
-        let held = tasks.iter().flatten();
-        let cells = held.flat_map(|one| regions_of(one).map(|place| (place, one.column)));
-        if let Lines::Gaps(least) = asked.lines {
-            let measured = tasks.par_iter().map(|some| gaps::measure(some, &overlaps, least));
+    let all = Columns::new(subset, piece.columns()?.0);
+    let subsets = all.shares(version).map_err(io::Error::other)?;
+    let share_bytes = MIN_SHARE_BYTES.max(HELD_BYTES / subsets.len());
+    let measuring = &Measuring {
+        asked,
+        places: asked.places_of_lines(targets),
+        columns: all.by_name.iter().copied().collect(),
+        share_bytes,
+        // A question that has one line for each sample is then answered in one piece.
+        most_cells: share_bytes / (32 + 8 * asked.width()) + 2 * all.names.len() / subsets.len(),
+    };
+    let reader_of = |share| Reader::new(version, share, stretches, &targets.regions);
+    let mut readers = Vec::from_iter(subsets.iter().map(reader_of));
+    while !readers.is_empty() {
+        let pieces = readers.par_iter_mut().map(|reader| measuring.next_piece(reader));
+        for written in pieces.collect::<io::Result<Vec<_>>>()? {
+            out.write_all(&written)?;
+        }
+        readers.retain(|reader| !reader.has_ended());
+    }
+    Ok(())
+}
+
+/// What the shares of the samples have in common.
+struct Measuring<'a> {
+    asked: &'a Coverage,
+    places: Vec<usize>,
+    columns: FxHashMap<&'a str, u32>,
+    share_bytes: usize,
+    most_cells: usize,
+}
+
+/// What one share has found since it last wrote.
+#[derive(Default)]
+struct Unwritten {
+    /// The last place of each cell among the `cells`.
+    places: FxHashMap<Cell, usize>,
+    cells: Vec<Cell>,
+    /// Each of those has so many sums as its question is wide, or else one range.
+    sums: Vec<u64>,
+    covered: Vec<Range<u32>>,
+}
+
+impl Unwritten {
+    fn add_sums(&mut self, cell: Cell, more: &[u64]) {
+        let place = *self.places.entry(cell).or_insert(self.cells.len());
+        if place == self.cells.len() {
+            self.cells.push(cell);
+            return self.sums.extend(more);
+        }
+        self.sums[place * more.len()..].iter_mut().zip(more).for_each(|(sum, more)| *sum += more);
+    }
+
+    fn add_covered(&mut self, cell: Cell, range: Range<u32>) {
+        let place = self.places.entry(cell).or_insert(self.cells.len());
+        match self.covered.get_mut(*place).filter(|last| last.end == range.start) {
+            Some(last) => last.end = range.end,
+            None => {
+                *place = self.cells.len();
+                self.cells.push(cell);
+                self.covered.push(range);
+            }
+        }
+    }
+}
+
+impl Measuring<'_> {
+    /// Reads on until it has enough to write, and returns that as an item of a series, or nothing.
+    fn next_piece(&self, reader: &mut Reader<'_>) -> io::Result<Vec<u8>> {
+        let (mut found, mut written) = (Unwritten::default(), Vec::new());
+        while !reader.has_ended() && found.cells.len() < self.most_cells {
+            let tasks = self.next_tasks(reader);
+            tasks.and_then(|tasks| self.add(&tasks, &mut found)).map_err(io::Error::other)?;
+        }
+        let Unwritten { cells, sums, covered, .. } = found;
+        match self.asked.lines {
+            _ if cells.is_empty() => {}
+            Lines::Gaps(_) => write_item(&Item::Covered(cells, covered), &mut written)?,
+            _ => write_item(&Item::Sums(cells, sums), &mut written)?,
+        }
+        Ok(written)
+    }
+
+    fn next_tasks(&self, reader: &mut Reader<'_>) -> Result<Vec<Vec<Held>>> {
+        let (mut tasks, mut held, mut task_bytes, mut bytes) = (Vec::new(), Vec::new(), 0, 0);
+        while bytes + task_bytes < self.share_bytes
+            && let Some(one) = reader.next(&self.columns)?
+        {
+            let measures_bytes = match self.asked.lines {
+                Lines::Gaps(_) => gaps::most_bytes_of(&one),
+                _ => 8 * self.asked.width() * one.overlaps.len(),
+            };
+            task_bytes += size_of::<Held>() + one.pileup.len() + measures_bytes;
+            held.push(one);
+            if task_bytes >= TASK_BYTES {
+                tasks.push(std::mem::take(&mut held));
+                bytes += std::mem::take(&mut task_bytes);
+            }
+        }
+        tasks.push(held);
+        Ok(tasks)
+    }
+
+    fn add(&self, tasks: &[Vec<Held>], found: &mut Unwritten) -> Result<()> {
+        let cells = tasks.iter().flatten().flat_map(|one| {
+            let cell = |(place, _): &(usize, _)| (self.places[*place] as u32, one.column);
+            one.overlaps.iter().map(cell)
+        });
+        if let Lines::Gaps(least) = self.asked.lines {
+            let measured = tasks.par_iter().map(|some| gaps::measure(some, least));
             let measured = measured.collect::<Option<Vec<_>>>().ok_or_else(undecodable)?;
-            let mut found = lock();
-            for ((place, column), more) in cells.zip(measured.into_iter().flatten()) {
-                let none = || vec![Covered::default(); samples.len()];
-                found.covered.entry(place).or_insert_with(none)[column].append(more);
+            for (cell, covered) in cells.zip(measured.into_iter().flatten()) {
+                covered.0.into_iter().for_each(|range| found.add_covered(cell, range));
             }
             return Ok(());
         }
-        let measured = tasks.par_iter().map(|some| measure(some, &overlaps, &asked.thresholds));
+        let measured = tasks.par_iter().map(|some| measure(some, &self.asked.thresholds));
         let measured = measured.collect::<Option<Vec<_>>>().ok_or_else(undecodable)?;
-        let (mut found, width) = (lock(), asked.width());
-        for ((place, column), more) in
-            cells.zip(measured.iter().flat_map(|some| some.chunks(width)))
-        {
-            let all = found.sums.entry(place).or_insert_with(|| vec![0; samples.len() * width]);
-            all[column * width..].iter_mut().zip(more).for_each(|(sum, more)| *sum += more);
-        }
+        let sums = measured.iter().flat_map(|some| some.chunks(self.asked.width()));
+        cells.zip(sums).for_each(|(cell, more)| found.add_sums(cell, more));
         Ok(())
-    };
-    if !overlaps.is_empty() {
-        let columns = FxHashMap::from_iter(samples.iter().copied().zip(0..));
-        let read = |share| read_pileups(asked, (version, share), &overlaps, &columns, take);
-        let all = Columns::new(subset, samples.clone());
-        all.shares(version)
-            .and_then(|shares| shares.par_iter().try_for_each(read))
-            .map_err(io::Error::other)?;
     }
-    let found = std::mem::take(&mut *lock());
-    let heading = piece.preamble.as_ref().map(|_| Heading {
-        samples: samples.into_iter().map(String::from).collect(),
-        targets: targets.clone(),
-        is_regional: piece.plan.is_regional,
-    });
-    out.write_all(&pack(&PartSums { heading, found }))
-}
-
-fn overlaps(regions: &[Region], keys: &KeyRange) -> Overlaps {
-    let lowest = keys.start.as_deref().and_then(|key| Window::parse(key).ok());
-    let mut overlaps = Overlaps::new();
-    for (place, &Region { contig, start, end }) in regions.iter().enumerate() {
-        let first = Window::of(contig, start);
-        let mut window = lowest.map_or(first, |lowest| lowest.max(first));
-        while window.contig == contig && window.start() < end.into() && keys.contains(&window.key())
-        {
-            let offset = |position: u32| {
-                u64::from(position).saturating_sub(window.start()).min(WIDTH.into()) as usize
-            };
-            overlaps.entry(window).or_default().push((place, offset(start.min(end))..offset(end)));
-            window.index += 1;
-        }
-    }
-    overlaps
-}
-
-/// Lets `take` have the pileups of some windows, a few megabytes at a time.
-fn read_pileups(
-    asked: &Coverage,
-    (version, subset): (&Version<'_>, &Subset),
-    overlaps: &Overlaps,
-    columns: &FxHashMap<&str, usize>,
-    take: impl Fn(Vec<Vec<Held>>) -> Result<()>,
-) -> Result<()> {
-    let (windows, width) = (Vec::from_iter(overlaps.keys()), asked.width());
-    let (mut tasks, mut held, mut held_bytes) = (Vec::new(), Vec::new(), 0);
-    for near in
-        windows.chunk_by(|one, next| (one.contig, one.index + 1) == (next.contig, next.index))
-    {
-        let (start, end) = (near[0].key().to_vec(), near[near.len() - 1].place(0).to_vec());
-        let mut records =
-            version.records(&Pileups, subset, &KeyRange { start: Some(start), end: Some(end) })?;
-        while let Some((key, pileup)) = records.next()? {
-            if !Key::is_pileup(key) {
-                continue;
-            }
-            let (window, sample) = (Window::parse(key)?, Key::sample_of_pileup(key)?);
-            held.push(Held {
-                window,
-                column: *columns.get(sample).ok_or_else(undecodable)?,
-                pileup: pileup.into(),
-            });
-            held_bytes += size_of::<Held>() + pileup.len() + 8 * width * overlaps[&window].len();
-            if held_bytes >= TASK_BYTES {
-                tasks.push(std::mem::take(&mut held));
-                held_bytes = 0;
-            }
-            if tasks.len() >= HELD_BYTES / TASK_BYTES {
-                take(std::mem::take(&mut tasks))?;
-            }
-        }
-    }
-    tasks.push(held);
-    take(tasks)
 }
 
 /// The sums of each pileup in each region that touches its window.
-fn measure(held: &[Held], overlaps: &Overlaps, thresholds: &[u64]) -> Option<Vec<u64>> {
+fn measure(held: &[Held], thresholds: &[u64]) -> Option<Vec<u64>> {
     let (mut coverage, mut sums, mut short) = (pileup::Coverage::new(), Vec::new(), Vec::new());
-    for Held { window, pileup, .. } in held {
+    for Held { pileup, overlaps, .. } in held {
         let depths = coverage.add(pileup, Sign::Plus)?;
-        for (_, offsets) in &overlaps[window] {
+        for (_, offsets) in overlaps.iter() {
             let depths = &depths[offsets.clone()];
             let sum: u64 = depths.iter().sum();
             sums.push(sum);
