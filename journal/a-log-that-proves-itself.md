@@ -23,4 +23,6 @@ A mirror that is updated without deletions gathers receipts. A command on it rea
 
 ## What is left
 
+Long manifests have since become [patches](bugs/log-grew-with-the-square-of-the-adds.md), so a command needs a few older ones too.
+
 Manifests of format 8 name no hash. `verify` notices a splice among them only if it makes the count of consents or of members go back. A complete older copy cannot be told from the cohort itself.

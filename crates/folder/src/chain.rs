@@ -9,10 +9,12 @@
 //! - A cohort that is copied over a changed copy of itself brings its own receipt, so both histories are followed.
 
 use crate::log::{key_of, number_in};
-use crate::manifest::{Manifest, OLDEST_FORMAT, Unreadable};
+use crate::manifest::{Manifest, OLDEST_FORMAT, Unreadable, seal, unseal};
+use crate::patches::{self, Patch};
 use crate::place::{CONFIRMED, LOG, Place};
 use sluice_mapreduce::{ContentHash, Failure, Result};
 use sluice_storage::side_by_side;
+use std::sync::Arc;
 
 /// So many manifests are read at once, if they are known to exist.
 const READS_AT_ONCE: u64 = 16;
@@ -51,10 +53,42 @@ impl Receipt {
 
 impl Stored {
     pub fn read(place: &Place, number: u64) -> Result<Option<Stored>> {
+        place.read(&key_of(number))?.map(|bytes| Stored::decode(place, number, bytes)).transpose()
+    }
+
+    fn decode(place: &Place, number: u64, bytes: Vec<u8>) -> Result<Stored> {
+        let json = Stored::json_in(place, number, &bytes)?;
+        match serde_json::from_str::<Manifest>(&json) {
+            Ok(manifest) if manifest.number == number => Ok(Stored { manifest, bytes }),
+            _ => Err(place.damaged(&key_of(number))),
+        }
+    }
+
+    /// Stores a new manifest as a patch, if it is long and its base can be read.
+    pub fn encode(place: &Place, manifest: Manifest) -> Stored {
+        let json = manifest.to_json();
+        let patch = patches::base_of(manifest.number, &json).and_then(|base| {
+            let bytes = place.read(&key_of(base)).ok()??;
+            Patch::between(&Stored::json_in(place, base, &bytes).ok()?, &json, manifest.number)
+        });
+        Stored { manifest, bytes: seal(patch.as_ref().unwrap_or(&json)) }
+    }
+
+    /// The whole JSON of the manifest with this number, which is stored as these bytes.
+    fn json_in(place: &Place, number: u64, bytes: &[u8]) -> Result<Arc<str>> {
         let key = key_of(number);
-        let Some(bytes) = place.read(&key)? else { return Ok(None) };
-        match Manifest::decode(&bytes) {
-            Ok(manifest) if manifest.number == number => Ok(Some(Stored { manifest, bytes })),
+        match unseal(bytes) {
+            Ok((json, None)) => Ok(json.into()),
+            Ok((_, Some(patch))) if patch.base < number => {
+                let read_base = || {
+                    let stored = place.read(&key_of(patch.base))?;
+                    let stored = stored.ok_or_else(|| missing(place, patch.base))?;
+                    Stored::json_in(place, patch.base, &stored)
+                };
+                let base =
+                    patch.find_base(read_base)?.ok_or_else(|| foreign_from(place, number))?;
+                patch.apply(&base).map(Arc::from).ok_or_else(|| place.damaged(&key))
+            }
             Ok(_) | Err(Unreadable::Damaged) => Err(place.damaged(&key)),
             Err(Unreadable::Format(format)) => Err(Failure::Fatal(format!(
                 "{} has format {format}, which this release cannot read; upgrade Sluice",
@@ -85,15 +119,15 @@ impl Stored {
                     && own.next_member >= earlier.next_member
             }
         };
-        if follows {
-            return Ok(());
-        }
-        let foreign = format!(
-            "the files in its three folders that have the number {} or a higher one",
-            own.number
-        );
-        Err(spliced(place, own.number, &foreign))
+        if follows { Ok(()) } else { Err(foreign_from(place, own.number)) }
     }
+}
+
+/// The error for a manifest that was not made from those before it.
+fn foreign_from(place: &Place, number: u64) -> Failure {
+    let foreign =
+        format!("the files in its three folders that have the number {number} or a higher one");
+    spliced(place, number, &foreign)
 }
 
 /// The `foreign` files are the copy's own, if the original's have overwritten those of the same names.
@@ -141,9 +175,8 @@ impl Tip {
         loop {
             let end = (last_known + 2).clamp(number + 1, number + READS_AT_ONCE);
             let threads = if place.is_remote() { READS_AT_ONCE as usize } else { 1 };
-            for stored in side_by_side(threads, number..end, |number| Stored::read(place, number))?
-            {
-                let Some(stored) = stored else {
+            for bytes in side_by_side(threads, number..end, |number| place.read(&key_of(number)))? {
+                let Some(bytes) = bytes else {
                     return match (receipts.iter().find(|receipt| receipt.number >= number), latest)
                     {
                         (Some(receipt), _) => Err(lost(place, number, receipt)),
@@ -151,6 +184,7 @@ impl Tip {
                         (None, Some(stored)) => Ok(Some(Tip { stored, receipts })),
                     };
                 };
+                let stored = Stored::decode(place, number, bytes)?;
                 if let Some(before) = &latest {
                     stored.check_follows(before, place)?;
                 }

@@ -19,7 +19,7 @@
 //! | `add`, `round`, `consent`, `update`, `upkeep`, `indexing`, `sweep`, `verify` | the commands |
 //! | `register`, `settings`, `stored_files` | the files and whose they are; the job's options; its reference |
 //! | `pack`, `reader` | how layers are stored and checked |
-//! | `log`, `chain`, `manifest` | commits and tickets; finding the latest commit |
+//! | `log`, `chain`, `manifest`, `patches` | commits and tickets; finding the latest commit; how it is stored |
 //! | `place` | the folder or the bucket |
 
 mod add;
@@ -37,6 +37,7 @@ mod log;
 mod manifest;
 mod old_versions;
 mod pack;
+mod patches;
 mod place;
 mod questions;
 mod reader;

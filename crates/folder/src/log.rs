@@ -44,9 +44,9 @@ fn create(place: &Place, mut manifest: Manifest) -> Result<Option<Stored>> {
     }
     manifest.nonce = u64::from(rand::random::<u32>()) << 20 | u64::from(std::process::id());
     let draft = format!("{DATA}/{}-{:016x}.{DRAFT}", manifest.number, manifest.nonce);
-    let bytes = manifest.encode();
-    let is_created = place.create(&key_of(manifest.number), &draft, &bytes)?;
-    Ok(is_created.then_some(Stored { manifest, bytes }))
+    let stored = Stored::encode(place, manifest);
+    let is_created = place.create(&key_of(stored.manifest.number), &draft, &stored.bytes)?;
+    Ok(is_created.then_some(stored))
 }
 
 /// Creates the first manifest, unless there is one.

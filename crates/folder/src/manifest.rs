@@ -1,10 +1,12 @@
 //! What a cohort consists of after one commit. This is a stored format.
 //!
 //! A manifest is a line of JSON, and a line with the hash of that. It has only numbers and hashes, so it can stay for
-//! ever. That is what makes a commit safe: a number that was once taken can never be taken again.
+//! ever. That is what makes a commit safe: a number that was once taken can never be taken again. A long one is
+//! stored as a [patch](crate::patches) to an earlier one.
 
 use crate::deliveries::Deliveries;
 use crate::pack::{Layers, Pack};
+use crate::patches::Patch;
 use serde::{Deserialize, Serialize};
 use sluice_protocol::{ContentHash, LEDGER, MemberId, Members, Partition};
 use std::collections::{BTreeMap, BTreeSet};
@@ -157,38 +159,44 @@ pub enum Unreadable {
     Draft,
 }
 
-impl Manifest {
-    pub fn encode(&self) -> Vec<u8> {
-        let json = serde_json::to_string(self).expect("its keys are numbers");
-        let text = format!("{json}\n{}\n", ContentHash::of(json.as_bytes()));
-        match text.len() <= MAX_PLAIN_BYTES {
-            true => text.into(),
-            false => zstd::encode_all(text.as_bytes(), 1).expect("a vector can grow"),
-        }
+/// The stored form of a manifest's JSON, or of a [patch](crate::patches).
+pub fn seal(json: &str) -> Vec<u8> {
+    let text = format!("{json}\n{}\n", ContentHash::of(json.as_bytes()));
+    match text.len() <= MAX_PLAIN_BYTES {
+        true => text.into(),
+        false => zstd::encode_all(text.as_bytes(), 1).expect("a vector can grow"),
     }
+}
 
-    pub fn decode(bytes: &[u8]) -> Result<Manifest, Unreadable> {
-        #[derive(Deserialize)]
-        struct Start {
-            format: u32,
-            #[serde(default)]
-            draft: u32,
+/// The JSON in such bytes, if this release can read it, and its patch if it is one.
+pub fn unseal(bytes: &[u8]) -> Result<(String, Option<Patch>), Unreadable> {
+    #[derive(Deserialize)]
+    struct Start {
+        format: u32,
+        #[serde(default)]
+        draft: u32,
+        patch: Option<serde_json::Value>,
+    }
+    let unzipped = (!bytes.starts_with(b"{")).then(|| zstd::decode_all(bytes).unwrap_or_default());
+    let bytes = unzipped.as_deref().unwrap_or(bytes);
+    let lines = str::from_utf8(bytes).ok().and_then(|text| text.split_once('\n'));
+    let (json, hash) = lines.ok_or(Unreadable::Damaged)?;
+    if hash != format!("{}\n", ContentHash::of(json.as_bytes())) {
+        return Err(Unreadable::Damaged);
+    }
+    match serde_json::from_str(json).or(Err(Unreadable::Damaged))? {
+        Start { format: OLDEST_FORMAT..=FORMAT, draft: DRAFT, patch } => {
+            let patch = patch.map(serde_json::from_value).transpose();
+            Ok((json.into(), patch.or(Err(Unreadable::Damaged))?))
         }
-        let unzipped =
-            (!bytes.starts_with(b"{")).then(|| zstd::decode_all(bytes).unwrap_or_default());
-        let bytes = unzipped.as_deref().unwrap_or(bytes);
-        let lines = str::from_utf8(bytes).ok().and_then(|text| text.split_once('\n'));
-        let (json, hash) = lines.ok_or(Unreadable::Damaged)?;
-        if hash != format!("{}\n", ContentHash::of(json.as_bytes())) {
-            return Err(Unreadable::Damaged);
-        }
-        match serde_json::from_str(json).or(Err(Unreadable::Damaged))? {
-            Start { format: OLDEST_FORMAT..=FORMAT, draft: DRAFT } => {
-                serde_json::from_str(json).or(Err(Unreadable::Damaged))
-            }
-            Start { format: OLDEST_FORMAT, .. } => Err(Unreadable::Draft),
-            Start { format, .. } => Err(Unreadable::Format(format)),
-        }
+        Start { format: OLDEST_FORMAT, .. } => Err(Unreadable::Draft),
+        Start { format, .. } => Err(Unreadable::Format(format)),
+    }
+}
+
+impl Manifest {
+    pub fn to_json(&self) -> String {
+        serde_json::to_string(self).expect("its keys are numbers")
     }
 
     pub fn head(&self) -> Option<(VersionId, &Version)> {
@@ -306,10 +314,12 @@ fn a_year_of_versions_makes_a_small_manifest_that_reads_back() {
         };
         manifest.versions.insert(night.into(), version);
     }
-    let bytes = manifest.encode();
+    let bytes = seal(&manifest.to_json());
     assert!(bytes.len() < 100_000, "{}", bytes.len());
-    assert!(Manifest::decode(&bytes).is_ok_and(|read| read == manifest));
-    assert!(Manifest::decode(&bytes[..bytes.len() - 1]).is_err());
+    assert!(
+        unseal(&bytes).is_ok_and(|(json, _)| serde_json::from_str(&json).ok() == Some(manifest))
+    );
+    assert!(unseal(&bytes[..bytes.len() - 1]).is_err());
 }
 
 #[cfg(test)]
@@ -317,5 +327,5 @@ fn a_year_of_versions_makes_a_small_manifest_that_reads_back() {
 fn a_manifest_from_before_the_release_of_its_format_is_refused() {
     let json = r#"{"format":8,"cohort":"0e76ba85e9c06f273c0a818d8e67f013","number":0}"#;
     let text = format!("{json}\n{}\n", ContentHash::of(json.as_bytes()));
-    assert!(matches!(Manifest::decode(text.as_bytes()), Err(Unreadable::Draft)));
+    assert!(matches!(unseal(text.as_bytes()), Err(Unreadable::Draft)));
 }

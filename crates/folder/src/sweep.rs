@@ -4,6 +4,7 @@ use crate::Cohort;
 use crate::changes::untold_labels;
 use crate::log::{self, garbage_by};
 use crate::manifest::{Holder, Manifest, VersionId};
+use crate::pack::Pack;
 use crate::place::{DATA, LOG};
 use crate::register::Scope;
 use serde::Serialize;
@@ -106,6 +107,20 @@ impl Cohort {
                         && self.place.list(DATA, usize::MAX)?.iter().any(|name| is_garbage(name)),
             ))
         })
+    }
+
+    /// Deletes those segments of an `earlier` manifest's register that later ones have taken in. An export commits once
+    /// for each batch, and would otherwise keep many copies of the register until its sweep.
+    pub(crate) fn delete_merged_segments(&self, earlier: &Manifest) -> Result<()> {
+        let latest = self.snapshot()?.manifest;
+        let is_garbage = garbage_by(&latest);
+        let packs = earlier.register.iter().flat_map(|segment| &segment.0);
+        let keys = Vec::from_iter(packs.filter(|pack| is_garbage(&pack.name())).map(Pack::key));
+        if keys.is_empty() {
+            return Ok(());
+        }
+        self.place.sync(LOG)?;
+        self.place.delete(&keys)
     }
 
     fn delete_garbage(&self, manifest: &Manifest) -> Result<usize> {

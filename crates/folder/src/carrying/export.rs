@@ -199,9 +199,12 @@ impl Errand<'_> {
             }
             let source = Source::new(self.data_set, outline, blobs, &cohort.work.scratch)?;
             let arrival = Arrival { cohort, settings: &settings, wanted: &some, sheet };
-            let stored = arrival.store(&cohort.snapshot()?, &source);
+            let snapshot = cohort.snapshot()?;
+            let stored = arrival.store(&snapshot, &source);
             self.carried.bytes += source.fetched_bytes();
             let Some(count) = stored? else { return Ok(None) };
+            // The sweep at the end tries again, and reports a failure.
+            _ = cohort.delete_merged_segments(&snapshot.manifest);
             self.carried.new_files += count;
             had.extend(some.values().map(|(_, stored)| stored.mark));
         }
@@ -403,7 +406,7 @@ impl Arrival<'_> {
     /// Returns how many files it has stored, unless a withdrawal has come between.
     fn store(&self, snapshot: &Snapshot<'_>, source: &Source<'_>) -> Result<Option<usize>> {
         let Arrival { cohort, settings, wanted, sheet } = *self;
-        let mut scope = Scope::default().with_sheet(true);
+        let mut scope = Scope::default().with_sheet(sheet.is_some());
         for (carried, _) in wanted.values() {
             let file = carried.as_file();
             let lines = sheet.map(|sheet| lines_for(sheet, &file.name, &file.labels.header));

@@ -14,7 +14,7 @@ use crate::reader::Reader;
 use sluice_mapreduce::{Failure, Result};
 use sluice_protocol::Partition;
 use sluice_storage::side_by_side;
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 
 pub const HEAD: Partition = 0;
@@ -93,6 +93,20 @@ impl Rows {
         }
         self.sort();
         Ok(())
+    }
+
+    /// Keeps only what must lie over the `old` rows to give these. Both are sorted, and have all keys that there are.
+    pub fn keep_differences_from(&mut self, old: &Rows) {
+        let old = BTreeMap::from_iter(old.iter());
+        let present = BTreeSet::from_iter(self.keys());
+        let mut changed = Rows::default();
+        for (key, value) in self.iter().filter(|(key, value)| old.get(key) != Some(value)) {
+            changed.values.push((key, changed.bytes.len()..changed.bytes.len() + value.len()));
+            changed.bytes.extend(value);
+        }
+        old.keys().filter(|key| !present.contains(key)).for_each(|key| changed.push(*key, &()));
+        changed.sort();
+        *self = changed;
     }
 
     /// How many of a stack's newest segments it should take in.

@@ -2,7 +2,7 @@
 //!
 //! The result is an ordinary [`Register`], to which the same rules are applied as to the whole. What cannot be judged
 //! from some files, such as a withdrawal, has all rows loaded. It then writes them as one segment, so that no older
-//! row keeps a name.
+//! row keeps a name. Files that are entered may need all rows too, but then only those that differ are written.
 
 use super::rows::{self, Finder, Key, Rows};
 use super::{Entry, Register};
@@ -29,6 +29,8 @@ const REMARK: u8 = 3;
 #[derive(Default)]
 pub struct Scope {
     is_whole: bool,
+    /// Whether it needs all rows only to judge some files.
+    is_widened: bool,
     keys: BTreeSet<Key>,
     has_sheet: bool,
     entered: Vec<DataFile>,
@@ -129,6 +131,8 @@ pub struct Loaded {
     pub stack: Vec<Layers>,
     /// Unless it has all rows: each key that was sought, and whether it had one.
     sought: Option<BTreeMap<Key, bool>>,
+    /// Whether it takes the place of all segments when it is written.
+    replaces_stack: bool,
     /// Those of the rows that it lacks.
     others: Totals,
 }
@@ -190,11 +194,13 @@ impl Register {
             register.recover_events();
         }
         let is_sought = |name: &NameHash| scope.keys.contains(&(*name, PERSON));
-        // A longer name may end with that of a new file.
-        let is_whole = scope.is_whole
-            // It is then written whole too, so all segments of a stack have one format.
+        register.loaded.replaces_stack = scope.is_whole
+            // So all segments of a stack have one format.
             || format < FORMAT
-            || head.table.withdrawn.iter().any(is_sought)
+            || head.table.withdrawn.iter().any(is_sought);
+        // A longer name may end with that of a new file.
+        let is_whole = register.loaded.replaces_stack
+            || scope.is_widened
             || scope.line_depth.is_some_and(|depth| depth < head.totals.depth)
             || scope.entered.iter().any(|file| depth_of(&file.name) < head.totals.depth);
         let mut all = vec![Rows::default()];
@@ -229,13 +235,17 @@ impl Register {
         let has_sheet =
             scope.has_sheet || head.totals.files_with_lines > 0 && !scope.entered.is_empty();
         let is_plain = |file| register.persons.admit(file).is_some_and(|marks| marks.is_empty());
-        if !is_whole
-            && (has_sheet && register.persons.awaits_first_sheet()
-                || !scope.entered.iter().all(is_plain)
+        if !register.loaded.replaces_stack
+            && (!scope.entered.iter().all(is_plain)
                 || !scope.entered.is_empty()
                     && register.persons.reserved_names().iter().any(is_sought))
         {
-            return Register::read(reader, stack, &Scope::whole());
+            if !is_whole {
+                return Register::read(reader, stack, &Scope::whole());
+            }
+            register.loaded.replaces_stack = true;
+        } else if !is_whole && has_sheet && register.persons.awaits_first_sheet() {
+            return Register::read(reader, stack, &Scope { is_widened: true, ..Scope::default() });
         } else if !is_whole {
             let own = register.totals();
             register.loaded.others = Totals {
@@ -306,9 +316,17 @@ impl Register {
         work: &Workplace,
     ) -> Result<Vec<Layers>> {
         let mut rows = self.rows();
-        let stack = if self.is_whole() { &[][..] } else { &self.loaded.stack };
         // The older segments, and their heads, may have what is to be erased.
-        let merged = match self.begins_erasure || self.closes_tickets {
+        let erases = self.begins_erasure || self.closes_tickets;
+        let mut stack = &self.loaded.stack[..];
+        if self.loaded.replaces_stack || erases && self.is_whole() {
+            stack = &[];
+        } else if self.is_whole() {
+            let mut old = Rows::default();
+            old.lay_over(reader, stack)?;
+            rows.keep_differences_from(&old);
+        }
+        let merged = match erases {
             true => stack.len(),
             false => rows.worth_merging(stack),
         };

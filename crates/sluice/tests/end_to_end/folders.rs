@@ -3,6 +3,7 @@
 mod copies;
 mod exports;
 mod faults;
+mod growth;
 mod kept_by_exports;
 mod refused_exports;
 
