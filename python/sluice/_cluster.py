@@ -11,7 +11,7 @@ import tempfile
 import time
 import warnings
 from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence
-from contextlib import suppress
+from contextlib import contextmanager, suppress
 from dataclasses import dataclass, field
 from pathlib import Path
 from typing import TYPE_CHECKING, Any, Literal
@@ -30,6 +30,8 @@ Option = Place | int | float | bool | Iterable[Place] | None
 Names = str | list[str] | tuple[str, ...] | None
 
 _REPORT_EVERY_S = 1.0
+# Linux takes 128 KiB in one argument, and may take no more in all of them and the environment together.
+_MAX_LINE_BYTES = 32 << 10
 # The variables that say which cluster is meant, and who asks.
 # SLUICE_PLAINTEXT is off by default: see --plaintext in crates/sluice/src/global.rs, and journal/cost-of-tls.md.
 _SETTINGS = ("SLUICE_CLUSTER", "SLUICE_CREDENTIAL", "SLUICE_USER", "SLUICE_PLAINTEXT")
@@ -251,10 +253,13 @@ class Cluster:
         if len(cluster_ids) > 1:
             raise ValueError("these jobs are of different clusters, which have had the same address")
         flags = _flags({**self._options, "cluster_id": cluster_ids or None, **named})
-        words: list[Place] = [self._program, *verb, "--json", *flags, "--", *arguments]
+        words: list[Place] = [*verb, "--json", *flags, "--", *arguments]
         pipe = subprocess.PIPE
         environment = {name: value for name, value in os.environ.items() if name not in _SETTINGS} | self._settings
-        with subprocess.Popen(words, stdin=subprocess.DEVNULL, stdout=pipe, stderr=pipe, env=environment) as child:
+        with (
+            _fitted(words) as line,
+            subprocess.Popen([self._program, *line], stdin=subprocess.DEVNULL, stdout=pipe, stderr=pipe, env=environment) as child,
+        ):
             try:
                 while (streams := _streams_if_ended(child)) is None:
                     meanwhile()
@@ -438,6 +443,20 @@ def _flags(options: Mapping[str, Option]) -> Iterator[str]:
                 raise ValueError(f"`{name}` is empty, which would select everything; leave it out if that is meant")
             for one in values:
                 yield f"{flag}={os.fspath(one) if isinstance(one, os.PathLike) else one}"
+
+
+@contextmanager
+def _fitted(words: Sequence[Place]) -> Iterator[Sequence[Place]]:
+    """These arguments or, if a command line may not hold them, the name of a file that has them."""
+    encoded = [os.fsencode(word) for word in words]
+    # `Popen` refuses a zero byte, which would end a word in the file.
+    if sum(len(word) + 9 for word in encoded) <= _MAX_LINE_BYTES or any(b"\0" in word for word in encoded):
+        yield words
+        return
+    with tempfile.NamedTemporaryFile(prefix="sluice-") as file:
+        file.writelines(word + b"\0" for word in encoded)
+        file.flush()
+        yield ["--arguments-from", file.name]
 
 
 def _streams_if_ended(child: subprocess.Popen[bytes]) -> tuple[bytes, bytes] | None:

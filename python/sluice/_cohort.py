@@ -4,7 +4,6 @@ from __future__ import annotations
 
 import os
 import re
-import tempfile
 from collections.abc import Iterable
 from pathlib import Path
 from typing import Any, Literal
@@ -35,16 +34,7 @@ class Cohort(Questions):
 
     def add(self, files: Place | Iterable[Place] = (), **options: Option) -> dict[str, Any]:
         """Counts the files that it lacks. The options are those of `sluice cohort add`, such as `sample_sheet` and `sexes`."""
-        listed = [os.fspath(file) for file in ([files] if isinstance(files, (str, os.PathLike)) else files)]
-        if not listed:
-            return self._run("add", [], options)
-        if any(len(path.splitlines()) != 1 or path != path.strip() for path in listed) or "input_list" in options:
-            return self._run("add", listed, options)
-        # A command line holds only so many.
-        with tempfile.NamedTemporaryFile("w", encoding="utf-8", prefix="sluice-") as paths:
-            paths.writelines(f"{path if path.startswith('s3://') else os.path.join('.', path)}\n" for path in listed)
-            paths.flush()
-            return self._run("add", [], {**options, "input_list": paths.name})
+        return self._run("add", [files] if isinstance(files, (str, os.PathLike)) else files, options)
 
     def update(self, output: Place | None = None, *, since: int | Literal["none"] | None = None, **options: Option) -> dict[str, Any]:
         """Makes a version, whose number is the `version` of what this returns. The new folder `output` gets the changes."""

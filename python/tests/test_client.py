@@ -93,6 +93,15 @@ class Client(unittest.TestCase):
         self.assertEqual(dropped, [f"{first}.bam", f"{second}.bam"])
         self.assertEqual(self.cluster.relabel("tubes", headers=True)["moved"], 0)
 
+    def test_a_job_may_have_more_files_than_a_command_line_holds(self):
+        folder = Path(*15 * ["long" * 60])
+        folder.mkdir(parents=True)
+        files = [folder / f"{number} \n.txt" for number in range(2000)]
+        for number, file in enumerate(files):
+            file.write_text(f"word w{number}\n")
+        counts = dict(rows(self.cluster.submit("wordcount", files).to_arrow()))
+        self.assertEqual((counts["word"], len(counts)), (2000, 2001))
+
     def test_coverage_and_statistics_have_a_row_for_each_sample(self):
         covered = self.cluster.put("covered", Path("cohort").glob("*.bam"))
         job = self.cluster.submit("variants", covered, reference="cohort/reference.fa", deliver="changes")

@@ -63,6 +63,17 @@ class CohortTest(unittest.TestCase):
         with gzip.open(folder / "variants.vcf.gz", "rt") as vcf:
             self.assertEqual(next(line for line in vcf if line.startswith("#CHROM")).split()[9:], ["Ann", "Cleo"])
 
+    def test_lists_may_be_longer_than_a_command_line(self):
+        cohort = sluice.Cohort.init(self.folder / "study", reference=self.folder / "reference.fa")
+        cohort.add(self.folder.glob("*.sam"))
+        cohort.update()
+        # Linux allows 6 MiB of arguments at most, and 128 KiB in one.
+        regions = [f"{'unplaced' * 12}-{number}:1-9" for number in range(70_000)] + ["c:150-400"]
+        samples = ",".join([f"Nobody-{number}" for number in range(20_000)] + ["Cleo"])
+        with self.assertWarnsRegex(UserWarning, "passed over"):
+            carriers = cohort.carriers(regions=regions, samples=samples, skip_unknown=True)
+        self.assertEqual(carriers["sample"].to_pylist(), ["Cleo"])
+
     def test_a_url_that_pathlib_has_mangled_is_refused(self):
         with self.assertRaisesRegex(sluice.SluiceError, "looks like a URL"):
             sluice.Cohort.init(Path("s3://bucket/study"), reference=self.folder / "reference.fa")

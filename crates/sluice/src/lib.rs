@@ -9,6 +9,7 @@
 mod access;
 mod admin;
 mod args;
+mod argument_file;
 mod backup_file;
 mod cohort;
 mod config_file;
@@ -59,6 +60,10 @@ pub fn main(registry: Registry) -> ExitCode {
         let ended = sluice_worker::run_executor(&registry).map(|()| Outcome::done(""));
         return outcome::report(ended.context("only a worker can start an executor"), false);
     }
+    let arguments = match argument_file::expand(arguments) {
+        Ok(arguments) => arguments,
+        Err(error) => return outcome::report(Err(error), false),
+    };
     // Not left to the parser, as a mistake in the arguments is reported in JSON too.
     let json = arguments.iter().take_while(|word| *word != "--").any(|word| word == "--json");
     outcome::report(parse_and_run(arguments, &registry), json)
