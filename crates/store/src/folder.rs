@@ -2,9 +2,10 @@
 //! it has.
 
 use std::fs::{self, File, TryLockError};
-use std::io::{self, ErrorKind};
+use std::io::{self, ErrorKind, Write};
 use std::os::unix::fs::{DirBuilderExt, MetadataExt};
 use std::path::{Path, PathBuf};
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::thread;
 use std::time::{Duration, Instant, SystemTime};
 
@@ -12,6 +13,9 @@ use std::time::{Duration, Instant, SystemTime};
 const DYING: Duration = Duration::from_secs(5);
 /// The cluster's id is kept in a file's name, which cannot be half written.
 const CLUSTER_PREFIX: &str = "cluster-";
+
+/// A disk that has refused a file has room again once it takes so many at once.
+const TRIAL_FILES: usize = 16;
 
 /// The version of everything that a worker keeps in its folder. It too is kept in a file's name.
 const FORMAT: u32 = 1;
@@ -54,6 +58,8 @@ pub(crate) struct Folder {
     lock: File,
     /// The file system that it was on when it was claimed.
     pub device: u64,
+    /// Whether it has last refused new files for want of room, whatever it says of its free bytes.
+    refuses_files: AtomicBool,
     /// A disk that comes back as another device is known by its lock.
     lock_id: (u64, Option<SystemTime>),
 }
@@ -86,7 +92,8 @@ impl Folder {
         })?;
         let (blobs, scratch) = (path.join("blobs"), path.join("scratch"));
         let (device, lock_id) = (path.metadata()?.dev(), id_of(lock.metadata()?));
-        let folder = Folder { path, blobs, scratch, lock, device, lock_id };
+        let refuses_files = AtomicBool::new(false);
+        let folder = Folder { path, blobs, scratch, lock, device, refuses_files, lock_id };
         folder.lay_out().map(|()| folder)
     }
 
@@ -180,7 +187,33 @@ impl Folder {
     pub fn free_bytes(&self) -> io::Result<u64> {
         let disk = rustix::fs::statvfs(&self.path)?;
         let reserve = (disk.f_blocks.saturating_mul(disk.f_frsize) / 32).min(256 << 20);
-        Ok(disk.f_bavail.saturating_mul(disk.f_frsize).saturating_sub(reserve))
+        let free_bytes = disk.f_bavail.saturating_mul(disk.f_frsize).saturating_sub(reserve);
+        let refuses_files = || {
+            let is_still_so = || self.try_writing().is_err() && self.refuses_files.load(Relaxed);
+            self.refuses_files.load(Relaxed) && is_still_so()
+        };
+        Ok(if free_bytes > 0 && !refuses_files() { free_bytes } else { 0 })
+    }
+
+    /// Writes files that have no names. Only that shows whether a quota is used up, or the inodes are.
+    pub fn try_writing(&self) -> io::Result<()> {
+        let write = |_| {
+            let mut file = tempfile::tempfile_in(&self.path)?;
+            file.write_all(&[0]).map(|()| file)
+        };
+        let count = if self.refuses_files.load(Relaxed) { TRIAL_FILES } else { 1 };
+        let written = (0..count).map(write).collect::<io::Result<Vec<File>>>();
+        let is_refusal = |error: &io::Error| {
+            matches!(error.kind(), ErrorKind::StorageFull | ErrorKind::QuotaExceeded)
+        };
+        self.refuses_files.store(written.as_ref().is_err_and(is_refusal), Relaxed);
+        written.map(drop)
+    }
+
+    /// Whether it says that it has hardly any inodes left. Some file systems always do.
+    pub fn has_few_inodes(&self) -> bool {
+        rustix::fs::statvfs(&self.path)
+            .is_ok_and(|disk| disk.f_favail < 1024.min(disk.f_files / 32))
     }
 }
 

@@ -3,11 +3,16 @@
 //! No failure proves that a disk's bytes are gone. So the blobs of one that fails are all taken for
 //! [damaged](crate::damaged): none counts, and each counts again once all of it has been read.
 
-use crate::volume::{Volume, lock};
+use crate::volume::{FULL, Volume, lock};
 use rustix::io::Errno;
 use sluice_protocol::BlobId;
 use std::fs;
-use std::io::{self, Write};
+use std::io;
+use std::time::{Duration, Instant};
+
+/// A disk that has refused a write for want of room stands back for so long. The failed writer has since deleted its
+/// files, so no probe would find the disk full.
+const STAND_BACK_FOR: Duration = Duration::from_secs(600);
 
 /// The state of a disk.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -24,12 +29,32 @@ pub enum Health {
 pub(crate) struct Measure {
     pub free_bytes: u64,
     pub disk_bytes: u64,
+    pub has_few_inodes: bool,
 }
 
 impl Volume {
     pub(crate) fn measure(&self) {
-        let measure = Measure { free_bytes: self.free_bytes(), disk_bytes: self.disk_bytes() };
+        let measure = Measure {
+            free_bytes: self.free_bytes(),
+            disk_bytes: self.disk_bytes(),
+            has_few_inodes: self.0.folder.has_few_inodes(),
+        };
         *lock(&self.0.last_measure) = measure;
+    }
+
+    /// Takes note of a failure's text, if that says that this disk lacks room. Executors tell of theirs in no other way.
+    pub fn note_failure(&self, why: &str) {
+        let says = |code: Errno| why.contains(&io::Error::from(code).to_string());
+        let is_here = why.contains(&format!("{}/", self.root().display()));
+        if is_here && (says(Errno::NOSPC) || says(Errno::DQUOT) || why.contains(FULL)) {
+            *lock(&self.0.refused_at) = Some(Instant::now());
+        }
+    }
+
+    /// Whether its free bytes may be of no use, so that others should take the new files.
+    pub(crate) fn stands_back(&self) -> bool {
+        lock(&self.0.last_measure).has_few_inodes
+            || lock(&self.0.refused_at).is_some_and(|at| at.elapsed() < STAND_BACK_FOR)
     }
 
     /// What was last found of it.
@@ -37,13 +62,14 @@ impl Volume {
         *lock(&self.0.health)
     }
 
-    /// Fails if the disk is gone or takes no writes. One that is merely full passes.
+    /// Fails if the disk is gone or takes no writes. One that is merely full passes, and then has no free bytes.
     pub fn probe(&self) -> io::Result<()> {
         let write = || {
             self.0.folder.check_disk()?;
+            let written = self.0.folder.try_writing();
             self.measure();
             fs::read_dir(self.folder())?.next().transpose()?;
-            tempfile::tempfile_in(self.root())?.write_all(&[0])
+            written
         };
         let shortages = [Errno::NOSPC, Errno::DQUOT, Errno::MFILE, Errno::NFILE, Errno::NOMEM];
         write().or_else(|error| match Errno::from_io_error(&error) {

@@ -170,12 +170,24 @@ impl Store {
         self.roomy(last_room).iter().any(|roomy| roomy.root() == volume.root())
     }
 
-    fn roomy(&self, room_on: fn(&Volume) -> u64) -> Vec<&Volume> {
+    /// The sound disks, each with its room. One that [stands back](Volume::stands_back) is left out if any other has some.
+    fn rooms(&self, room_on: fn(&Volume) -> u64) -> Vec<(u64, &Volume)> {
         let sound = self.sound();
-        if sound.len() == 1 {
-            return sound;
+        if let [only] = sound[..] {
+            return vec![(0, only)];
         }
-        let mut rooms = Vec::from_iter(sound.into_iter().map(|volume| (room_on(volume), volume)));
+        let (back, mut front): (Vec<_>, Vec<_>) = sound
+            .into_iter()
+            .map(|volume| (room_on(volume), volume))
+            .partition(|(_, volume)| volume.stands_back());
+        if front.iter().all(|(room, _)| *room == 0) {
+            front.extend(back);
+        }
+        front
+    }
+
+    fn roomy(&self, room_on: fn(&Volume) -> u64) -> Vec<&Volume> {
+        let mut rooms = self.rooms(room_on);
         let most = rooms.iter().map(|(room, _)| *room).max().unwrap_or(0);
         rooms.retain(|(room, _)| *room >= AMPLE_BYTES.min(most / 2));
         rooms.into_iter().map(|(_, volume)| volume).collect()
@@ -192,8 +204,8 @@ impl Store {
 
     /// The sound disk that has the most room.
     pub fn roomiest(&self) -> &Volume {
-        let roomier = |best, other| if room_on(other) > room_on(best) { other } else { best };
-        self.sound().into_iter().reduce(roomier).expect("the last is never given up")
+        let rooms = self.rooms(room_on).into_iter().rev();
+        rooms.max_by_key(|(room, _)| *room).expect("the last is never given up").1
     }
 
     /// The cluster that these blobs belong to. Their ids mean nothing in any other.

@@ -13,10 +13,12 @@ use std::path::{Path, PathBuf};
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::sync::{Arc, Mutex, MutexGuard, OnceLock, PoisonError};
 use std::thread::{self, ThreadId};
+use std::time::Instant;
 use std::{fmt, fs};
 use tempfile::TempPath;
 
 pub(crate) const TEMPORARY_PREFIX: &str = "tmp-";
+pub(crate) const FULL: &str = "the disk is full; remove data sets or add workers";
 
 /// The part of a [`Store`](crate::Store) that lies in one folder. Clones share it.
 #[derive(Clone)]
@@ -34,6 +36,8 @@ pub(crate) struct Shared {
     /// Whether it has failed, and is in use only because there is no other.
     pub is_last_resort: AtomicBool,
     pub last_measure: Mutex<Measure>,
+    /// When a write was last refused for want of room.
+    pub refused_at: Mutex<Option<Instant>>,
     cluster: OnceLock<u128>,
     /// How often the marks or the folders have been made, and how many of those times are synced.
     layouts: AtomicU64,
@@ -90,6 +94,7 @@ impl Volume {
             health: Mutex::new(Health::Sound),
             is_last_resort: AtomicBool::new(false),
             last_measure: Mutex::default(),
+            refused_at: Mutex::default(),
             cluster,
             layouts,
             synced_layouts: AtomicU64::new(0),
@@ -236,7 +241,7 @@ impl Volume {
         }
         match free {
             Ok(free) if free > bytes => Ok(()),
-            Ok(_) => Err(self.failing("the disk is full; remove data sets or add workers")),
+            Ok(_) => Err(self.failing(FULL)),
             Err(error) => Err(self.failing(error)),
         }
     }
@@ -328,6 +333,8 @@ impl Volume {
     }
 
     pub(crate) fn failing(&self, why: impl fmt::Display) -> Failure {
-        Failure::Disk(format!("{}: {why}", self.folder().display()))
+        let why = format!("{}: {why}", self.folder().display());
+        self.note_failure(&why);
+        Failure::Disk(why)
     }
 }

@@ -1,7 +1,7 @@
 //! A disk that really fills: a small file system, mounted in a namespace of the test's own.
 
 use sluice_protocol::{BlobId, Failure};
-use sluice_store::{BlobWriter, Store};
+use sluice_store::{BlobWriter, Store, Use};
 use std::path::Path;
 use std::process::Command;
 use std::{env, fs};
@@ -13,6 +13,7 @@ fn a_full_disk_fails_the_write_and_leaves_no_debris() {
     if let Some(disk) = env::var_os(MOUNTED_AT) {
         fill(Path::new(&disk));
         give_up_a_blob_with_no_room_for_a_trash(Path::new(&disk));
+        go_round_a_disk_without_inodes(Path::new(&disk));
         fill_the_trash(Path::new(&disk));
         what_can_be_made_again_goes_before_the_trash(Path::new(&disk));
         return replace_a_damaged_copy_on_another_disk(Path::new(&disk));
@@ -69,6 +70,45 @@ fn give_up_a_blob_with_no_room_for_a_trash(disk: &Path) {
     store.trash(vec![BlobId(3)])();
     assert!(!disk.join("store/blobs/3").exists(), "it keeps its room");
     fs::remove_dir_all(fillers).unwrap();
+}
+
+/// The other disk lies in the same namespace, and has fewer free bytes.
+fn go_round_a_disk_without_inodes(disk: &Path) {
+    let (other, fillers) = (tempfile::tempdir().unwrap(), disk.join("fillers"));
+    let run = |line: &str| {
+        let status = Command::new("sh").args(["-c", line]).arg(other.path()).status();
+        assert!(status.unwrap().success());
+    };
+    run("mount -t tmpfs -o size=12m tmpfs $0");
+    let store = Store::open_all(&[disk.join("one"), other.path().into()]).unwrap();
+    let [one, _] = store.volumes() else { panic!("there are two disks") };
+    let takes_files = || {
+        store.volumes().iter().for_each(|volume| volume.probe().unwrap());
+        let turns = [store.place(Use::Scratch), store.place(Use::Scratch), store.roomiest()];
+        turns.iter().any(|volume| volume.root() == one.root())
+    };
+    assert!(takes_files());
+
+    fs::create_dir(&fillers).unwrap();
+    assert!((0..99).any(|name| fs::write(fillers.join(name.to_string()), "").is_err()));
+    assert!(!takes_files() && store.free_bytes() < 12 << 20, "its bytes are of no use");
+    for id in (1..=4).map(BlobId) {
+        BlobWriter::create(&store, id, None).unwrap().commit().unwrap();
+    }
+    (0..5).for_each(|name| fs::remove_file(fillers.join(name.to_string())).unwrap());
+    assert!(!takes_files(), "a few inodes would be gone at once");
+    fs::remove_dir_all(fillers).unwrap();
+    assert!(takes_files());
+
+    // A quota stops a large file, and has room for small ones again once that is deleted.
+    let quota = std::io::Error::from(rustix::io::Errno::DQUOT);
+    one.note_failure(&format!("{}/run: {quota}", other.path().join("one").display()));
+    assert!(takes_files());
+    one.note_failure(&format!("{}/run: {quota}", one.scratch().display()));
+    assert!(!takes_files());
+    drop(store);
+    run("umount $0");
+    fs::remove_dir_all(disk.join("one")).unwrap();
 }
 
 /// The trash gives way, its oldest blob first: to new blobs, and to whoever else fills the disk.

@@ -213,6 +213,9 @@ impl Worker {
                     self.runtime.spawn_blocking(move || folder.delete(&runs));
                 }
                 Effect::Report(report) => {
+                    if let ToLeader::Failed(_, _, Failure::Disk(why)) = &report {
+                        self.store.volumes().iter().for_each(|volume| volume.note_failure(why));
+                    }
                     if let Some(uplink) = uplink {
                         uplink.send(report);
                     }
