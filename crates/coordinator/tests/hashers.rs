@@ -335,3 +335,97 @@ fn an_adoption_does_without_a_compute_only_worker_whatever_befalls_it() {
         assert!(has_struck && is_done, "{fault:?}, while hashing {while_hashing}: {replies:?}");
     }
 }
+
+/// Adopts ten files from four workers, whose answers `spoil` may replace, given whether they are to hash. Returns the
+/// data set's number of files, or else all replies.
+fn adopt_beside_bad_readers(
+    options: &AdoptOptions,
+    local_disk: fn(SessionId) -> Option<u64>,
+    spoil: impl Fn(SessionId, u64, bool) -> Option<Vec<ToLeader>>,
+) -> Result<usize, String> {
+    let sessions = || (1..=4).map(SessionId);
+    let mut leader = rig::leader(Default::default());
+    let mut events = VecDeque::from_iter(sessions().map(|session| {
+        let name = format!("w{}", session.0);
+        Event::Opened(session, hello(&name, &name, Some(Inventory::default())), Role::Worker)
+    }));
+    events.push_back(Event::Opened(OPERATOR, hello("root", "desk", None), Role::Operator));
+    let mut replies = Vec::new();
+    for second in 0..20 {
+        let now = Time(0) + Duration::from_secs(second);
+        let heartbeat = || ToLeader::Heartbeat { clock: now, free_bytes: 0 };
+        events.extend(sessions().chain([OPERATOR]).map(|from| Event::Received(from, heartbeat())));
+        events.push_back(Event::Tick);
+        let request = match second {
+            5 => Some(Request::Adopt {
+                name: "text".into(),
+                token: "once".into(),
+                folder: "/shared".into(),
+                options: options.clone(),
+                edit: None,
+            }),
+            18 => Some(Request::Dataset("text".into())),
+            19 => Some(Request::Datasets),
+            _ => None,
+        };
+        events.extend(request.map(|it| Event::Received(OPERATOR, ToLeader::Request(second, it))));
+        while let Some(event) = events.pop_front() {
+            for command in happen(&mut leader, now, event) {
+                match command {
+                    Command::Send(worker, FromLeader::List(number, _, asked, ..)) => {
+                        let file = |number: u64| {
+                            let name = format!("words{number}");
+                            let path = format!("/shared/{name}");
+                            FoundFile {
+                                file: PlainFile { path, ..PlainFile::default() },
+                                local_disk: local_disk(worker),
+                                name: name.clone(),
+                                ..found(ContentHash::of(name.as_bytes()))
+                            }
+                        };
+                        let sound = ToLeader::Listed(number, Ok((0..10).map(file).collect()));
+                        let answers = spoil(worker, number, !asked.is_lazy).unwrap_or(vec![sound]);
+                        events.extend(answers.into_iter().map(|it| Event::Received(worker, it)));
+                    }
+                    Command::Send(OPERATOR, FromLeader::Reply(_, reply)) => replies.push(reply),
+                    _ => {}
+                }
+            }
+        }
+    }
+    match &replies[..] {
+        [Ok(_), Ok(Reply::Dataset(set, _)), _] if !set.files.is_empty() => Ok(set.files.len()),
+        other => Err(format!("{other:?}")),
+    }
+}
+
+#[test]
+fn an_adoption_from_shared_storage_fails_only_if_no_reader_can_stand_in() {
+    let shared = AdoptOptions { roll_call: RollCall::AnyOne, ..AdoptOptions::default() };
+    let lazy = AdoptOptions { is_lazy: true, ..shared.clone() };
+    let refusal = |number| vec![ToLeader::Listed(number, Err("the clock is wrong".into()))];
+    let outage = |number| {
+        let why = "the clock is wrong".into();
+        vec![ToLeader::Unmounted((number, why)), ToLeader::Listed(number, Ok(Vec::new()))]
+    };
+    type Fault = fn(u64) -> Vec<ToLeader>;
+    let cases: [(_, Fault, _); 4] = [
+        (&shared, refusal, false),
+        (&shared, refusal, true),
+        (&shared, outage, true),
+        (&lazy, refusal, false),
+    ];
+    for (case, (options, fault, while_hashing)) in cases.into_iter().enumerate() {
+        let adopt = |bad: u64, local_disk| {
+            adopt_beside_bad_readers(options, local_disk, |worker, number, hashes| {
+                (worker.0 <= bad && hashes == while_hashing).then(|| fault(number))
+            })
+        };
+        let is_refused =
+            |outcome: Result<_, String>| outcome.is_err_and(|why| why.contains("clock"));
+        assert_eq!((adopt(1, |_| None), adopt(3, |_| None)), (Ok(10), Ok(10)), "case {case}");
+        assert!(is_refused(adopt(4, |_| None)), "case {case}: {:?}", adopt(4, |_| None));
+        // The files lie on each worker's own disk, so the one that fails may have others.
+        assert!(options.is_lazy || is_refused(adopt(1, |worker| Some(worker.0))), "case {case}");
+    }
+}

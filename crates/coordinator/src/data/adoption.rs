@@ -7,6 +7,8 @@
 //! No file may be left out unnoticed. So either the request names the files, and each must be found
 //! on some worker, or else the [roll call](super::roll_call) must be complete.
 //!
+//! Without a roll call, it does without a worker that fails, if the others have found all files on shared storage.
+//!
 //! A [lazy adoption](super::lazy_adoption) is only begun here, and has its repeats checked here.
 
 use super::hashing::{Found, Hashing, Orders, is_on_shared_storage};
@@ -35,6 +37,9 @@ const FEW_WORKERS: usize = 8;
 /// The runs of more files than these would hardly be kept until their night.
 const MAX_MAPPED_AHEAD: usize = 4096;
 
+/// A file that so many readers in a row have failed to hash is taken to be the cause.
+const MAX_HASHING_ROUNDS: usize = 8;
+
 /// Every worker lists a folder, and the lists are joined by file name.
 pub(crate) struct Adoption {
     dataset: Target,
@@ -54,6 +59,9 @@ pub(crate) struct Adoption {
     has_ordered: bool,
     is_mapping: bool,
     error: Option<Refusal>,
+    /// The first failure of a worker that it may be able to do without, and after how many rounds it has done so.
+    passed_over: Option<Refusal>,
+    failed_rounds: usize,
     answered: BTreeSet<NodeId>,
     /// Those whose answers may lack files, and why.
     unmounted: BTreeMap<String, String>,
@@ -87,6 +95,8 @@ impl Adoption {
             has_ordered: false,
             is_mapping: false,
             error: None,
+            passed_over: None,
+            failed_rounds: 0,
             answered: BTreeSet::new(),
             unmounted: BTreeMap::new(),
             is_repeat: false,
@@ -134,8 +144,26 @@ impl Adoption {
                 return;
             }
         }
-        match files {
-            Ok(files)
+        let is_hashing = self.hashing.as_ref().is_some_and(|hashing| hashing.has_ordered(worker));
+        let failure = match (files, self.unmounted.get(name)) {
+            (Err(error), _) => Some(Refusal::failed(format!("{name}: {error}"))),
+            (Ok(files), Some(why)) if is_hashing && files.is_empty() => {
+                Some(Refusal::unavailable(format!("{name}: {why}"), SESSION_TIMEOUT))
+            }
+            _ => None,
+        };
+        if let Some(failure) = failure {
+            if self.needs_roll_call() || !self.strike_off(worker) {
+                self.error = Some(failure);
+            } else {
+                self.unmounted.insert(name.clone(), failure.reason.clone());
+                self.passed_over.get_or_insert(failure);
+            }
+            return;
+        }
+        let Ok(files) = files else { return };
+        match &files[..] {
+            files
                 if let Some(hashing) =
                     self.hashing.as_mut().filter(|hashing| hashing.has_ordered(worker)) =>
             {
@@ -143,10 +171,9 @@ impl Adoption {
                     self.error.take().or(hashing.take(&mut self.found, worker, files).err());
             }
             // One that cannot vouch for its listing must not be the one that answers for all.
-            Ok(_)
-                if self.options.roll_call == RollCall::AnyOne
-                    && self.unmounted.contains_key(name) => {}
-            Ok(files) => {
+            _ if self.options.roll_call == RollCall::AnyOne
+                && self.unmounted.contains_key(name) => {}
+            files => {
                 // A file that the edit takes out may well still lie in the folder.
                 let removed = self.dataset.edit.iter().flat_map(|(edit, _)| &edit.remove);
                 let removed = BTreeSet::from_iter(removed.filter(|_| self.options.only.is_empty()));
@@ -162,7 +189,21 @@ impl Adoption {
                     self.found.entry(file.name.clone()).or_default().push((worker, file.clone()));
                 }
             }
-            Err(error) => self.error = Some(Refusal::failed(format!("{name}: {error}"))),
+        }
+    }
+
+    /// Once all have answered, makes the failure of a worker the adoption's, unless the others can stand in for it.
+    fn judge_failure(&mut self, cluster: &Cluster) {
+        let Some(failure) = self.passed_over.take() else { return };
+        self.failed_rounds += 1;
+        let is_dispensable = self.failed_rounds <= MAX_HASHING_ROUNDS
+            && !self.found.is_empty()
+            && self.options.only.iter().all(|file| self.found.contains_key(file))
+            && self.found.values().all(|copies| self.is_shared(cluster, None, copies));
+        if is_dispensable {
+            tracing::warn!(self.folder, why = failure.reason, "adopting without a worker");
+        } else {
+            self.error.get_or_insert(failure);
         }
     }
 
@@ -343,6 +384,7 @@ impl Adoption {
         if self.number.is_none() || !self.awaited.is_empty() {
             return None;
         }
+        self.judge_failure(cluster);
         if self.error.is_none() && self.list_again_for_implied_kind() {
             return None;
         }

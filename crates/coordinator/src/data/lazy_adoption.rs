@@ -40,6 +40,8 @@ struct Search {
     unmounted: BTreeSet<NodeId>,
     /// Why each worker has last given such an answer.
     doubts: BTreeMap<String, String>,
+    /// The first error with which a worker has answered about shared storage, which others may be able to list.
+    error: Option<String>,
     /// When to ask those again that have given such an answer.
     ask_again_at: Option<Time>,
     /// Answers that wait to be proposed together, and when that may next be.
@@ -142,6 +144,11 @@ impl LazyAdoptions {
             return self.advance(cluster);
         }
         match listing {
+            Err(error) if is_growing && adoption.options.roll_call == RollCall::AnyOne => {
+                search.error.get_or_insert(format!("{worker}: {error}"));
+                search.listings.insert(worker, Vec::new());
+                self.advance(cluster);
+            }
             Err(error) if is_growing => {
                 cluster.audit_listing(&caller, &folder, false);
                 propose(cluster, failure(search.dataset, format!("{worker}: {error}")));
@@ -270,6 +277,9 @@ impl Search {
         if waiting.is_empty() && now >= self.judge_at {
             self.judge_at = now + JUDGE_ADOPTION_EVERY.max(pause(cluster));
             let step = self.next_step(cluster, entry, adoption);
+            if self.error.is_some() && matches!(step, Some(AdoptionStep::Fail(..))) {
+                cluster.audit_listing(&owner(entry, adoption), &adoption.folder.clone(), false);
+            }
             step.into_iter().for_each(|step| propose(cluster, step));
         } else if !waiting.is_empty() && now >= self.propose_at {
             self.propose_at = now + pause(cluster);
@@ -320,10 +330,17 @@ impl Search {
             return (is_over && !lacks_a_disk).then_some(AdoptionStep::Close(dataset));
         }
         let has_files = !entry.dataset.files.is_empty();
+        let is_any_listing = || {
+            let mut asked = self.asked.keys().map(|id| &cluster.workers()[*id]);
+            asked.any(|worker| worker.up && !adoption.answered.contains(&worker.name))
+        };
         Some(match missing_files(entry, adoption) {
             None if !options.only.is_empty() => AdoptionStep::Seal(dataset),
             None if has_files && (all_have_answered || options.roll_call == RollCall::AnyOne) => {
                 AdoptionStep::Seal(dataset)
+            }
+            _ if let Some(error) = self.error.as_ref().filter(|_| !is_any_listing()) => {
+                failure(dataset, error.clone())
             }
             missing if all_have_answered => {
                 let missing = missing.unwrap_or("any files".into());
