@@ -80,6 +80,7 @@ Each page is as it was written. [Rules](../README.md#all-entries) have since rep
 - [A disk that died under a flush was waited for](disk-dies-under-a-flush.md)
 - [A disk that refused writes for a while kept a withdrawn person's data](failed-unlinks-were-forgotten.md)
 - [A disk that was never mounted passed for an empty subfolder](empty-subfolder-passes-for-no-input.md)
+- [A disk without inodes failed jobs beside an empty disk](disk-without-inodes-kept-its-turns.md)
 - [A download waited 120 s for each transfer that it had asked of a dead disk](download-waits-for-a-dead-disk.md)
 - [A download waited in silence for a lost block](download-waits-in-silence.md)
 - [A draft outlived its disk's absence](a-draft-outlived-its-disks-absence.md)
@@ -132,6 +133,7 @@ Each page is as it was written. [Rules](../README.md#all-entries) have since rep
 - [A folder's answers did not say that they lacked a file or a correction](folder-answers-without-warnings.md)
 - [A folder's changes missed a withdrawal after a killed first delivery](folder-misses-a-withdrawal-after-a-killed-first-delivery.md)
 - [A folder's changes missed that a readmitted sample had lost his sex](folder-misses-a-lost-sex.md)
+- [A folder's log grew with the square of the adds](log-grew-with-the-square-of-the-adds.md)
 - [A folder's name could forge a line of `data ls`](forged-line-in-the-list-of-data-sets.md)
 - [A folder's reader who got another login name missed withdrawals](renamed-reader-missed-withdrawals.md)
 - [A follower with a stalled disk served a revoked credential over HTTP](stalled-follower-serves-a-revoked-credential.md)
@@ -262,6 +264,7 @@ Each page is as it was written. [Rules](../README.md#all-entries) have since rep
 - [A purge kept every stand-in for the sake of one file](a-purge-kept-every-stand-in.md)
 - [A question after a relabel named the old carrier without a warning](question-after-a-relabel-has-no-warning.md)
 - [A question misses an indel that reads show beyond a store's regions](unshifted-indel-beyond-a-stores-regions.md)
+- [A question took several times its worker's memory](coverage-question-outgrew-its-worker.md)
 - [A quotation mark in a sample sheet swallowed the next line](quotation-mark-swallows-a-line.md)
 - [A reader's job failed because one holder lacked its disk](a-readers-job-failed-for-a-late-mount.md)
 - [A reader's night fails after a withdrawal from a shared file](readers-night-fails-after-a-withdrawal.md)
@@ -506,6 +509,7 @@ Each page is as it was written. [Rules](../README.md#all-entries) have since rep
 - [An adoption left its note late, or not at all](adoption-leaves-its-note-late-or-never.md)
 - [An adoption left out a worker that was only draining](adoption-skips-a-draining-worker.md)
 - [An adoption missed a linked disk that was mounted during its walk](linked-mount-returns-during-a-walk.md)
+- [An adoption of 60,000 files with long headers was refused](long-headers-failed-an-adoption.md)
 - [An adoption took the name of another's reference](adoption-takes-anothers-reference-name.md)
 - [An adoption waited for a disk that nothing named](adoption-waits-for-an-unnamed-disk.md)
 - [An allele in further columns was dropped](allele-in-further-columns-was-dropped.md)
@@ -543,6 +547,7 @@ Each page is as it was written. [Rules](../README.md#all-entries) have since rep
 - [An export undid a relabel that was made in the folder](export-undoes-a-relabel.md)
 - [An export undid the folder's relabel of files that had been renamed](export-undoes-a-relabel-of-renamed-files.md)
 - [An export went on answering by its first night's options and sexes](export-answers-by-earlier-options.md)
+- [An export wrote its whole list of files for each batch](an-export-wrote-its-register-for-each-batch.md)
 - [An import failed with keys that could only read](import-needs-more-than-the-right-to-read.md)
 - [An import from another study gave two persons one column](import-pools-namesakes.md)
 - [An import gave up a sum of two samples without asking](carried-withdrawal-confirmed-a-loss.md)
@@ -601,6 +606,7 @@ Each page is as it was written. [Rules](../README.md#all-entries) have since rep
 - [Counting mates once miscalled an indel in a repeat](mates-once-miscalls-an-indel-in-a-repeat.md)
 - [Counting mates once refused CRAM 3.1](mates-need-the-codec-for-names.md)
 - [Counts of a damaged copy were kept under the sound file's hash](restored-file-keeps-damaged-counts.md)
+- [Coverage by name was refused for long names](long-region-names-were-too-large-to-ask.md)
 - [Damage inside a part was published](damage-inside-a-part-is-published.md)
 - [Damaged copies of a stand-in were not joined](damaged-stand-ins-were-not-joined.md)
 - [Data from before version 6 never got a third copy](old-data-got-no-third-copy.md)
@@ -663,6 +669,7 @@ Each page is as it was written. [Rules](../README.md#all-entries) have since rep
 - [One expired scheduler ended a waiting `run`](expired-scheduler-ended-a-run.md)
 - [One failed `stat` published an output on S3 without one of its files](s3-output-lacks-a-file-after-a-stat-error.md)
 - [One file put every worker out of the cluster](one-file-locks-every-worker-out.md)
+- [One file with over 4,096 read groups blocked all withdrawals](many-read-groups-blocked-withdrawals.md)
 - [One flipped bit in a packed reference failed a job](one-flipped-bit-in-the-reference-cache.md)
 - [One full disk blocked an erasure](full-disk-blocks-an-erasure.md)
 - [One hung disk stopped every adoption](one-hung-disk-stopped-every-adoption.md)
@@ -684,6 +691,7 @@ Each page is as it was written. [Rules](../README.md#all-entries) have since rep
 - [One worker without `--allow-stream` failed every `stream` job](one-worker-refuses-stream-jobs.md)
 - [One worker without the reference held a job up](reducer-without-the-reference.md)
 - [One worker's unusable copy failed a job, though another had a good one](copy-outside-the-roots-fails-a-job.md)
+- [One worker's wrong clock failed every adoption from S3](one-bad-reader-failed-every-adoption.md)
 - [One wrong clock deleted outputs](one-wrong-clock-deletes-outputs.md)
 - [Only a part of a prefix on S3 was read](s3-prefix-is-read-in-part.md)
 - [Only the last 256 jobs were told that a copy differs](only-the-last-readers-are-warned.md)
@@ -692,6 +700,7 @@ Each page is as it was written. [Rules](../README.md#all-entries) have since rep
 - [Pileups by path stay on a disk that was out](pileups-by-path-stay-on-a-disk-that-was-out.md)
 - [Pileups that were kept by a file's path outlive her erasure](pileups-kept-by-path-outlive-an-erasure.md)
 - [Proofs of indexes that a clock ended changed a command's repeat](proofs-by-the-clock-change-a-repeat.md)
+- [Python could not name a large cohort's files](python-lists-outgrew-the-command-line.md)
 - [Python did not say that workers' files were left out](python-hides-absent-workers.md)
 - [Python took Sluice's own mark for a part of an output](python-takes-a-mark-for-a-part.md)
 - [Python's questions dropped the job's warnings](python-drops-the-jobs-warnings.md)

@@ -91,15 +91,19 @@ pub struct DeclaredPart<'a> {
 }
 
 impl Header {
-    /// The most read groups of one file that get lanes. A longer header counts as unknown.
+    /// The most read groups of one file that get lanes.
     pub const MAX_GROUPS: usize = 4096;
 
-    /// The header that lists these groups.
+    /// The header that lists these groups. Of more than get lanes it keeps the samples, if each has one and those are fewer.
     pub fn of(groups: &[DeclaredGroup]) -> Header {
         if groups.len() <= Header::MAX_GROUPS {
-            Header::Groups(groups.into())
-        } else {
-            Header::Unknown
+            return Header::Groups(groups.into());
+        }
+        let samples =
+            std::collections::BTreeSet::from_iter(groups.iter().map(|group| &*group.sample));
+        match samples.len() <= Header::MAX_GROUPS && !samples.contains("") {
+            true => Header::Samples(samples.into_iter().map(String::from).collect()),
+            false => Header::Unknown,
         }
     }
 

@@ -191,6 +191,8 @@ pub enum ToLeader {
     Stopping,
     /// The worker has obeyed a [`FromLeader::Wipe`], and nothing of that is left on any of its disks.
     Wiped,
+    /// Some files of the next [`ToLeader::Listed`], which has no room for all.
+    ListedAhead(Vec<FoundFile>),
 }
 
 impl ToLeader {

@@ -10,6 +10,10 @@ use serde::Serialize;
 /// The largest message in a session.
 pub const MAX_MESSAGE_BYTES: usize = 64 << 20;
 
+/// The largest list of a folder's files, which a worker sends in pieces.
+pub const MAX_LISTING_BYTES: u64 = 256 << 20;
+const LISTING_PIECE_BYTES: u64 = MAX_MESSAGE_BYTES as u64 / 2;
+
 /// The longest reason for a failure or a refusal. These often quote what a user sent.
 const MAX_REASON_BYTES: usize = 8 << 10;
 
@@ -52,6 +56,24 @@ fn halves<T, Sent, Answer>(
     let second = list.split_off(list.len().div_ceil(2));
     let halves = if second.is_empty() { Vec::new() } else { vec![message(list), message(second)] };
     Instead::Send(halves)
+}
+
+/// Divides a listing, unless it or one of its files is too large.
+fn pieces_of(files: &[FoundFile]) -> Option<Vec<&[FoundFile]>> {
+    let sizes = Vec::from_iter(files.iter().map(encoded_size));
+    if sizes.iter().sum::<u64>() > MAX_LISTING_BYTES || sizes.iter().max()? > &LISTING_PIECE_BYTES {
+        return None;
+    }
+    let (mut pieces, mut start, mut bytes) = (Vec::new(), 0, 0);
+    for (place, size) in sizes.into_iter().enumerate() {
+        if bytes + size > LISTING_PIECE_BYTES {
+            pieces.push(&files[start..place]);
+            (start, bytes) = (place, 0);
+        }
+        bytes += size;
+    }
+    pieces.push(&files[start..]);
+    Some(pieces)
 }
 
 impl Failure {
@@ -120,9 +142,18 @@ impl ToLeader {
             | ToLeader::Offered(job, _)
             | ToLeader::Reviewed(job, ..)
             | ToLeader::Sampled(job, _) => send(ToLeader::TooLarge(job)),
+            ToLeader::Listed(number, Ok(ref files)) if let Some(pieces) = pieces_of(files) => {
+                let ahead = pieces.into_iter().map(|piece| ToLeader::ListedAhead(piece.into()));
+                Instead::Send(ahead.chain([ToLeader::Listed(number, Ok(Vec::new()))]).collect())
+            }
             ToLeader::Listed(number, _) => {
-                let why = too_large_to_send("the list of the folder's files");
-                send(ToLeader::Listed(number, Err(why + "; adopt its subfolders one at a time")))
+                let why = format!(
+                    "the folder's files have over {} MiB of paths and read groups, or one has over {} MiB; adopt \
+                     fewer at a time",
+                    MAX_LISTING_BYTES >> 20,
+                    LISTING_PIECE_BYTES >> 20
+                );
+                send(ToLeader::Listed(number, Err(why)))
             }
             ToLeader::Examined(number, all) => halves(all, |some| ToLeader::Examined(number, some)),
             ToLeader::Unmounted((number, mut why)) => {
@@ -159,6 +190,7 @@ impl ToLeader {
             | ToLeader::NoRemains(_)
             | ToLeader::Stopping
             | ToLeader::Wiped
+            | ToLeader::ListedAhead(_)
             | ToLeader::Syncing(_)
             | ToLeader::Kept(_)
             | ToLeader::Progress(_)

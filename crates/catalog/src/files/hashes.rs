@@ -109,6 +109,7 @@ impl Entry {
 impl MetaState {
     /// These workers have hashed these copies, of whichever data sets.
     pub(crate) fn take_hashes(&mut self, copies: &[(String, HashedCopy)]) {
+        let rules = self.rules;
         let hashed =
             BTreeMap::from_iter(copies.iter().map(|(worker, copy)| ((worker, &copy.listed), copy)));
         let find = |(worker, listed): &(String, PlainFile)| hashed.get(&(worker, listed)).copied();
@@ -130,7 +131,8 @@ impl MetaState {
                     let had_hash = file.hash.is_some();
                     prove(file, copy.0, hashed, has_others, is_counted);
                     if file.hash.is_some() && !had_hash {
-                        file.labels.header = FileLabels::from(&hashed.inspection).header;
+                        file.labels.header =
+                            rules.keep_of(FileLabels::from(&hashed.inspection).header);
                         has_new_hashes = true;
                     }
                 }

@@ -66,6 +66,8 @@ pub struct Leader {
     attachments: Attachments,
     adoptions: LazyAdoptions,
     copy_searches: CopySearches,
+    /// The files that each worker has sent ahead of its next listing, and their size.
+    listed_ahead: BTreeMap<SessionId, (Vec<sluice_protocol::FoundFile>, u64)>,
     operations: BTreeMap<RequestId, Operation>,
     /// The look-up whose plan each client has last been given. Its entry in the audit log covers one selection too.
     planned: BTreeMap<sluice_slots::NodeId, (String, Reach)>,
@@ -104,6 +106,7 @@ impl Leader {
             planned: BTreeMap::new(),
             tries: Default::default(),
             returning: Vec::new(),
+            listed_ahead: BTreeMap::new(),
             watchers: Vec::new(),
             transfers: 0,
             transferred_bytes: BTreeMap::new(),

@@ -68,6 +68,7 @@ impl Leader {
 
     pub(super) fn end_session(&mut self, session: SessionId) {
         self.returning.retain(|(waiting, _)| *waiting != session);
+        self.listed_ahead.remove(&session);
         let cluster = &mut self.cluster;
         let is_planned = cluster.stopping_workers().any(|(_, own)| own == session);
         let Some(node) = cluster.end_session(session) else { return };
@@ -169,7 +170,20 @@ impl Leader {
                     self.let_stop(session);
                 }
             }
-            ToLeader::Listed(number, files) if is_worker => {
+            ToLeader::ListedAhead(more) if is_worker => {
+                let (files, bytes) = self.listed_ahead.entry(session).or_default();
+                *bytes += more.iter().map(sluice_protocol::encoded_size).sum::<u64>();
+                files.extend(more);
+                if *bytes > sluice_protocol::MAX_LISTING_BYTES {
+                    self.close_session(session, Some("its listing is too large".into()));
+                }
+            }
+            ToLeader::Listed(number, mut files) if is_worker => {
+                if let (Some((ahead, _)), Ok(last)) =
+                    (self.listed_ahead.remove(&session), &mut files)
+                {
+                    last.splice(..0, ahead);
+                }
                 for operation in self.operations.values_mut() {
                     if let Operation::Adoption(adoption) = operation {
                         adoption.listed(cluster, node, number, &files);

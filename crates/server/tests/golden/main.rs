@@ -172,9 +172,9 @@ fn every_message_that_can_grow_has_something_to_do_if_it_is_too_large() {
             );
         }
     }
-    // These hold one shortened reason, one path, the schedulers' addresses, one transfer's items, or
-    // what the roster has of one worker.
-    check(ToLeader::instead, &["Transfer", "Borrow", "HashedCopy"]);
+    // These hold one shortened reason, one path, the schedulers' addresses, one transfer's items,
+    // what the roster has of one worker, or a piece of a listing that was cut to fit.
+    check(ToLeader::instead, &["Transfer", "Borrow", "HashedCopy", "ListedAhead"]);
     check(
         FromLeader::instead,
         &["Redirect", "Goodbye", "NoLeader", "SlowCommit", "Transfer", "Loan", "Storage"],

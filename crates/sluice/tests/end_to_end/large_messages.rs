@@ -42,13 +42,48 @@ fn an_error_that_quotes_a_huge_name_fails_its_job() {
 }
 
 #[test]
-fn a_folder_whose_listing_is_too_large_fails_its_adoption() {
+fn a_folder_whose_listing_fits_in_no_message_is_adopted_whole() {
     let sandbox = cluster();
     let deep = sandbox.path("deep").join(vec!["d".repeat(250); 14].join("/"));
     fs::create_dir_all(&deep).unwrap();
     (0..10_000).for_each(|name| fs::write(deep.join(name.to_string()), "").unwrap());
-    let folder = sandbox.path("deep");
-    sandbox.fails(&format!("data adopt deep {}", folder.display()), "64 MiB");
+    sandbox.ok(&format!("data adopt deep {}", sandbox.path("deep").display()));
+    assert_eq!(sandbox.ok("data ls deep")["files"].as_array().unwrap().len(), 10_000);
+}
+
+#[test]
+fn a_file_with_more_read_groups_than_are_told_apart_is_known_by_its_samples() {
+    let sandbox = cluster();
+    let sam = |samples: &[&str], groups: usize| {
+        let sample = |group: usize| samples[group % samples.len()];
+        let header = (0..groups).map(|group| format!("@RG\tID:{group}\tSM:{}\n", sample(group)));
+        let read = |group| format!("r{group}\t0\tchr1\t1\t60\t1M\t*\t0\t0\tC\tI\tRG:Z:{group}\n");
+        let lines = header.chain((0..groups).map(read));
+        format!("@SQ\tSN:chr1\tLN:10\n{}", String::from_iter(lines))
+    };
+    sandbox.write("pool.sam", sam(&["Ann", "Bea"], 5000));
+    sandbox.write("cleo.sam", sam(&["Cleo"], 1));
+    sandbox.write("dora.sam", sam(&["Dora"], 2));
+    let depths = |sandbox: &Sandbox| {
+        sandbox.ok(&format!("{VARIANTS} --deliver changes -o out --overwrite data:study"));
+        sandbox.shell("sluice fetch data:study --carriers | tail -n +2 | cut -f5,6 | xargs")
+    };
+    sandbox.ok("data put study pool.sam cleo.sam dora.sam");
+    assert_eq!(depths(&sandbox), "Ann 2500 Bea 2500 Cleo 1 Dora 2\n");
+    sandbox.ok("data withdraw study Cleo");
+    sandbox.ok("data relabel study --headers");
+    sandbox.ok("data withdraw study Bea");
+    assert_eq!(depths(&sandbox), "Ann 2500 Dora 2\n");
+
+    sandbox.shell(
+        "sluice cohort init folder --reference ref.fa --min-alt-reads 1
+         sluice cohort add folder pool.sam cleo.sam dora.sam; sluice cohort withdraw folder Cleo
+         sluice cohort withdraw folder Bea; sluice cohort update folder; sluice data export study exported",
+    );
+    for cohort in ["folder", "exported"] {
+        let line = format!("sluice fetch {cohort} --carriers | tail -n +2 | cut -f5,6 | xargs");
+        assert_eq!(sandbox.shell(&line), "Ann 2500 Dora 2\n");
+    }
 }
 
 #[test]

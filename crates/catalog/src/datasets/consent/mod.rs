@@ -364,9 +364,11 @@ impl MetaState {
     ) {
         let Some(entry) = self.datasets.get_mut(name) else { return };
         for file in entry.files_mut() {
-            if let Some(header @ Header::Groups(_)) =
-                headers.get(&file.name).map(|groups| Header::of(groups))
-                && !matches!(file.labels.header, Header::Groups(_))
+            let header =
+                headers.get(&file.name).map(|groups| self.rules.keep_of(Header::of(groups)));
+            if let (Header::Unknown, Some(header))
+            | (Header::Samples(_), Some(header @ Header::Groups(_))) =
+                (&file.labels.header, header)
             {
                 file.labels.header = header;
             }
