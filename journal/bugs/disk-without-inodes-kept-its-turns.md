@@ -6,7 +6,7 @@
 
 **Cause.** The probe passed a refusal for want of room as "merely full", and placement judged room by free bytes alone. So the disk kept its turns, and each refusal quarantined its worker for longer.
 
-**Fix.** A disk that refuses the probe's file has no free bytes until it takes 16 files at once. It is then full in every way: others take its turns, the leader does not count its room, and kept runs and the trash give way.
+**Fix.** A disk that refuses the probe's file has no free bytes until it takes 16 files at once. Others then take its turns, and the leader does not count its room. Its trash gives way only to a file that no other disk can take.
 A quota may stop a large file and pass the probe once that is deleted. So a disk that has refused a blob or a task stands back for ten minutes, if any other has room. So does one that reports few inodes.
 That report alone never makes a disk full, since a file system may report none and work.
 

@@ -58,7 +58,6 @@ pub(crate) struct Folder {
     lock: File,
     /// The file system that it was on when it was claimed.
     pub device: u64,
-    /// Whether it has last refused new files for want of room, whatever it says of its free bytes.
     refuses_files: AtomicBool,
     /// A disk that comes back as another device is known by its lock.
     lock_id: (u64, Option<SystemTime>),
@@ -185,14 +184,21 @@ impl Folder {
 
     /// The room left, less a reserve for the logs and whatever else shares the disk.
     pub fn free_bytes(&self) -> io::Result<u64> {
+        let refuses_files =
+            || self.refuses_files() && self.try_writing().is_err() && self.refuses_files();
+        self.unused_bytes().map(|bytes| if bytes > 0 && refuses_files() { 0 } else { bytes })
+    }
+
+    /// The same as the file system tells it, which knows nothing of quotas or inodes.
+    pub fn unused_bytes(&self) -> io::Result<u64> {
         let disk = rustix::fs::statvfs(&self.path)?;
         let reserve = (disk.f_blocks.saturating_mul(disk.f_frsize) / 32).min(256 << 20);
-        let free_bytes = disk.f_bavail.saturating_mul(disk.f_frsize).saturating_sub(reserve);
-        let refuses_files = || {
-            let is_still_so = || self.try_writing().is_err() && self.refuses_files.load(Relaxed);
-            self.refuses_files.load(Relaxed) && is_still_so()
-        };
-        Ok(if free_bytes > 0 && !refuses_files() { free_bytes } else { 0 })
+        Ok(disk.f_bavail.saturating_mul(disk.f_frsize).saturating_sub(reserve))
+    }
+
+    /// Whether it has refused its last [trial](Folder::try_writing) for want of room.
+    pub fn refuses_files(&self) -> bool {
+        self.refuses_files.load(Relaxed)
     }
 
     /// Writes files that have no names. Only that shows whether a quota is used up, or the inodes are.
@@ -201,7 +207,7 @@ impl Folder {
             let mut file = tempfile::tempfile_in(&self.path)?;
             file.write_all(&[0]).map(|()| file)
         };
-        let count = if self.refuses_files.load(Relaxed) { TRIAL_FILES } else { 1 };
+        let count = if self.refuses_files() { TRIAL_FILES } else { 1 };
         let written = (0..count).map(write).collect::<io::Result<Vec<File>>>();
         let is_refusal = |error: &io::Error| {
             matches!(error.kind(), ErrorKind::StorageFull | ErrorKind::QuotaExceeded)

@@ -53,7 +53,8 @@ impl Volume {
 
     /// Whether its free bytes may be of no use, so that others should take the new files.
     pub(crate) fn stands_back(&self) -> bool {
-        lock(&self.0.last_measure).has_few_inodes
+        self.0.folder.refuses_files()
+            || lock(&self.0.last_measure).has_few_inodes
             || lock(&self.0.refused_at).is_some_and(|at| at.elapsed() < STAND_BACK_FOR)
     }
 

@@ -215,7 +215,9 @@ impl Volume {
         }
         let is_old = |file: &Trashed| now - file.minute > KEEP_TRASH.as_secs() / 60;
         files.into_iter().take_while(is_old).for_each(|file| self.unlink_trashed(file));
-        if let Ok(free) = self.0.folder.free_bytes() {
+        // Nothing says how much a quota lacks, so for that the trash gives way only to a file that is to be written here.
+        let is_short_of_bytes = |free: &u64| *free == 0 || !self.0.folder.refuses_files();
+        if let Some(free) = self.0.folder.unused_bytes().ok().filter(is_short_of_bytes) {
             // What is unlinked becomes free, so the two meet halfway.
             let wanted = (self.disk_bytes() / SHORT_DISK_PART).min(free.midpoint(bytes));
             self.unlink_oldest(wanted.saturating_sub(self.make_room(wanted).unwrap_or(wanted)));

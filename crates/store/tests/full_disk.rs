@@ -88,13 +88,20 @@ fn go_round_a_disk_without_inodes(disk: &Path) {
         turns.iter().any(|volume| volume.root() == one.root())
     };
     assert!(takes_files());
+    for id in (1..=2).map(BlobId) {
+        let mut writer = BlobWriter::create(&store, id, None).unwrap();
+        writer.append(b"old").and_then(|()| writer.commit()).unwrap();
+        store.trash(vec![id])();
+    }
 
     fs::create_dir(&fillers).unwrap();
     assert!((0..99).any(|name| fs::write(fillers.join(name.to_string()), "").is_err()));
     assert!(!takes_files() && store.free_bytes() < 12 << 20, "its bytes are of no use");
-    for id in (1..=4).map(BlobId) {
+    for id in (3..=6).map(BlobId) {
         BlobWriter::create(&store, id, None).unwrap().commit().unwrap();
     }
+    one.tend_trash(std::time::Duration::ZERO);
+    assert_eq!(one.trashed().len(), 1, "the other disk has room");
     (0..5).for_each(|name| fs::remove_file(fillers.join(name.to_string())).unwrap());
     assert!(!takes_files(), "a few inodes would be gone at once");
     fs::remove_dir_all(fillers).unwrap();
