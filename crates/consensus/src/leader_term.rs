@@ -87,11 +87,7 @@ impl<S: State> Proposer<S> {
     pub fn slow_commit(&self) -> Option<String> {
         let (began, bytes) =
             self.shared.batch.borrow().filter(|it| it.0.elapsed() > SLOW_COMMIT)?;
-        let delays = self.shared.peers.delays();
-        let cause = match delays.is_empty() {
-            true => "no follower is behind; check the leader's own disk".into(),
-            false => delays.join("; "),
-        };
+        let cause = self.shared.peers.why_slow();
         let (size, seconds) = (show_bytes(bytes), began.elapsed().as_secs());
         Some(format!("a commit of {size} has taken {seconds} s so far: {cause}"))
     }

@@ -2,7 +2,6 @@
 
 use crate::catch_up::{LogPosition, catch_up};
 use crate::duplicate_id::Verdict;
-use crate::history;
 use crate::leader_term::{self, LeaderTerm, Raft};
 use crate::peers::{Call, Card, Greeting, MAX_CALL_BYTES, Peers, Progress, Reply};
 use crate::pieces::{self, Pieces};
@@ -10,6 +9,7 @@ use crate::raft::{self, Snapshot};
 use crate::state_machine::StateMachine;
 use crate::store::{LogStore, Write};
 use crate::{MemberId, State};
+use crate::{giving_way, history};
 use openraft::Instant;
 use openraft::async_runtime::WatchReceiver;
 use openraft::raft::AppendError;
@@ -100,7 +100,7 @@ pub struct Member<S: State> {
     /// Empty until the member has caught up, so that until then it *cannot* vote or acknowledge.
     raft: OnceCell<Raft<S>>,
     last_term_led: AtomicU64,
-    /// The task that has snapshots made, which ends with the member.
+    /// The tasks that have snapshots made and that watch the commits, which end with the member.
     background: std::sync::Mutex<tokio::task::JoinSet<()>>,
 }
 
@@ -180,7 +180,9 @@ impl<S: State> Member<S> {
         let config = Arc::new(raft::config(may_end_a_term));
         let started = Raft::new(self.config.id, config, peers, store, machine).await;
         let raft = started.map_err(io::Error::other)?;
-        self.background.lock().expect("nothing panics with the lock").spawn({
+        let mut background = self.background.lock().expect("nothing panics with the lock");
+        background.spawn(giving_way::watch(raft.clone(), self.peers.clone()));
+        background.spawn({
             let raft = raft.clone();
             let due = self.machine.snapshot_due.clone();
             async move {
@@ -300,7 +302,7 @@ impl<S: State> Member<S> {
             let mut reply = match verdict {
                 Verdict::Member => {
                     let patience = match call {
-                        Call::Append(_) | Call::Snapshot(..) => Duration::MAX,
+                        Call::Append(_) | Call::Snapshot(..) | Call::CouldLead(()) => Duration::MAX,
                         Call::Vote(_) => MAX_VOTE_TIME,
                         // The others wait for the disk only if Raft is busy storing a vote.
                         _ => PROGRESS_INTERVAL,
@@ -358,6 +360,10 @@ impl<S: State> Member<S> {
             _ if self.peers.is_foreign(card) => {
                 Reply::Refused(history::advice(&[from, self.config.id]))
             }
+            (Call::CouldLead(()), _) => {
+                Reply::CouldLead(giving_way::could_lead(&self.peers, from).await)
+            }
+            (Call::Test(_), _) => Reply::Noted(()),
             (Call::HandOver(request), Some(raft)) => {
                 raft.handle_transfer_leader(request).await??;
                 Reply::Noted(())

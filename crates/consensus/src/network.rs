@@ -17,6 +17,13 @@ use std::io;
 use std::time::Instant;
 
 impl PeerClient {
+    fn refuse_while_standing_back(&self) -> Result<(), Unreachable<Types>> {
+        match self.peers.is_standing_back() {
+            true => Err(unreachable(io::Error::other("this scheduler is giving way"))),
+            false => Ok(()),
+        }
+    }
+
     async fn ask_for_vote(&mut self, call: Call) -> Result<VoteResponse<Types>, RPCError<Types>> {
         match self.call(call).await.map_err(unreachable)? {
             Reply::Vote(response) => Ok(response),
@@ -57,9 +64,17 @@ impl RaftNetworkV2<Types> for PeerClient {
         request: AppendEntriesRequest<Types>,
         _: RPCOption,
     ) -> Result<AppendResult<Types>, RPCError<Types>> {
+        self.refuse_while_standing_back()?;
+        let has_entries = !request.entries.is_empty();
+        if has_entries {
+            self.set_lacks_entries(true);
+        }
         match self.call(Call::Append(request)).await.map_err(unreachable)? {
             Reply::Appended(last) => {
                 self.note_following();
+                if has_entries {
+                    self.set_lacks_entries(false);
+                }
                 Ok(Ok(last))
             }
             Reply::Conflict(log_id) => Ok(Err(AppendError::Conflict { log_id, hint: None })),
@@ -74,6 +89,7 @@ impl RaftNetworkV2<Types> for PeerClient {
         _: RPCOption,
     ) -> Result<VoteResponse<Types>, RPCError<Types>> {
         // Every campaign begins with this, so refusing it here puts the campaign off.
+        self.refuse_while_standing_back()?;
         let too_soon = || unreachable(io::Error::other("an election is waiting for slow disks"));
         if self.peers.awaits_election() {
             return Err(too_soon().into());

@@ -105,6 +105,10 @@ pub enum Call {
     Revoked,
     /// A piece of the snapshot in the next call. It has no reply.
     Piece(Bytes),
+    /// Asks whether it has a quorum without the caller, which cannot commit.
+    CouldLead(()),
+    /// Padding, which shows that large packets pass.
+    Test(Bytes),
 }
 
 impl Call {
@@ -136,11 +140,12 @@ pub enum Reply {
     CatchingUp,
     /// The answer is still to come.
     Progress(Progress),
-    /// The call has been passed on to Raft, and has no answer.
+    /// The call has arrived, and has no answer.
     Noted(()),
     Revoked(Vec<Revocation>),
     /// A piece of the snapshot in the answer, which is still to come.
     Piece(Bytes),
+    CouldLead(bool),
 }
 
 /// How far the one called has come with a long call.
@@ -195,6 +200,8 @@ pub struct Peers {
     pub stranded: Arc<AtomicU32>,
     /// Whether this member waits only because it is a newcomer, and too many others are.
     pub lacks_admission: Arc<AtomicBool>,
+    /// Until then, this member [neither leads nor campaigns](crate::giving_way).
+    stands_back_until: Arc<Mutex<Instant>>,
 }
 
 struct Peer {
@@ -203,6 +210,8 @@ struct Peer {
     /// so that a member can be replaced on another machine without restarting the rest.
     announced: String,
     accepted_entries: Option<Instant>,
+    /// Whether it has yet to accept the last entries that were sent to it. Heartbeats have none.
+    lacks_entries: bool,
     /// When it was first called after it was last heard.
     unanswered_since: Option<Instant>,
     /// When the latest long call to it began, and what it last said of that call, until it ends.
@@ -237,6 +246,7 @@ impl Peers {
             address: at.clone(),
             announced: at.clone(),
             accepted_entries: None,
+            lacks_entries: false,
             unanswered_since: None,
             progress: None,
             version: None,
@@ -261,6 +271,7 @@ impl Peers {
             voter_is_elsewhere: Arc::new(is_copy.into()),
             stranded: Arc::default(),
             lacks_admission: Arc::default(),
+            stands_back_until: Arc::new(Mutex::new(Instant::now())),
         }
     }
 
@@ -473,17 +484,53 @@ impl Peers {
         MissingSchedulers(missing.map(|(id, peer)| (*id, peer.announced.clone())).collect())
     }
 
-    /// Says what each peer that holds up a commit is doing.
-    pub fn delays(&self) -> Vec<String> {
+    /// The other members.
+    pub fn others(&self) -> Vec<MemberId> {
+        self.config.members.keys().copied().filter(|id| *id != self.config.id).collect()
+    }
+
+    pub fn is_following(&self, id: MemberId) -> bool {
+        self.with_peer(id, |peer| peer.follows())
+    }
+
+    pub fn has_all_entries(&self, id: MemberId) -> bool {
+        self.with_peer(id, |peer| peer.follows() && !peer.lacks_entries)
+    }
+
+    /// What a peer last said of a long call that is under way.
+    pub fn progress_of(&self, id: MemberId) -> Option<Progress> {
+        self.with_peer(id, |peer| Some(peer.progress?.1))
+    }
+
+    pub fn stand_back_for(&self, span: Duration) {
+        *self.stands_back_until.lock().expect("nothing panics with the lock") =
+            Instant::now() + span;
+    }
+
+    pub fn is_standing_back(&self) -> bool {
+        Instant::now() < *self.stands_back_until.lock().expect("nothing panics with the lock")
+    }
+
+    /// Says what holds up a commit.
+    pub fn why_slow(&self) -> String {
         let describe = |(id, peer): (&MemberId, &Peer)| match peer.progress {
             Some((since, Progress::Receiving(bytes))) => {
                 let rate = show_bytes((bytes as f64 / since.elapsed().as_secs_f64()) as u64);
                 Some(format!("scheduler {id} is receiving the log at {rate}/s"))
             }
             Some((_, Progress::Storing)) => Some(format!("scheduler {id} is waiting for its disk")),
+            None if peer.follows() && peer.lacks_entries => Some(format!(
+                "scheduler {id} gets heartbeats but not the log; check the network's MTU"
+            )),
             None => peer.is_missing().then(|| format!("scheduler {id} does not answer")),
         };
-        self.peers().iter().filter_map(describe).collect()
+        let mut delays = Vec::from_iter(self.peers().iter().filter_map(describe));
+        let others = self.others();
+        let have_the_log = others.iter().filter(|id| self.has_all_entries(**id)).count();
+        if delays.is_empty() || have_the_log >= others.len() / 2 {
+            delays.push("check the leader's own disk".into());
+        }
+        delays.join("; ")
     }
 
     /// The newest version that every member speaks, if all have been heard since this one started.
@@ -756,6 +803,10 @@ impl PeerClient {
     /// The member has taken entries from this one.
     pub fn note_following(&self) {
         self.peers.with_peer(self.to, |peer| peer.accepted_entries = Some(Instant::now()));
+    }
+
+    pub fn set_lacks_entries(&self, lacks: bool) {
+        self.peers.with_peer(self.to, |peer| peer.lacks_entries = lacks);
     }
 
     /// How long ago this member last voted.

@@ -1,6 +1,7 @@
 //! Whole clusters, under crashes, network partitions and disks that forget.
 
 mod duplicate_ids;
+mod giving_way;
 mod histories;
 mod large_states;
 mod leading;

@@ -98,6 +98,8 @@ impl Running {
 struct Network {
     listening: BTreeMap<MemberId, SocketAddr>,
     cut_off: BTreeSet<MemberId>,
+    /// The members whose connections carry no large message.
+    narrow: BTreeSet<MemberId>,
     /// The bytes a second that each connection carries, if they are limited.
     rate: Option<u32>,
 }
@@ -214,6 +216,11 @@ impl Cluster {
 
     pub fn cut_off(&self, ids: &[MemberId]) {
         self.network.lock().unwrap().cut_off = ids.iter().copied().collect();
+    }
+
+    /// Gives these members' links a wrong MTU.
+    pub fn narrow(&self, ids: &[MemberId]) {
+        self.network.lock().unwrap().narrow = ids.iter().copied().collect();
     }
 
     pub fn limit_rate(&self, bytes_per_s: u32) {
@@ -387,7 +394,12 @@ async fn relay(
         let target = network.lock().unwrap().listening.get(&to).copied().filter(|_| from != to);
         let (Some(target), network) = (target, network.clone()) else { continue };
         tokio::spawn(async move {
-            let cut = || [from, to].iter().any(|end| network.lock().unwrap().cut_off.contains(end));
+            let cut = |bytes| {
+                let Network { cut_off, narrow, .. } = &*network.lock().unwrap();
+                [from, to]
+                    .iter()
+                    .any(|end| cut_off.contains(end) || bytes > 1400 && narrow.contains(end))
+            };
             let rate = || network.lock().unwrap().rate;
             let callee = TcpStream::connect(target).await?;
             caller.set_nodelay(true).and(callee.set_nodelay(true))?;
@@ -405,12 +417,12 @@ async fn relay(
 async fn forward(
     mut from: OwnedReadHalf,
     mut to: OwnedWriteHalf,
-    cut: impl Fn() -> bool,
+    cut: impl Fn(usize) -> bool,
     rate: impl Fn() -> Option<u32>,
 ) -> io::Result<()> {
     let mut buffer = vec![0; 16 << 10];
     while let length @ 1.. = from.read(&mut buffer).await? {
-        while cut() {
+        while cut(length) {
             tokio::time::sleep(Duration::from_millis(10)).await;
         }
         to.write_all(&buffer[..length]).await?;
