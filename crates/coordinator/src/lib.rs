@@ -32,7 +32,7 @@ mod transfers;
 mod tuning;
 
 pub use cluster::{Command, Computation, Effort, LeaderInit, Policies, SessionId};
-pub use job::end_of_culprit;
+pub use job::{JobAtWork, end_of_culprit, end_of_hung_job};
 pub use leader::{Event, Leader};
 pub use lobby::Lobby;
 pub use settings::Settings;

@@ -3,10 +3,10 @@
 use crate::Status;
 use crate::replicated::ReplicatedMeta;
 use crate::session::{Caller, NewSession};
-use sluice_consensus::Member;
+use sluice_consensus::{Member, Proposer};
 use sluice_protocol::{FromLeader, Hello, Refusal, Reply, Request, Role};
-use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 use std::time::Duration;
 use tokio::sync::{mpsc, oneshot};
 
@@ -15,6 +15,8 @@ use tokio::sync::{mpsc, oneshot};
 pub struct Handle {
     pub(crate) member: Arc<Member<ReplicatedMeta>>,
     pub(crate) is_leader: Arc<AtomicBool>,
+    /// That of its latest term, for the watchdog.
+    pub(crate) proposer: Arc<Mutex<Option<Proposer<ReplicatedMeta>>>>,
     pub(crate) new_sessions: mpsc::Sender<NewSession>,
 }
 
@@ -32,6 +34,10 @@ impl Handle {
     /// The schedulers as this one sees them.
     pub fn status(&self) -> Status {
         self.member.status()
+    }
+
+    pub(crate) fn proposer(&self) -> MutexGuard<'_, Option<Proposer<ReplicatedMeta>>> {
+        self.proposer.lock().unwrap_or_else(PoisonError::into_inner)
     }
 
     pub(crate) fn addresses(&self) -> Vec<String> {

@@ -51,6 +51,7 @@ impl Leadership {
         loop {
             let (mut leader_term, meta) = self.await_election().await?;
             let term = leader_term.term();
+            *self.handle.proposer() = Some(leader_term.proposer());
             self.handle.is_leader.store(true, Ordering::Relaxed);
             tracing::info!("leading in term {term}");
             let leading = self.lead(&mut leader_term, meta, thread, threads);
@@ -152,7 +153,7 @@ impl Leadership {
     }
 }
 
-fn unix_ms() -> u64 {
+pub fn unix_ms() -> u64 {
     SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_millis() as u64
 }
 

@@ -8,8 +8,8 @@ use serde::{Deserialize, Deserializer, Serialize, Serializer};
 use sluice_consensus::{History, State};
 use sluice_coordinator::{Change, MetaState};
 use sluice_migrations::{FROZEN_VERSION, OldCatalog, out_of_order};
-use sluice_protocol::Revocation;
 use sluice_protocol::encoding::Version;
+use sluice_protocol::{JobId, Revocation};
 use std::io;
 
 /// Its encoding is that of the catalog in it. A snapshot's version tells which that is.
@@ -30,6 +30,10 @@ impl ReplicatedMeta {
             ReplicatedMeta::Old(old) => old.convert(),
             ReplicatedMeta::Live(meta) => Ok(*meta),
         }
+    }
+
+    pub fn has_ended(&self, job: JobId) -> bool {
+        matches!(self, ReplicatedMeta::Live(meta) if meta.jobs.get(&job).is_none_or(|it| it.end.is_some()))
     }
 
     pub fn revocations(&self) -> Vec<Revocation> {

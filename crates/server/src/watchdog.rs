@@ -5,8 +5,14 @@
 //!
 //! Only the thread's own time counts, so a machine that is overloaded or paused does not make a sound leader seem stuck.
 //! A step may also be merely long, and every leader would have to take it. So each restart doubles the limit.
+//!
+//! A scheduler that is stuck in one job's code for the second time fails that job before it restarts, or every leader would
+//! be stuck in turn. Its term lasts, so it can still write the log.
 
+use crate::leadership::unix_ms;
 use crate::{Config, Handle};
+use sluice_coordinator::{JobAtWork, end_of_hung_job};
+use sluice_protocol::JobId;
 use sluice_protocol::units::parse_duration;
 use sluice_wire::ThreadClock;
 use std::io;
@@ -14,14 +20,16 @@ use std::os::unix::process::CommandExt;
 use std::process::Command;
 use std::sync::atomic::{AtomicU64, Ordering::SeqCst};
 use std::sync::mpsc::{Receiver, RecvTimeoutError, channel};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 /// The longest sound steps take a few seconds, and the nodes give a leader up after fifteen.
 const STEP_LIMIT: Duration = Duration::from_secs(60);
 /// Replaces that limit. A restart passes the doubled one on in it.
 const LIMIT_VARIABLE: &str = "SLUICE_STEP_LIMIT";
-/// Tells a process that it follows a stuck one.
+/// Tells a process that it follows a stuck one, and lists the jobs in which its forerunners were stuck.
 const RESTARTED_VARIABLE: &str = "SLUICE_RESTARTED";
+/// How long the end of such a job may take to be committed.
+const COMMIT_PATIENCE: Duration = Duration::from_secs(30);
 const LOOK_INTERVAL: Duration = Duration::from_secs(1);
 /// A look counts at least so much, or a loop that mostly sleeps would never reach the limit.
 const MIN_CHARGE: Duration = Duration::from_millis(100);
@@ -33,6 +41,7 @@ struct Look {
     turns: u64,
     processor_time: Duration,
     leads: bool,
+    job: Option<JobId>,
 }
 
 /// Tells how long the thread has been in its present step. It reads no clock, since the whole process may have been paused.
@@ -41,9 +50,16 @@ struct StepTimer {
     last: Look,
     has_led: bool,
     spent: Duration,
+    /// How much of that was spent before it came to the job in whose code it is.
+    spent_elsewhere: Duration,
 }
 
 impl StepTimer {
+    /// The job that has had most of the step. One that is long for the number of its jobs has none.
+    fn culprit(&self) -> Option<JobId> {
+        self.last.job.filter(|_| self.spent_elsewhere <= self.spent / 2)
+    }
+
     fn add(&mut self, look: Look) -> Duration {
         let last = std::mem::replace(&mut self.last, look);
         self.has_led |= look.leads;
@@ -54,6 +70,9 @@ impl StepTimer {
             Duration::ZERO => self.spent + LOOK_INTERVAL,
             used => self.spent + used.max(MIN_CHARGE),
         };
+        if look.job != last.job || self.spent.is_zero() {
+            self.spent_elsewhere = self.spent;
+        }
         self.spent
     }
 }
@@ -61,7 +80,11 @@ impl StepTimer {
 pub struct Watchdog {
     limit: Duration,
     clock: ThreadClock,
+    at_work: JobAtWork,
 }
+
+/// The thread is stuck, perhaps in a job's code.
+pub struct Stuck(Option<JobId>);
 
 impl Watchdog {
     pub fn for_this_thread() -> anyhow::Result<Watchdog> {
@@ -70,39 +93,55 @@ impl Watchdog {
                 .map_err(|why| anyhow::anyhow!("cannot use {LIMIT_VARIABLE}: {why}"))?,
             Err(_) => STEP_LIMIT,
         };
-        Ok(Watchdog { limit: limit.max(LOOK_INTERVAL), clock: ThreadClock::of_this_thread()? })
+        let (clock, at_work) = (ThreadClock::of_this_thread()?, JobAtWork::of_this_thread());
+        Ok(Watchdog { limit: limit.max(LOOK_INTERVAL), clock, at_work })
     }
 
-    /// Returns true once the thread is stuck, and false once the sender of `ended` is dropped.
-    pub fn watch(&self, turns: &AtomicU64, scheduler: &Handle, ended: &Receiver<()>) -> bool {
+    /// Returns once the thread is stuck, or with nothing once the sender of `ended` is dropped.
+    pub fn watch(
+        &self,
+        turns: &AtomicU64,
+        scheduler: &Handle,
+        ended: &Receiver<()>,
+    ) -> Option<Stuck> {
         let mut timer = StepTimer::default();
         while ended.recv_timeout(LOOK_INTERVAL) == Err(RecvTimeoutError::Timeout) {
             let look = Look {
                 turns: turns.load(SeqCst),
                 processor_time: self.clock.read(),
                 leads: scheduler.leads(),
+                job: self.at_work.get(),
             };
             if timer.add(look) >= self.limit {
-                return true;
+                return Some(Stuck(timer.culprit()));
             }
         }
-        false
+        None
     }
 
     /// Replaces this process by a new one with the same arguments, or else ends it.
-    pub fn restart(&self) -> ! {
+    pub fn restart(&self, Stuck(job): Stuck, scheduler: &Handle) -> ! {
         let limit_s = self.limit.as_secs();
+        let of_job = job.map(|job| format!(" of job {job}")).unwrap_or_default();
         log_error(format!(
-            "the leader has been stuck in one step for {limit_s} s, so this scheduler starts \
+            "the leader has been stuck in one step{of_job} for {limit_s} s, so this scheduler starts \
              afresh; please report this, with its log"
         ));
+        let mut suspects = std::env::var(RESTARTED_VARIABLE).unwrap_or_default();
+        match job {
+            Some(job) if suspects.split(' ').any(|it| it.parse() == Ok(job.0)) => {
+                fail(job, scheduler)
+            }
+            Some(job) => suspects += &format!(" {}", job.0),
+            None => {}
+        }
         let execute = |program| {
             let mut arguments = std::env::args_os();
             Command::new(program)
                 .arg0(arguments.next().unwrap_or_default())
                 .args(arguments)
                 .env(LIMIT_VARIABLE, format!("{}s", 2 * limit_s))
-                .env(RESTARTED_VARIABLE, "1")
+                .env(RESTARTED_VARIABLE, &suspects)
                 .exec()
         };
         // The process keeps its name only by the first path, which is gone if the program has been replaced.
@@ -110,6 +149,18 @@ impl Watchdog {
         let error: io::Error = execute("/proc/self/exe".into());
         log_error(format!("cannot start this scheduler afresh: {error}"));
         std::process::exit(1)
+    }
+}
+
+/// If this comes to nothing, the job is failed when it is next met.
+fn fail(job: JobId, scheduler: &Handle) {
+    let Some(proposer) = scheduler.proposer().take() else { return };
+    proposer.propose(end_of_hung_job(job, unix_ms()));
+    let began = Instant::now();
+    while !scheduler.member.read_local(|meta| meta.has_ended(job))
+        && began.elapsed() < COMMIT_PATIENCE
+    {
+        std::thread::sleep(MIN_CHARGE);
     }
 }
 
@@ -143,6 +194,7 @@ mod tests {
             turns: 1 + nth * turns,
             processor_time: Duration::from_millis(nth * used_ms),
             leads: true,
+            job: None,
         };
         (0..100_000).find(|nth| timer.add(look(*nth)) >= STEP_LIMIT)
     }
@@ -162,6 +214,19 @@ mod tests {
     #[test]
     fn a_leader_that_ends_its_steps_is_never_stuck() {
         assert_eq!(looks_until_stuck(2, 1000), None);
+    }
+
+    #[test]
+    fn a_step_is_put_down_only_to_a_job_that_has_had_most_of_it() {
+        let culprit = |looks_for_each: u64| {
+            let mut timer = StepTimer::default();
+            for nth in 0..60 {
+                let job = Some(JobId(nth / looks_for_each));
+                timer.add(Look { turns: 1, leads: true, job, ..Look::default() });
+            }
+            timer.culprit()
+        };
+        assert_eq!([culprit(60), culprit(10)], [Some(JobId(0)), None]);
     }
 
     #[test]

@@ -602,11 +602,23 @@ impl Drop for Process {
     }
 }
 
-/// The first scheduler that is asked for a job's strategy leaves a file, and never ends that step.
-fn serve_and_get_stuck_once(flags: &str) {
-    let strategy = |_: &JobSpec| {
+impl Process {
+    /// Starts a scheduler by running this test again, with a further variable set.
+    fn start(cluster: &Cluster, id: u64, test: &str, variable: &str) -> Process {
+        let mut command = std::process::Command::new(std::env::current_exe().unwrap());
+        command.args(["--exact", test]).current_dir(cluster.folder.path());
+        command.env("SCHEDULER_FLAGS", cluster.flags(id)).env(variable, "1");
+        command.env("SLUICE_STEP_LIMIT", "2s").stdout(std::process::Stdio::null());
+        let _ports = PORTS.lock().unwrap();
+        Process(command.spawn().unwrap())
+    }
+}
+
+/// The first scheduler that is asked for a job's strategy leaves a file, and never ends that step. None does for the token `always`.
+fn serve_and_get_stuck(flags: &str) {
+    let strategy = |spec: &JobSpec| {
         let is_first = std::fs::File::create_new("stuck").is_ok();
-        while std::hint::black_box(is_first) {
+        while std::hint::black_box(is_first || spec.token == "always") {
             if std::env::var_os("BLOCKS").is_some() {
                 thread::park();
             }
@@ -637,19 +649,12 @@ async fn takes_job(cluster: &Cluster, token: &str) -> Option<()> {
 #[tokio::test]
 async fn a_leader_that_loops_or_is_blocked_starts_afresh_even_if_it_is_alone() {
     if let Ok(flags) = std::env::var("SCHEDULER_FLAGS") {
-        return thread::spawn(move || serve_and_get_stuck_once(&flags)).join().unwrap();
+        return thread::spawn(move || serve_and_get_stuck(&flags)).join().unwrap();
     }
     let name = "a_leader_that_loops_or_is_blocked_starts_afresh_even_if_it_is_alone";
     let recovers = async |size, how| {
         let cluster = Cluster::laid_out(size);
-        let start = |id| {
-            let mut command = std::process::Command::new(std::env::current_exe().unwrap());
-            command.args(["--exact", name]).current_dir(cluster.folder.path());
-            command.env("SCHEDULER_FLAGS", cluster.flags(id)).env(how, "1");
-            command.env("SLUICE_STEP_LIMIT", "2s").stdout(std::process::Stdio::null());
-            let _ports = PORTS.lock().unwrap();
-            Process(command.spawn().unwrap())
-        };
+        let start = |id| Process::start(&cluster, id, name, how);
         let mut processes = Vec::from_iter((1..=size).map(start));
         loop {
             let is_stuck = cluster.folder.path().join("stuck").exists();
@@ -665,6 +670,40 @@ async fn a_leader_that_loops_or_is_blocked_starts_afresh_even_if_it_is_alone() {
     };
     let both = async { tokio::join!(recovers(1, "LOOPS"), recovers(3, "BLOCKS")) };
     timeout(5 * FOR_EVER, both).await.unwrap();
+}
+
+#[tokio::test]
+async fn a_job_that_hangs_each_leader_in_turn_fails() {
+    if let Ok(flags) = std::env::var("SCHEDULER_FLAGS") {
+        return thread::spawn(move || serve_and_get_stuck(&flags)).join().unwrap();
+    }
+    let name = "a_job_that_hangs_each_leader_in_turn_fails";
+    let first_job = async |cluster: &Cluster| {
+        let mut client = cluster.operator().await;
+        client.uplink().send(ToLeader::Request(1, Request::Jobs));
+        loop {
+            if let FromLeader::Reply(1, reply) = client.recv().await.ok()? {
+                let Ok(Reply::Jobs(jobs)) = reply else { return None };
+                return jobs.into_iter().next();
+            }
+        }
+    };
+    let fails = async |size| {
+        let cluster = Cluster::laid_out(size);
+        let _processes =
+            Vec::from_iter((1..=size).map(|id| Process::start(&cluster, id, name, "BLOCKS")));
+        loop {
+            let inventory = || Hello { worker: Some(Inventory::default()), ..hello() };
+            let credential = cluster.credential(Role::Worker, "w");
+            let _worker = Dialer::new(cluster.addresses.clone(), credential).open(inventory).await;
+            takes_job(&cluster, "always").await;
+            if let Some(job) = first_job(&cluster).await.filter(|it| it.state == JobState::Failed) {
+                break assert!(job.message.unwrap().contains("stuck twice"));
+            }
+            sleep(Duration::from_millis(50)).await;
+        }
+    };
+    timeout(5 * FOR_EVER, async { tokio::join!(fails(1), fails(3)) }).await.unwrap();
 }
 
 #[tokio::test]
