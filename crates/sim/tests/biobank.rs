@@ -163,3 +163,11 @@ fn a_large_cluster_fills_a_store_in_few_transfers_and_shares_its_sums() {
     assert!(copied < shuffled + 2 * report.output_bytes, "{copied} bytes of copies for {shuffled}");
     assert!(report.reducers >= 40, "{} workers have made the sums", report.reducers);
 }
+
+#[test]
+fn an_adoption_does_not_wait_for_readers_that_drain() {
+    let night = NightlyJob::named("biobank-night").unwrap().scaled_to(16);
+    let biobank = Some(Biobank::NightWithDrains);
+    let result = NightlyJob { stored_samples: 600, biobank, ..night }.run(1);
+    assert!(result.storage_read_bytes as f64 >= night.load.input_bytes);
+}

@@ -22,7 +22,7 @@ use sluice_plan::{Load, Mapper, Switch};
 use sluice_protocol::{
     BasePart, BlobId, CohortStep, CohortTask, ContentHash, Copies, DataFile, Dataset, Edit,
     FoundFile, HashProgress, Input, JobId, JobSpec, LEDGER, Location, Member, Members, Request,
-    Since, ToLeader,
+    Setting, Since, ToLeader,
 };
 use std::rc::Rc;
 use std::sync::Arc;
@@ -85,6 +85,8 @@ pub enum Biobank {
     NightWithSlowPort,
     /// The first, but its leader is killed with a rack of workers, which the next one expects.
     NightWithLostRack,
+    /// The first, but three quarters of the workers are drained while they map their first genomes.
+    NightWithDrains,
     /// It counts its whole cohort, which is adopted already, and delivers only the sites.
     ///
     /// That has some ten million transfers, and would take the simulator hours. So this is one rack's share: an
@@ -235,6 +237,14 @@ impl NightlyJob {
                 (0..workers).step_by(RACKS).for_each(|node| world.kill(node));
                 world.depose(LeaderFault::Killed, ms(1000))
             }),
+            Biobank::NightWithDrains => {
+                world.run(delay / 2, |_| false);
+                let drain = |node| Request::Configure(Setting::Drain(format!("w{node}"), true));
+                let drains = Client::new((workers / 4..workers).map(drain));
+                let operator = world.add(Node::client(OPERATOR, "console", drains));
+                world.start(operator);
+                world.expect_steady_reading();
+            }
             _ => {}
         }
         let mappers = vec![Mapper { start_s: 0.0, speed: self.mean_speed }; workers];
@@ -253,6 +263,18 @@ pub(super) fn night(token: &str, ranges: u32) -> JobSpec {
 }
 
 impl World {
+    /// Runs until an adoption has its files hashed. Its maps must not stand still meanwhile.
+    fn expect_steady_reading(&mut self) {
+        while !self.checker.stores.folder.has_hashed {
+            let before = self.checker.stores.folder.read_bytes;
+            let moves = |world: &World| {
+                let folder = &world.checker.stores.folder;
+                folder.has_hashed || folder.read_bytes > before
+            };
+            assert!(self.run(ms(25_000), moves), "the adoption stands still");
+        }
+    }
+
     /// A worker takes the time to hash these files.
     pub(super) fn hash_arrived(&mut self, node: usize, number: u64, files: Vec<FoundFile>) {
         let stores = &mut self.checker.stores;

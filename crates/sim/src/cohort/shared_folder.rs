@@ -34,6 +34,8 @@ pub(crate) struct SharedFolder {
     hides_rewriting: bool,
     /// How much of each file each node has hashed by mapping it.
     hashed: BTreeMap<(usize, String), u64>,
+    /// Whether any has been told to hash one.
+    pub has_hashed: bool,
     /// The bytes that have been read from the folder, and those of the leader's questions about files.
     pub read_bytes: u64,
     pub asked_bytes: u64,
@@ -71,6 +73,7 @@ impl SharedFolder {
 
     /// How much of a file a worker still has to read for its hash.
     pub(super) fn hash(&mut self, node: usize, found: &FoundFile) -> u64 {
+        self.has_hashed = true;
         let before = self.hashed.insert((node, found.file.path.clone()), found.bytes);
         let left = found.bytes.saturating_sub(before.unwrap_or(0));
         self.read_bytes += left;

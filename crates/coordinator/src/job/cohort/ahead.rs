@@ -180,12 +180,22 @@ impl Watch {
         let is_idle = view.attempts.running() == 0
             && !step.core.waits.is_empty()
             && !cluster.workers().iter().any(|(_, worker)| worker.may_be_restarting(now));
+        // Each file has only a few readers, and the step would wait for them. Any worker that has found it can hash it.
+        let has_reader = |file| {
+            view.locality.copies(file).any(|(reader, _)| {
+                view.may_map(reader) || cluster.workers()[reader].may_be_restarting(now)
+            })
+        };
+        let files = 0..view.input.file_count() as u32;
+        let mut unmapped = files.filter(|file| view.input.unclaimed_bytes(*file) > 0).peekable();
+        let is_deserted =
+            view.attempts.running() == 0 && unmapped.peek().is_some() && !unmapped.any(has_reader);
         let is_silent = |since: Time| now - since > HASHING_IS_STUCK_AFTER;
         let is_stuck = is_silent(self.last_news)
             && step.core.workers.values().all(|worker| is_silent(worker.last_progress));
         let is_in_vain = self.first_run.is_some_and(|first| now - first > KEPT_WITHIN)
             && ahead.keys.iter().all(|key| cluster.kept().holders(key).is_empty());
         let is_over = step.core.is_over() || view.input.is_verified();
-        (!(is_over || is_idle || is_stuck || is_in_vain)).then_some(mapped_bytes)
+        (!(is_over || is_idle || is_deserted || is_stuck || is_in_vain)).then_some(mapped_bytes)
     }
 }
