@@ -29,6 +29,7 @@ mod gone_for_good;
 mod greed;
 mod held_calls;
 mod http_api;
+mod hung_mount;
 mod inputs;
 mod integrity;
 mod isolation;

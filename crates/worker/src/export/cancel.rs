@@ -5,10 +5,11 @@ use crate::lock;
 use rustix::process::Pid;
 use sluice_protocol::Failure;
 use std::sync::{Arc, Mutex};
+use tokio::sync::SetOnce;
 
 /// Ends a step that nobody waits for any more.
 #[derive(Clone, Default)]
-pub struct CancelToken(Arc<Mutex<State>>);
+pub struct CancelToken(Arc<Mutex<State>>, Arc<SetOnce<()>>);
 
 #[derive(Default)]
 struct State {
@@ -21,6 +22,12 @@ impl CancelToken {
         let mut state = lock(&self.0);
         state.is_cancelled = true;
         state.executor.into_iter().for_each(kill_tree);
+        _ = self.1.set(());
+    }
+
+    /// Returns once the step is cancelled.
+    pub async fn cancelled(&self) {
+        self.1.wait().await;
     }
 
     /// The executor in which the step's code is running now.
