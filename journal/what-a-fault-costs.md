@@ -17,7 +17,7 @@ Raft has threads of its own, so a leader whose own thread loops keeps its term. 
 
 The limit is 60 s of the thread's own time: processor time while it runs, and the watchdog's looks while it is blocked. So a paused process is charged one look, and an overloaded one only what it was given.
 A sound step [once took 45 s](where-the-time-goes.md), and every successor would have had to take it too. So each restart doubles the limit. It also drops `--force-join`, `--presume-lost` and `--restore`, which are meant for one start.
-The job is not failed, as it is after a panic, since that hang came from a passing state. A job that hangs every leader therefore still needs a person.
+The job is not failed, as it is after a panic, since that hang came from a passing state. A job that hangs every leader [is now failed at the second time](bugs/job-hangs-each-leader.md).
 
 ## What the traces showed
 
@@ -113,7 +113,7 @@ At ten times the questions, the busy host refused two thirds of them, and the qu
 
 **A third of the workers from all racks can be all three homes of a range.** That was the run of 85 s, in which the questions about those ranges failed and the night counted all files again. The earlier versions lose those ranges for good: three machines in three racks are more than P3 promises. [Rebuilding one range](planned-stops.md#not-solved) is not built.
 
-**A drain of several workers can stall `data add`.** Both builds once stood still until the 30 s of `HASHING_IS_STUCK_AFTER` were over. We think that all three readers of some file were draining.
+**A drain of several workers can stall `data add`.** Both builds once stood still until the 30 s of `HASHING_IS_STUCK_AFTER` were over. We think that all three readers of some file were draining. That cause [has since been fixed](bugs/adoption-waits-for-draining-readers.md).
 
 **A slow disk** still costs the 2 s before a split is overdue. A copy that only it can send also holds its receiver's port for 4 s.
 

@@ -146,7 +146,7 @@ Each page is as it was written. [Rules](../README.md#all-entries) have since rep
 - [A holder that returned empty counted for three more seconds](emptied-holder-counts-for-three-seconds.md)
 - [A hung disk kept a withdrawn person's pileups on the sound ones](hung-disk-kept-pileups-on-the-others.md)
 - [A hung disk was taken for sound again while the other disks stalled](stall-of-sound-disks-clears-a-hung-one.md)
-- [A hung mount delays every later delivery](hung-mount-delays-later-deliveries.md)
+- [A hung mount delayed every later delivery](hung-mount-delays-later-deliveries.md)
 - [A job committed while its large options were on one machine](commit-with-one-copy-of-the-options.md)
 - [A job could keep repair from ever getting a slot](a-job-starved-repair-of-ports.md)
 - [A job counted a half-published output on S3 as its input](half-published-output-as-input.md)
@@ -162,6 +162,7 @@ Each page is as it was written. [Rules](../README.md#all-entries) have since rep
 - [A job moved to the side that lacked its mount](job-moves-to-the-side-without-the-mount.md)
 - [A job reused the counts of a replaced object](job-reuses-a-replaced-object.md)
 - [A job stood still for minutes after disks had stalled](job-stands-still-after-slow-disks.md)
+- [A job that hung one leader hung each successor](job-hangs-each-leader.md)
 - [A job that was run again deleted its committed parts](rollback-deletes-committed-parts.md)
 - [A job waited for an adopted file that had been deleted](job-waited-for-a-deleted-adopted-file.md)
 - [A job waited for ever if no worker reached all the others](partial-partition-waits-for-ever.md)
@@ -191,6 +192,7 @@ Each page is as it was written. [Rules](../README.md#all-entries) have since rep
 - [A lazy adoption of a relative path left no note, so `--overwrite` replaced its files](relative-lazy-adoption-leaves-no-note.md)
 - [A lazy adoption often left no note, so `--overwrite` still replaced its files](lazy-adoption-leaves-no-note.md)
 - [A leader that could accept no connection led on](leader-that-accepts-no-connection.md)
+- [A leader that could not commit never gave way](leader-that-cannot-commit-never-gives-way.md)
 - [A leader that no worker could reach led for ever](leader-cut-from-workers.md)
 - [A leader whose clock said 1970 refused everyone](leader-clock-1970-stops-cluster.md)
 - [A line of ploidy for a contig that the reference lacks was ignored](ploidy-line-for-no-contig-is-ignored.md)
@@ -202,6 +204,7 @@ Each page is as it was written. [Rules](../README.md#all-entries) have since rep
 - [A long listing dropped every worker](long-listing-drops-every-worker.md)
 - [A long name of a sample shut workers out](long-sample-name-shuts-workers-out.md)
 - [A longer reference left a folder without any version](grown-reference-stranded-a-folder.md)
+- [A lossy network sent a job in circles](lossy-network-sends-a-job-in-circles.md)
 - [A machine that could start no thread stopped its scheduler](no-thread-stops-a-scheduler.md)
 - [A malformed `ALT` was taken for a symbolic one](malformed-alt-is-taken-for-symbolic.md)
 - [A merge of many plain lanes counted twice beside them](merge-of-plain-lanes-counts-twice.md)
@@ -483,6 +486,7 @@ Each page is as it was written. [Rules](../README.md#all-entries) have since rep
 - [A worker's first start deleted its user's files](worker-start-deletes-user-files.md)
 - [A write through a mapping outlived the caches](mapped-write-outlives-the-caches.md)
 - [A write to S3 of over 120 s started over and over](long-s3-write-starts-over.md)
+- [A wrong MTU sent a job in circles](wrong-mtu-sends-a-job-in-circles.md)
 - [A wrong guess was counted at each return of its worker](wrong-guess-returns-with-its-worker.md)
 - [A wrong guess was taken for bad input](wrong-guess-taken-for-bad-input.md)
 - [A wrong path was waited for, if the job had several files](wrong-path-of-several-files-waits.md)
@@ -834,6 +838,7 @@ Each page is as it was written. [Rules](../README.md#all-entries) have since rep
 - [`cluster down` deleted a user's files in a node's subfolders](down-deletes-a-users-file-in-scratch.md)
 - [`cluster up` advised deleting the data](cluster-up-advises-deleting-the-data.md)
 - [`data add` of equal files made earlier backups lose them](adding-equal-files-voids-the-backup.md)
+- [`data add` stood still while workers drained](adoption-waits-for-draining-readers.md)
 - [`errexit` cut sound `stream` scripts short](errexit-cut-sound-scripts-short.md)
 - [`eval`, a piped script and `bash --posix` hid a failure from `stream`](eval-and-posix-bash-hid-a-failure.md)
 - [`init` overwrote credentials that were in use](init-overwrites-credentials-in-use.md)

@@ -458,7 +458,8 @@ pub const SYNC_REPORT_LASTS: Duration = Duration::from_secs(3);
 
 // Workers that others cannot reach (`journal/unreachable-workers.md`).
 
-/// How long two workers whose transfers keep failing are kept apart, if they can call each other.
+/// How long two workers whose transfers keep failing are kept apart, if they can call each other. Each further
+/// time is twice as long, up to 8 times this.
 pub const CUT_OFF_FOR: Duration = Duration::from_secs(60);
 /// A worker's first quarantine. Each further one is twice as long, up to 32 times this.
 pub const FIRST_QUARANTINE: Duration = Duration::from_secs(5);
@@ -468,6 +469,18 @@ pub const WITNESSES: usize = 3;
 pub const MIN_WITNESSES: usize = 2;
 /// A check lasts long enough for a lost first packet to be sent again.
 pub const REACH_TIMEOUT: Duration = Duration::from_millis(1500);
+/// A call that connects only after this long has lost its first packet.
+pub const LATE_CALL: Duration = Duration::from_secs(1);
+/// A repeated call with full packets lasts this long, which is enough for a link that crawls.
+pub const FULL_CALL_TIMEOUT: Duration = Duration::from_secs(6);
+/// A cut that mends sooner was a fluke.
+pub const SHORTEST_TRUE_CUT: Duration = Duration::from_secs(10);
+/// A longer fluke counts as this long, so that a true cut is still found within half a minute.
+pub const LONGEST_FLUKE: u32 = 8;
+/// A fluke counts as one failure shorter after each such time.
+pub const FLUKE_FADES: Duration = Duration::from_secs(300);
+/// For this long after one of a job's transfers has broken again, its status says so.
+pub const BREAKS_ARE_TOLD_FOR: Duration = Duration::from_secs(15);
 /// So many workers are checked at a time.
 pub const MAX_REACH_CHECKS: usize = 32;
 /// In a survey of links, a worker takes part in so many calls at a time.

@@ -14,6 +14,7 @@
 //!
 //! In a sweep the caller has another greeting, and its first message carries its [request](Turn::request) as the
 //! encrypted payload. The length of that comes before the ephemeral key. The callee works the ticket out from the id.
+//! The test of a link has a third greeting, and a payload of one byte, by which a meter at the switch can tell it from a transfer.
 
 use crate::fence::fenced;
 use crate::records::{Cipher, OVERHEAD_BYTES, RECORD_BYTES, TAG_BYTES, rejected};
@@ -37,6 +38,8 @@ const PROTOCOL: &str = "Noise_NNpsk0_25519_AESGCM_SHA256";
 /// apart from the version of messages.
 const GREETING: [u8; 4] = *b"SLD\x04";
 const ASKING_GREETING: [u8; 4] = *b"SLA\x04";
+const TESTING_GREETING: [u8; 4] = *b"SLT\x04";
+const TESTING_PAYLOAD: [u8; 1] = [0];
 const PROLOGUE_BYTES: usize = GREETING.len() + size_of::<TransferId>();
 const HANDSHAKE_BYTES: usize = 32 + TAG_BYTES;
 
@@ -81,6 +84,16 @@ impl Channel {
     ) -> io::Result<Channel> {
         let prologue = [&GREETING[..], &transfer.0.to_le_bytes()].concat();
         Channel::knock(tcp, &prologue, &[], ticket).await
+    }
+
+    /// The same for the test of a link.
+    pub(crate) async fn open_testing(
+        tcp: TcpStream,
+        call: TransferId,
+        ticket: &Ticket,
+    ) -> io::Result<Channel> {
+        let prologue = [&TESTING_GREETING[..], &call.0.to_le_bytes()].concat();
+        Channel::knock(tcp, &prologue, &TESTING_PAYLOAD, ticket).await
     }
 
     /// The same for the receiver of a sweep. The sender answers when it is ready.
@@ -272,8 +285,8 @@ impl Knock {
         let mut message = vec![0; PROLOGUE_BYTES + HANDSHAKE_BYTES];
         tcp.read_exact(&mut message).await?;
         let is_asking = message.starts_with(&ASKING_GREETING);
-        let greeting = if is_asking { ASKING_GREETING } else { GREETING };
-        let id = message.strip_prefix(&greeting).and_then(<[u8]>::first_chunk);
+        let mut greetings = [GREETING, ASKING_GREETING, TESTING_GREETING].iter();
+        let id = greetings.find_map(|it| message.strip_prefix(it)).and_then(<[u8]>::first_chunk);
         let id = id.ok_or_else(|| io::Error::other("not a call of this version"))?;
         let transfer = TransferId(u64::from_le_bytes(*id));
         let mut prologue = Vec::from_iter(message.drain(..PROLOGUE_BYTES));
@@ -286,6 +299,8 @@ impl Knock {
             let read_bytes = message.len();
             message.resize(HANDSHAKE_BYTES + length, 0);
             tcp.read_exact(&mut message[read_bytes..]).await?;
+        } else if prologue.starts_with(&TESTING_GREETING) {
+            message.push(tcp.read_u8().await?);
         }
         Ok(Knock { transfer, is_asking, tcp, prologue, message })
     }
@@ -294,7 +309,7 @@ impl Knock {
     /// The answer is held back until the channel is first written or flushed, so that it can share
     /// a packet with a clear-to-send.
     pub fn accept(self, ticket: &Ticket) -> io::Result<Channel> {
-        self.accept_with(ticket, &mut [])
+        self.accept_with(ticket, &mut [0; TESTING_PAYLOAD.len()])
     }
 
     /// The same for the receiver of a sweep, whose ask must be signed under this key.

@@ -19,7 +19,7 @@ use crate::sending_port::SendingPort;
 use crate::socket::{DataSocket, open_window};
 use crate::stream::SharedStream;
 use crate::transfer::{ConnectMode, Transfer};
-use crate::{sweep, turn};
+use crate::{link_test, sweep, turn};
 use sluice_protocol::{
     Ask, End, Item, PeerId, Prepare, SocketLimits, Sweep, Ticket, TransferEvent, TransferId,
     TransferOrder,
@@ -193,7 +193,7 @@ impl Exchange {
         let upload =
             matches!(prepare.items[..], [Item::Upload { .. }, ..]).then_some(prepare.ticket);
         // A call without items only tries a link, and takes no slot.
-        let _record = (!prepare.items.is_empty()).then(|| {
+        let _record = (!prepare.items.is_empty() && prepare.items != link_test::ITEMS).then(|| {
             self.interrupted.open(Record { id, end: prepare.end, upload }, is_unfinished.clone())
         });
         let transfer = Transfer {

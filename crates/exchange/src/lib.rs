@@ -19,6 +19,7 @@
 //! | `pool` | the connections that are kept between transfers |
 //! | `transfer` | what a sender and a receiver do, step by step |
 //! | `sweep`, `turn` | the same in a sweep, where the receiver calls its senders |
+//! | `link_test` | the same in a call that tries a link with full packets |
 //! | `sending_port` | how a turn gets its sender's port to itself |
 //! | `lease` | where a `Grant` value comes from, and when it ends |
 //! | `hand_off` | how a node passes a slot along a transfer chain |
@@ -41,6 +42,7 @@ mod interrupted;
 mod item_store;
 mod lanes;
 mod lease;
+mod link_test;
 mod packing;
 mod pool;
 mod port_queue;

@@ -9,6 +9,7 @@ use crate::disk::Disk;
 use crate::exchange::Table;
 use crate::hand_off::HandOff;
 use crate::lease::{Grant, PendingGrant};
+use crate::link_test;
 use crate::packing::packed_bytes;
 use crate::pool::ConnectionPool;
 use crate::port_queue::Watched;
@@ -94,6 +95,9 @@ impl Transfer {
     /// Runs one end, and tells the leader how it went. A sender that succeeds reports nothing,
     /// unless its receiver is a client.
     pub async fn run(&self, items: Vec<Item>, mode: ConnectMode, lease: PendingGrant) {
+        if items == link_test::ITEMS {
+            return self.test_link(mode).await.unwrap_or_else(|error| self.report(error));
+        }
         let stream = &mut *self.stream.lock().await;
         stream.carry(&items);
         let outcome = match self.end {
@@ -105,6 +109,21 @@ impl Transfer {
             Err(_) if lease.is_withdrawn() => {}
             Err(error) => self.report(error),
         }
+    }
+
+    /// The connection stays open until the leader ends the call, since a reset would drop the last packet.
+    async fn test_link(&self, mode: ConnectMode) -> Result<(), TransferError> {
+        let mut channel;
+        if let ConnectMode::Dial { security, address, ticket } = mode {
+            let tcp = security.dial(&address).await?;
+            channel = Channel::open_testing(tcp, self.id, &ticket).await?;
+            link_test::call(&mut channel).await?;
+        } else {
+            channel = self.connect(mode).await?;
+            link_test::answer(&mut channel).await?;
+            self.tell(TransferEvent::Ready);
+        }
+        Ok(channel.readable().await?)
     }
 
     async fn send(

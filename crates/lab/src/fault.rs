@@ -27,6 +27,8 @@ pub enum Fault {
         /// Drop only what `side` sends.
         one_way: bool,
     },
+    /// Drops the packets of over so many bytes between two groups of nodes, as a wrong MTU does. It lasts until [`Fault::Heal`].
+    DropLarge([Vec<Node>; 2], u32),
     /// Drops this fraction of the packets to and from the node. 0 ends it.
     Loss(Node, f64),
     /// Sets the node's port to this many bytes a second. `None` ends it.
@@ -65,6 +67,7 @@ impl Fault {
     pub fn nodes(&self) -> Vec<Node> {
         match self {
             Fault::Partition { side, other, .. } => [&side[..], other].concat(),
+            Fault::DropLarge(sides, _) => sides.concat(),
             Fault::Loss(node, _) => vec![*node],
             _ => self.on_machine().into_iter().collect(),
         }
@@ -74,7 +77,7 @@ impl Fault {
     pub(crate) fn on_machine(&self) -> Option<Node> {
         use Fault::*;
         match *self {
-            Partition { .. } | Loss(..) | Heal => None,
+            Partition { .. } | DropLarge(..) | Loss(..) | Heal => None,
             Kill(node) | Restart(node) | Pause(node) | Resume(node) | Wipe(node) => Some(node),
             Destroy(node) | Snapshot(node) | RollBack(node) | Corrupt { node, .. } => Some(node),
             DiskFull(node, _) | SlowSync(node, _) | ReadRate(node, _) => Some(node),
@@ -101,6 +104,9 @@ impl fmt::Display for Fault {
             }
             Fault::Partition { side, other, .. } => {
                 write!(out, "cut {} off from {}", list(side), list(other))
+            }
+            Fault::DropLarge([side, other], bytes) => {
+                write!(out, "{} and {} lose packets of over {bytes} bytes", list(side), list(other))
             }
             Fault::Loss(node, fraction) => {
                 write!(out, "{node} loses {:.1}% of its packets", fraction * 100.0)

@@ -74,6 +74,9 @@ pub enum Item {
 }
 
 impl Item {
+    /// All that a call carries which tests its link with one packet of full size each way. It is never granted.
+    pub const FULL_PACKETS: Item = Item::Filler { bytes: 0 };
+
     /// The blob that it becomes at its receiver, if it becomes one.
     pub fn blob(&self) -> Option<BlobId> {
         match self {

@@ -354,7 +354,7 @@ impl World {
         let needed = Duration::from_secs_f64(bytes as f64 / self.rate_between(ends));
         let left = self.when(sender, ask.until) - now;
         let flows = self.can_reach(sender, receiver) && self.nodes[receiver].paused_until <= now;
-        let crosses = flows && needed <= left;
+        let crosses = flows && needed <= left && !self.breaks_on_a_bad_link(ends, bytes);
         // Otherwise its kernel goes on for as long as the socket limits let it.
         let stuck_until = now + left + self.socket_limits().user_timeout;
         let until = if crosses { now + needed } else { stuck_until };

@@ -3,7 +3,7 @@
 //! | finding | made by | consequence |
 //! |---|---|---|
 //! | It cannot call others, or be called. | a [reachability](super::reachability) check | It gets no work until a check succeeds. |
-//! | It is *cut off* from another worker. | a [call](super::links) that fails, or transfers that keep failing | The two are kept apart. |
+//! | It is *cut off* from another worker. | [calls](super::links) or transfers that keep failing | The two are kept apart. |
 //! | It is *quarantined*. | a failing disk, a task that hangs, transfers that fail with several, or leaving again and again | It gets no work for a while. |
 //! | It is *sick*: its port or its disk is far slower than the rest. | the times of its transfers, splits and syncs | Others are preferred. |
 //! | It has *straggled*. | a map or a reduce that was far later than its like | A range's other homes are preferred for a moment. |
@@ -33,6 +33,8 @@ pub(super) struct WorkerHealth {
     not_called_by: BTreeSet<NodeId>,
     /// The others with which its transfers have kept failing, and until when that counts.
     cut_off: BTreeMap<NodeId, Time>,
+    /// The others to which its transfers have been given up since the last that got through.
+    given_up: BTreeMap<NodeId, GivenUp>,
     /// How often it has left with work, when it last did, and whether that is yet to be judged.
     departures: u32,
     last_departure: Time,
@@ -51,6 +53,13 @@ pub(super) struct WorkerHealth {
     read_rate: Option<(f64, Time)>,
     symptom: Option<Symptom>,
     straggler_until: Time,
+}
+
+#[derive(Default)]
+struct GivenUp {
+    transfers: u32,
+    /// How often the two have been kept apart for that.
+    partings: u32,
 }
 
 /// What a worker's last reachability check found. Between workers it is the sender who calls.
@@ -168,11 +177,8 @@ impl WorkerRegistry {
         self.is_worker(from) && self[from].health.cannot_call.contains(&to)
     }
 
-    /// Notes what became of a call, and returns whether that is news.
-    pub(super) fn set_cut(&mut self, [from, to]: [NodeId; 2], is_cut: bool) -> bool {
-        if is_cut == self.cannot_call(from, to) {
-            return false;
-        }
+    /// Notes that a link has been found cut, or mended.
+    pub(super) fn set_cut(&mut self, [from, to]: [NodeId; 2], is_cut: bool) {
         if is_cut {
             if self[from].health.cannot_call.is_empty() {
                 tracing::warn!(worker = self[from].name, other = self[to].name, "a link is cut");
@@ -182,11 +188,11 @@ impl WorkerRegistry {
             // This explains their failures, and ends with the cut.
             self[from].health.cut_off.remove(&to);
             self[to].health.cut_off.remove(&from);
+            self[from].health.given_up.remove(&to);
         } else {
             self[from].health.cannot_call.remove(&to);
             self[to].health.not_called_by.remove(&from);
         }
-        true
     }
 
     pub fn are_cut_off(&self, now: Time, a: NodeId, b: NodeId) -> bool {
@@ -317,21 +323,38 @@ impl Cluster {
         match outcome {
             Outcome::Unreachable if workers.cannot_call(from, to) => true,
             Outcome::Unreachable if from != to && is_witness(from) && is_witness(to) => {
-                self.note_cut_off(from, to);
-                self.note_cut_off(to, from);
-                true
+                !self.is_trying([from, to]) && self.note_given_up(from, to)
+            }
+            Outcome::Stored if workers.is_worker(from) => {
+                self.workers[from].health.given_up.remove(&to);
+                false
             }
             Outcome::Failed(end, why) if workers.is_worker(*end) => self.note_failure(*end, why),
             _ => false,
         }
     }
 
+    /// Keeps two workers apart whose transfers fail though their calls do not, unless that may be a fluke. Says whether it does.
+    fn note_given_up(&mut self, from: NodeId, to: NodeId) -> bool {
+        let (now, are_apart) = (self.now, self.workers.are_cut_off(self.now, from, to));
+        let given_up = self.workers[from].health.given_up.entry(to).or_default();
+        given_up.transfers = given_up.transfers.saturating_add(1);
+        if given_up.transfers <= self.links.flukes.level(now) {
+            return false;
+        }
+        given_up.partings += u32::from(!are_apart);
+        let until = now + CUT_OFF_FOR * (1 << given_up.partings.saturating_sub(1).min(3));
+        self.note_cut_off(from, to, until);
+        self.note_cut_off(to, from, until);
+        true
+    }
+
     /// A worker that is cut off from several others is the likely cause.
-    fn note_cut_off(&mut self, worker: NodeId, other: NodeId) {
+    fn note_cut_off(&mut self, worker: NodeId, other: NodeId, until: Time) {
         let others = self.workers.iter().filter(|(_, it)| it.up).count().saturating_sub(1);
         let cut_off = &mut self.workers[worker].health.cut_off;
         cut_off.retain(|_, until| *until > self.now);
-        cut_off.insert(other, self.now + CUT_OFF_FOR);
+        cut_off.insert(other, until);
         if cut_off.len() >= others.clamp(2, 3) {
             self.quarantine(worker, "other workers cannot reach it");
         }

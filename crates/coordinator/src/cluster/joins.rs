@@ -41,6 +41,12 @@ impl Cluster {
         self.joins.look_at = self.now + REPAIR_BACKOFF;
         let mut earlier = std::mem::take(&mut self.joins.tries);
         for (blob, holders) in self.replicas.only_damaged(&self.workers) {
+            // A join would keep repair from a sound copy that was never counted.
+            self.replicas.fall_back_on_unconfirmed(blob, &self.workers);
+            if self.replicas.holders(blob).iter().any(|holder| self.workers[*holder].up) {
+                self.replace_damaged(blob);
+                continue;
+            }
             let mut tries = earlier.remove(&blob).unwrap_or_default();
             let sessions = Vec::from_iter(holders.iter().map(|it| (*it, self.workers[*it].since)));
             if tries.holders != sessions {

@@ -1,22 +1,36 @@
 //! Finds out which workers cannot call each other, and when they can again.
 //!
-//! When a transfer breaks, its sender is told to make an empty call to its receiver. If that fails,
-//! the link is *cut* until another call succeeds. A link seldom changes alone, so each change has both
+//! When a transfer breaks, its sender is told to make an empty call to its receiver. If that connects, and yet transfers
+//! keep breaking, a *full* call follows, which carries one packet of full size each way. If [enough](super::flukes) calls in a
+//! row fail, the link is *cut* until one of that kind succeeds. A link seldom changes alone, so each change has both
 //! of its ends *surveyed*: they call all other workers, and are called by them. Every worker makes
 //! several calls at once, so the time that this takes grows only with the number of workers.
 //!
 //! A worker that reaches nobody is left to the [reachability checks](super::reachability).
 
 use super::Cluster;
+use super::flukes::Flukes;
 use crate::tuning::*;
 use rustc_hash::FxHashMap;
-use sluice_protocol::{Time, TransferId};
-use sluice_slots::NodeId;
+use sluice_protocol::{Item, JobId, Time, TransferId};
+use sluice_slots::{Flow, NodeId};
 use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+/// The worker that calls, and the one that is called.
+type Link = [NodeId; 2];
 
 #[derive(Default)]
 pub(super) struct Links {
     calls: BTreeMap<TransferId, Call>,
+    pub flukes: Flukes,
+    cuts: BTreeMap<Link, Cut>,
+    /// Those of them that full calls have found.
+    narrow: BTreeSet<Link>,
+    /// The links that are due a full call, if an empty one connects.
+    doubted: BTreeSet<Link>,
+    /// Where and when each job's transfers last kept breaking, if that was lately.
+    breaks: BTreeMap<JobId, (Link, Time)>,
     /// The workers of the present survey, and whom each worker has yet to call for it.
     surveyed: BTreeSet<NodeId>,
     wanted: BTreeMap<NodeId, BTreeSet<NodeId>>,
@@ -26,18 +40,31 @@ pub(super) struct Links {
     version: u64,
 }
 
+#[derive(Clone, Copy)]
 struct Call {
-    ends: [NodeId; 2],
-    began: Time,
+    ends: Link,
     is_of_survey: bool,
-    is_connected: bool,
+    is_full: bool,
+    /// How many calls in a row have failed before it.
+    failures: u32,
+    began: Time,
+    connected: Option<Time>,
+}
+
+/// When a link was found cut, and the level of flukes then.
+struct Cut(Time, u32);
+
+impl Call {
+    fn timeout(&self) -> Duration {
+        if self.is_full && self.failures > 0 { FULL_CALL_TIMEOUT } else { REACH_TIMEOUT }
+    }
 }
 
 impl Links {
     /// A worker says that a transfer has its connection.
-    pub fn connected(&mut self, node: NodeId, id: TransferId) {
+    pub fn connected(&mut self, now: Time, node: NodeId, id: TransferId) {
         if let Some(call) = self.calls.get_mut(&id).filter(|call| call.ends[1] == node) {
-            call.is_connected = true;
+            call.connected = Some(now);
         }
     }
 }
@@ -54,7 +81,7 @@ impl Cluster {
     }
 
     /// Has a link tried, over which a transfer has broken.
-    pub(super) fn suspect_link(&mut self, ends: [NodeId; 2]) {
+    pub(super) fn suspect_link(&mut self, ends: Link) {
         if self.can_try(ends) && self.links.calls.values().all(|call| call.ends != ends) {
             self.try_link(ends, false);
         }
@@ -67,39 +94,149 @@ impl Cluster {
         }
     }
 
-    /// Ends and begins calls. Returns whether any link has changed.
+    /// Whether calls may be about to explain why a link's transfers fail.
+    pub(super) fn is_trying(&self, ends: Link) -> bool {
+        let is_telling = |call: &Call| call.is_full || call.failures > 0;
+        self.links.calls.values().any(|call| call.ends == ends && is_telling(call))
+            || self.is_surveying() && self.has_narrow_cuts()
+    }
+
+    /// Says that one worker cannot reach another, and why if that is known.
+    pub fn explain_cut(&self, [a, b]: Link) -> String {
+        let is_narrow = [[a, b], [b, a]].iter().any(|ends| self.links.narrow.contains(ends));
+        let how = if is_narrow { " with packets of full size (check the MTU)" } else { "" };
+        format!("{} cannot reach {}{how}", self.workers[a].name, self.workers[b].name)
+    }
+
+    /// Says so if a job's transfers keep breaking.
+    pub fn explain_breaks(&self, job: JobId) -> Option<String> {
+        let &(ends, _) = self.links.breaks.get(&job)?;
+        if self.links.cuts.contains_key(&ends) {
+            return Some(format!("its transfers keep breaking, since {}", self.explain_cut(ends)));
+        }
+        let [from, to] = ends.map(|end| &self.workers[end].name);
+        Some(format!(
+            "its transfers keep breaking, as from {from} to {to}; the network may be losing packets"
+        ))
+    }
+
+    /// Ends and begins calls. Returns whether any link has changed, or has had its transfers given up.
     pub fn check_links(&mut self) -> bool {
         let (now, version) = (self.now, self.links.version);
-        let is_over = |_: &_, it: &mut Call| it.is_connected || now - it.began > REACH_TIMEOUT;
+        let is_over =
+            |_: &_, it: &mut Call| it.connected.is_some() || now - it.began > it.timeout();
         for (id, call) in Vec::from_iter(self.links.calls.extract_if(.., is_over)) {
             self.end_call(id, call.ends);
-            if call.is_connected && self.workers.machines(call.ends.into_iter()) > 1 {
-                self.reachability.note_reached(call.ends);
-            }
-            let is_telling = call.is_connected
-                || self.can_try(call.ends)
-                    && call.ends.iter().all(|end| self.has_listened(*end, call.began));
-            if is_telling && self.workers.set_cut(call.ends, !call.is_connected) {
-                self.links.version += 1;
-                call.ends.into_iter().for_each(|end| self.survey(end));
+            let is_telling = self.can_try(call.ends)
+                && call.ends.iter().all(|end| self.has_listened(*end, call.began));
+            match call.connected {
+                Some(connected) => self.call_connected(call, connected, is_telling),
+                None if is_telling => self.call_failed(call),
+                None => {}
             }
         }
+        let is_cut_in_use = self.doubt_breaking_links();
         self.advance_survey();
         self.retry_cut_links();
-        let (has_changed, workers) = (self.links.version != version, &self.workers);
+        let (has_changed, workers) =
+            (self.links.version != version || is_cut_in_use, &self.workers);
         if has_changed {
             self.table.cut(now, |route| workers.cannot_call(route.from.node, route.to.node));
         }
         has_changed
     }
 
-    fn can_try(&self, ends: [NodeId; 2]) -> bool {
+    fn call_connected(&mut self, call: Call, connected: Time, is_telling: bool) {
+        let (now, ends) = (self.now, call.ends);
+        if self.workers.machines(ends.into_iter()) > 1 {
+            self.reachability.note_reached(ends);
+        }
+        let is_late = is_telling && connected - call.began >= LATE_CALL;
+        match self.links.cuts.get(&ends) {
+            None => self.links.flukes.note(now, call.failures.max(is_late.into())),
+            Some(_) if !call.is_full && self.links.narrow.contains(&ends) => {}
+            Some(&Cut(found, level)) => {
+                self.links.flukes.note_overturned(now, found, level);
+                self.links.cuts.remove(&ends);
+                self.links.narrow.remove(&ends);
+                self.note_change(ends, false);
+            }
+        }
+        if self.links.doubted.remove(&ends) && !call.is_full && self.can_try(ends) {
+            self.make_call(Call { is_full: true, failures: 0, ..call });
+        }
+    }
+
+    fn call_failed(&mut self, call: Call) {
+        let (now, ends, failures) = (self.now, call.ends, call.failures + 1);
+        if self.links.cuts.contains_key(&ends) {
+            return;
+        }
+        if failures < self.links.flukes.failures_for_a_cut(now) {
+            return self.make_call(Call { failures, ..call });
+        }
+        if call.is_full {
+            if !self.has_narrow_cuts() {
+                tracing::warn!(
+                    "packets of full size do not pass between two workers; check the MTU"
+                );
+                // The calls of a survey so far have been empty.
+                self.links.surveyed.clear();
+            }
+            self.links.narrow.insert(ends);
+        }
+        self.links.cuts.insert(ends, Cut(now, self.links.flukes.level(now)));
+        self.links.doubted.remove(&ends);
+        self.note_change(ends, true);
+    }
+
+    fn note_change(&mut self, ends: Link, is_cut: bool) {
+        self.workers.set_cut(ends, is_cut);
+        self.links.version += 1;
+        ends.into_iter().for_each(|end| self.survey(end));
+    }
+
+    /// Has the links tried whose transfers connect and then keep breaking. Says whether one is known to be cut. A transfer
+    /// may go on there for hours, since each of its tries begins with small packets.
+    fn doubt_breaking_links(&mut self) -> bool {
+        let (now, mut is_any_cut) = (self.now, false);
+        self.links.breaks.retain(|_, (_, broke)| now - *broke < BREAKS_ARE_TOLD_FOR);
+        for route in self.table.take_breaking_routes() {
+            let ends = [route.from.node, route.to.node];
+            if !ends.iter().all(|end| self.workers.is_worker(*end)) || !self.can_try(ends) {
+                continue;
+            }
+            if let Flow::Job(job) = route.flow {
+                self.links.breaks.insert(job, (ends, now));
+            }
+            if self.links.cuts.contains_key(&ends) {
+                is_any_cut = true;
+            } else {
+                self.links.doubted.insert(ends);
+                self.suspect_link(ends);
+            }
+        }
+        is_any_cut
+    }
+
+    fn has_narrow_cuts(&self) -> bool {
+        self.links.narrow.iter().any(|ends| ends.iter().all(|end| self.workers[*end].up))
+    }
+
+    fn can_try(&self, ends: Link) -> bool {
         ends[0] != ends[1] && ends.iter().all(|end| self.workers[*end].is_in_touch())
     }
 
-    fn try_link(&mut self, ends: [NodeId; 2], is_of_survey: bool) {
-        let (id, began) = (self.begin_call(ends), self.now);
-        self.links.calls.insert(id, Call { ends, began, is_of_survey, is_connected: false });
+    fn try_link(&mut self, ends: Link, is_of_survey: bool) {
+        let is_full = self.links.narrow.contains(&ends) || is_of_survey && self.has_narrow_cuts();
+        let (began, connected) = (self.now, None);
+        self.make_call(Call { ends, is_of_survey, is_full, failures: 0, began, connected });
+    }
+
+    fn make_call(&mut self, call: Call) {
+        let items = Vec::from_iter(call.is_full.then_some(Item::FULL_PACKETS));
+        let id = self.begin_call(call.ends, items);
+        self.links.calls.insert(id, Call { began: self.now, connected: None, ..call });
     }
 
     fn survey(&mut self, worker: NodeId) {
@@ -117,7 +254,9 @@ impl Cluster {
             return;
         }
         let mut loads = FxHashMap::<NodeId, usize>::default();
-        let calls = self.links.calls.values().filter(|call| call.is_of_survey);
+        // Repeats take no room, or a partition's survey would last twice as long.
+        let calls =
+            self.links.calls.values().filter(|call| call.is_of_survey && call.failures == 0);
         calls.flat_map(|call| call.ends).for_each(|end| *loads.entry(end).or_default() += 1);
         let mut wanted = std::mem::take(&mut self.links.wanted);
         wanted.retain(|&from, others| {
@@ -137,7 +276,7 @@ impl Cluster {
             !others.is_empty()
         });
         self.links.wanted = wanted;
-        if loads.is_empty() {
+        if self.links.calls.values().all(|call| !call.is_of_survey) {
             self.links.surveyed.clear();
         }
     }

@@ -45,6 +45,7 @@ pub(crate) mod examinations;
 mod expiry;
 mod first_delivery;
 mod flows;
+mod flukes;
 mod garbage;
 mod health;
 mod holdings;

@@ -4,7 +4,8 @@
 //! When a transfer between two workers breaks, each is told to call a few other workers, its
 //! *witnesses*, and to be called by them. The calls are transfers that are prepared and never
 //! granted: they carry nothing, and hold no port and no slot. If every call in one direction fails,
-//! the worker gets no more work, and is checked again until a call succeeds.
+//! the worker gets no more work, and is checked again until a call succeeds. On a network that has
+//! [flukes](super::flukes), that takes several such checks in a row.
 
 use crate::cluster::Cluster;
 use crate::cluster::health::Reach;
@@ -27,6 +28,8 @@ pub(super) struct ReachabilityChecks {
     /// that can reach only a few others would be excluded and readmitted by turns, and lose its
     /// work each time.
     last_reached: BTreeMap<NodeId, NodeId>,
+    /// How many checks in a row each worker has failed, up to its exclusion, and when the last of those ended.
+    failed: BTreeMap<NodeId, (u32, Time)>,
 }
 
 struct Check {
@@ -76,7 +79,8 @@ impl Cluster {
                 self.end_call(*call, *ends);
             }
             let finding = check.finding(self, worker);
-            if finding.is_some_and(|reach| self.workers[worker].set_reach(reach)) {
+            let believed = finding.filter(|reach| self.believes(worker, *reach));
+            if believed.is_some_and(|reach| self.workers[worker].set_reach(reach)) {
                 changed.push(worker);
                 self.survey_if_any_is_cut(worker);
             }
@@ -94,6 +98,26 @@ impl Cluster {
         changed
     }
 
+    /// Counts a check's finding, and says whether to act on it.
+    fn believes(&mut self, worker: NodeId, reach: Reach) -> bool {
+        let (now, flukes) = (self.now, &mut self.links.flukes);
+        let is_excluded = !self.workers[worker].has_full_reach();
+        if reach == Reach::FULL {
+            match self.reachability.failed.remove(&worker) {
+                Some((checks, ended)) if is_excluded => {
+                    flukes.note_overturned(now, ended, checks - 1)
+                }
+                Some((checks, _)) => flukes.note(now, checks),
+                None => {}
+            }
+        } else if !is_excluded {
+            let (checks, ended) = self.reachability.failed.entry(worker).or_default();
+            (*checks, *ended) = (*checks + 1, now);
+            return *checks > flukes.level(now);
+        }
+        true
+    }
+
     /// Gives up the transfers of a worker that a check has found unreachable, because each try would
     /// hold the port of a healthy one. Returns whether it is such a worker.
     pub fn withdraw_if_unreachable(&mut self, worker: NodeId) -> bool {
@@ -104,11 +128,11 @@ impl Cluster {
         is_unreachable
     }
 
-    /// Has one worker make an empty call to another.
-    pub(super) fn begin_call(&mut self, ends: [NodeId; 2]) -> TransferId {
+    /// Has one worker make a call to another.
+    pub(super) fn begin_call(&mut self, ends: [NodeId; 2], items: Vec<Item>) -> TransferId {
         let call = TransferId(self.fresh_id() + CALL_IDS);
         // The call has to show that a new connection can be made.
-        self.prepare(call, ends, Vec::new(), None, None, true);
+        self.prepare(call, ends, items, None, None, true);
         call
     }
 
@@ -151,7 +175,7 @@ impl Cluster {
         for (witness, ends) in
             witnesses.iter().flat_map(|&it| [(it, [worker, it]), (it, [it, worker])])
         {
-            let call = self.begin_call(ends);
+            let call = self.begin_call(ends, Vec::new());
             self.reachability.subjects.insert(call, (worker, witness));
             calls.push((call, ends));
         }

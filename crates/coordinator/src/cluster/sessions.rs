@@ -271,7 +271,7 @@ impl Cluster {
             ToLeader::Transfer(transfer, event) => {
                 if event == TransferEvent::Ready && is_worker {
                     self.reachability.connected(node, transfer);
-                    self.links.connected(node, transfer);
+                    self.links.connected(now, node, transfer);
                 }
                 self.table.handle_event(now, node, transfer, event)
             }

@@ -279,6 +279,12 @@ mod tests {
     }
 
     #[test]
+    fn the_test_of_a_link_is_left_out_only_if_it_keeps_to_one_packet_each_way() {
+        assert!(count_dialogue(&[61, -48, -1448, 1448]).0.is_empty());
+        assert_eq!(count_dialogue(&[61, -48, -1448, 1448, 1448]).0, [1448]);
+    }
+
+    #[test]
     fn a_download_of_one_byte_is_a_transfer_and_its_receipt_is_none() {
         assert_eq!(count_dialogue(&[60, -48, -19, 20]).0, [19]);
         assert_eq!(count_dialogue(&[60, -67, 20]).0, [19]);

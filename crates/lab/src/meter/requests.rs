@@ -7,6 +7,9 @@ use std::net::SocketAddrV4;
 // The signals of `sluice_exchange`, as TCP payload.
 const KNOCK_BYTES: u64 = 60;
 const ANSWER_BYTES: u64 = 48;
+/// The test of a link has a knock of its own, and after the answer one full packet each way.
+const TESTING_KNOCK_BYTES: u64 = 61;
+const TEST_BYTES: u64 = ANSWER_BYTES + 2 * 1460;
 const CALL_BYTES: u64 = 26;
 pub const CLEAR_TO_SEND_BYTES: u64 = 19;
 const RECEIPT_BYTES: u64 = 20;
@@ -76,6 +79,10 @@ pub enum Dialogue {
     Cleared,
     TakingTurn,
     BetweenTurns,
+    /// It is the test of a link, which may carry so many more bytes.
+    Testing {
+        left_bytes: u64,
+    },
 }
 
 impl Dialogue {
@@ -91,6 +98,12 @@ impl Dialogue {
         (*self, payload) = match (*self, from_caller, bytes) {
             (Self::Opened, true, KNOCK_BYTES) => {
                 (Self::Called { reply_bytes: BOTH_BYTES, is_first: true }, Payload::Request)
+            }
+            (Self::Opened, true, TESTING_KNOCK_BYTES) => {
+                (Self::Testing { left_bytes: TEST_BYTES }, Payload::Request)
+            }
+            (Self::Testing { left_bytes }, _, _) if bytes <= left_bytes => {
+                (Self::Testing { left_bytes: left_bytes - bytes }, Payload::Request)
             }
             (Self::Opened, true, _) if is_ask(bytes, ASKING_KNOCK_BYTES) => {
                 (Self::Asked { ready_bytes: ANSWER_BYTES + READY_BYTES }, Payload::Request)

@@ -138,7 +138,7 @@ impl Host {
             Fault::Resume(_) => self.set_paused(false)?,
             Fault::SlowLink(_, rate) => self.set_link(rate)?,
             Fault::Heal if self.slowed => self.set_link(None)?,
-            Fault::Heal | Fault::Partition { .. } | Fault::Loss(..) => {}
+            Fault::Heal | Fault::Partition { .. } | Fault::DropLarge(..) | Fault::Loss(..) => {}
             Fault::Wipe(_) => {
                 self.kill()?;
                 disk::empty(&disk)?;

@@ -189,6 +189,7 @@ impl Supervisor {
             Fault::Partition { ref side, ref other, one_way } => {
                 locked(&self.switch).partition(side, other, one_way)?
             }
+            Fault::DropLarge(ref sides, bytes) => locked(&self.switch).drop_large(sides, bytes)?,
             Fault::Loss(node, fraction) => locked(&self.switch).lose(node, fraction)?,
             Fault::Heal => {
                 locked(&self.switch).heal()?;

@@ -85,6 +85,20 @@ impl Switch {
 
     /// Cuts `side` off from `other`, or from everyone else if that is empty.
     pub fn partition(&mut self, side: &[Node], other: &[Node], one_way: bool) -> Result<()> {
+        self.drop_between(side, other, one_way, "")
+    }
+
+    pub fn drop_large(&mut self, [side, other]: &[Vec<Node>; 2], bytes: u32) -> Result<()> {
+        self.drop_between(side, other, false, &format!("meta length > {bytes}"))
+    }
+
+    fn drop_between(
+        &mut self,
+        side: &[Node],
+        other: &[Node],
+        one_way: bool,
+        which: &str,
+    ) -> Result<()> {
         ensure!(!side.is_empty(), "a partition needs a node on its first side");
         let set = |nodes: &[Node]| {
             let addresses: Vec<_> = nodes.iter().map(|node| node.address().to_string()).collect();
@@ -92,9 +106,9 @@ impl Switch {
         };
         let (side, other) =
             (set(side), if other.is_empty() { format!("!= {}", set(side)) } else { set(other) });
-        self.partitions.push(format!("ip saddr {side} ip daddr {other}"));
+        self.partitions.push(format!("ip saddr {side} ip daddr {other} {which}"));
         if !one_way {
-            self.partitions.push(format!("ip saddr {other} ip daddr {side}"));
+            self.partitions.push(format!("ip saddr {other} ip daddr {side} {which}"));
         }
         self.apply()
     }

@@ -4,6 +4,7 @@
 //! Every scenario checks that its fault found the job where it was meant to. No time is judged.
 
 mod attachments;
+mod bad_links;
 mod chains;
 mod data;
 mod divisions;

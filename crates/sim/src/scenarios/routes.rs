@@ -4,7 +4,7 @@ use super::*;
 use std::sync::Arc;
 
 impl World {
-    fn cut_for_good(&mut self, workers: usize, are_cut: impl Fn(usize, usize) -> bool) {
+    pub(super) fn cut_for_good(&mut self, workers: usize, are_cut: impl Fn(usize, usize) -> bool) {
         let pairs = (0..workers).flat_map(|a| (a + 1..workers).map(move |b| (a, b)));
         let cuts = pairs.filter(|(a, b)| are_cut(*a, *b)).map(|pair| (pair, Time(u64::MAX)));
         self.transfers.blocked_pairs.extend(cuts);

@@ -26,6 +26,12 @@ impl SlotTable {
         let client_disk = transfer.client_disk(now, &self.lease);
         let resume = resume.filter(|_| self.can_resume(route));
         let has_advanced = resume.is_some() && transfer.has_advanced();
+        let has_broken =
+            transfer.batch.failures + transfer.batch.resume.map_or(0, |it| it.breaks) > 0;
+        let is_granted = matches!(transfer.phase, Phase::Granted { .. });
+        if is_at_fault && is_granted && has_broken && slow_disk.is_none() {
+            self.breaking.push(route);
+        }
         // A receiver whose disk is too slow breaks each try before it could be judged.
         let is_short = transfer.moved_bytes() < transfer.crawl_bytes(DISK_PATIENCE);
         if slow_disk == Some(route.to.node) && transfer.batch.resume.is_some() && is_short {

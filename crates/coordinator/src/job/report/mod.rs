@@ -31,7 +31,7 @@ const MAX_LOOK_PAUSE_S: f64 = 0.25;
 
 /// What holds a job up, if anything plain does.
 pub(super) fn waiting_for(job: &RunningJob, cluster: &Cluster) -> Option<String> {
-    obstacle(job, cluster).or_else(|| {
+    obstacle(job, cluster).or_else(|| cluster.explain_breaks(job.core.id)).or_else(|| {
         let holder = &cluster.workers()[job.stages.map.awaited_holder()?].name;
         Some(format!("waiting to compare the input's copies on {holder}"))
     })
@@ -81,11 +81,11 @@ fn obstacle(job: &RunningJob, cluster: &Cluster) -> Option<String> {
 /// A cut that the job cannot go round.
 fn cut_in_the_way(job: &RunningJob, cluster: &Cluster) -> Option<String> {
     let (workers, view) = (cluster.workers(), job.view(cluster));
-    if let Some([a, b]) = job.core.crew.obstacle() {
+    if let Some(ends) = job.core.crew.obstacle() {
         return Some(format!(
-            "{} cannot reach {}, and no workers that reach each other can get all of the input and \
+            "{}, and no workers that reach each other can get all of the input and \
              keep the output on enough machines",
-            workers[a].name, workers[b].name
+            cluster.explain_cut(ends)
         ));
     }
     let isolated = |among: &[NodeId]| {
