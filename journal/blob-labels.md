@@ -55,7 +55,7 @@ Proposing the label just before the plan saved that in four of eight runs, and w
 - The two sides of a clone give the same numbers to different lanes. So no withdrawal touches the losing side's blobs while the log can tell them for a clone's.
 - A file that came after a backup gets new lanes when it is added again after the restore. What the lost history had of it counts as set aside.
 - A job that runs again after a restore leaves the parts of its lost run set aside, also when its output expires. At first they went to the trash with it, which the simulator found in 271 of 10,000 seeds.
-- A job over paths has no lanes, and those of a removed data set are nobody's. A withdrawal lists its owner's expired ones as doubtful.
+- A job over paths has no lanes, and those of a removed data set are nobody's. A withdrawal lists its owner's expired ones as doubtful, unless it [finds her adopted file there](bugs/expired-output-over-paths-kept-her.md).
 
 ## Tests that were replaced
 

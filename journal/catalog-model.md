@@ -94,9 +94,10 @@ Each excuse began as a failing history, and is a limit of the product.
 
 - A purge or a week forfeits whatever the present catalog does not keep. A purge also forfeits the backups of other histories, and to restore one of those forfeits all versions.
 - An erasure is not checked for a file that a lost history has added or hashed, since its blobs have lanes that the restored catalog never numbered. Nor is it checked after a clone, or for the members that a store keeps for a newer backup. All of those need a purge.
-- An output that is expired or forgotten may go with a withdrawal of anybody in its files. After a clone it may go with any withdrawal, and nothing is promised of a store that both sides had: it can take in a batch whose ids the winning side gives out again, so no invariant is checked then.
-- A recalled withdrawal may leave a file in the data set, uncounted, if that has a copy, or if the data set was made anew and had a sheet.
-- A lost readmission may be undone again by a later memo.
+- An output that is forgotten may go with a withdrawal of anybody in its files, and an expired one if that is repeated and confirmed. After a clone it may go with any withdrawal, and nothing is promised of a store that both sides had: it can take in a batch whose ids the winning side gives out again, so no invariant is checked then.
+- After a clone, a lost readmission may be undone again by a later memo.
+
+The excuses for [a copy of her file](bugs/restore-left-a-copy-of-her-file.md), for [a readmission that a restore has lost](bugs/restore-withdrew-a-readmitted-person.md) and for [an expired subset](bugs/withdrawal-took-a-relatives-expired-output.md) went with their bugs.
 
 The driver has one worker that is always up, so it has no late memos and no repairs. It has no changes between nights, no fills, no readers, no reads without a group, and no states of earlier releases.
 It copies the leader's choice of the next chore and the worker's rule for a withheld lane, so a fault in those two is not seen.

@@ -46,7 +46,7 @@ Carrying the members was not enough. A job finds the store of its own reference 
 These were examined by reading, and each has a test that is expected to fail.
 
 - **A rename or a recount by version 8, after the backup that is restored.** That version's appended batches have no label, so nothing says of a blob which store, range or batch it belongs to. Its merged ones name no files, and a mark cannot be recomputed without the first blob of the lost append. Labelling all batches at the upgrade would rewrite every store, and help only those who have upgraded and so have a newer backup. A rename by version 9 is found, also from a backup of version 8.
-- **An expired output of chosen samples, whose file has a withdrawn relative.** A version is read from its members, and that member has the relative's reads, so her erasure and the output's restore need the same blob. The carved copy has another number and identity, which the version's sums do not know. To keep both, such a job would have to carve members of its own, at the cost of a copy for each question. That was not built. The withdrawal names the output, and the job can be run again without the file.
+- **An expired output of chosen samples, whose file has a withdrawn relative.** A version is read from its members, and that member has the relative's reads, so her erasure and the output's restore need the same blob. The carved copy has another number and identity, which the version's sums do not know. To keep both, such a job would have to carve members of its own, at the cost of a copy for each question. That was not built. The erasure [now waits for that output](bugs/withdrawal-took-a-relatives-expired-output.md).
 - **A withdrawal after a clone.** Both sides go on from one log with one counter, and no entry tells either that it is a clone. Numbers of each leader's own would need an entry at every election before any edit, and would break the ranges in which lanes are stored. That was not built either.
 - **A column's name from before version 9.** Version 8 did not note it, and the withdrawal has erased the outputs and sheets that had it. A late lane under that name looks like any new sample's, so only refusing all new samples would keep her out.
 

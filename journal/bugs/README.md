@@ -321,11 +321,13 @@ Each page is as it was written. [Rules](../README.md#all-entries) have since rep
 - [A restore forgot the swap that a trial had shown](restore-forgets-a-trials-swap.md)
 - [A restore found only the counts for the reference that was used last](restore-found-only-one-references-counts.md)
 - [A restore gave back adopted files that an operator had taken away](removed-adoption-returns-with-a-restore.md)
+- [A restore left a copy of a withdrawn person's file readable](restore-left-a-copy-of-her-file.md)
 - [A restore let a revoked credential back in](restore-readmits-revoked-credential.md)
 - [A restore lost the pileups of a withdrawn person's relatives](a-restore-lost-carved-pileups.md)
 - [A restore retired a worker again](restore-retires-a-worker-again.md)
 - [A restore undid a withdrawal from a data set that had been made anew](withdrawal-from-a-remade-data-set.md)
 - [A restore undoes a withdrawal](restore-undoes-a-withdrawal.md)
+- [A restore withdrew a readmitted person again](restore-withdrew-a-readmitted-person.md)
 - [A restored version had no copies after its batch was rewritten](restore-loses-an-output-that-nobody-removed.md)
 - [A resumed upload committed blobs that counted as removed](resumed-upload-commits-removed-blobs.md)
 - [A resumed upload was confirmed by copies that were gone](resumed-upload-relies-on-lost-copies.md)
@@ -366,6 +368,7 @@ Each page is as it was written. [Rules](../README.md#all-entries) have since rep
 - [A shared folder was called empty while the workers restarted](shared-folder-was-called-empty.md)
 - [A shared job gives its whole list of sexes](shared-job-gives-its-list-of-sexes.md)
 - [A shared job's status names its input files](shared-job-names-its-input.md)
+- [A shared night named a person who was only in an unshared job](shared-night-named-a-withdrawn-person.md)
 - [A shared path outside one worker's roots failed the job](shared-path-outside-one-workers-roots.md)
 - [A sheet's line for a missing read group was dropped](sheet-line-for-a-missing-group.md)
 - [A sheet's path missed a data set's file](sheet-path-misses-data-set-file.md)
@@ -460,6 +463,7 @@ Each page is as it was written. [Rules](../README.md#all-entries) have since rep
 - [A withdrawal on full disks is never saved](withdrawal-on-full-disks-is-never-saved.md)
 - [A withdrawal removed outputs that had set her file aside](withdrawal-removes-outputs-without-her.md)
 - [A withdrawal that a restore repeated destroyed a newer output](a-repeated-withdrawal-destroyed-a-newer-output.md)
+- [A withdrawal took a relative's expired output out of the trash](withdrawal-took-a-relatives-expired-output.md)
 - [A withdrawal took another's pooled reads without asking](pooled-reads-were-erased-without-asking.md)
 - [A withdrawal waits for an output that no worker has](withdrawal-waits-for-a-lost-output.md)
 - [A withdrawal while the disks were late cost a relative's counts](late-disks-cost-a-relatives-counts.md)
@@ -528,6 +532,7 @@ Each page is as it was written. [Rules](../README.md#all-entries) have since rep
 - [An erasure was called done while a disk was out](erasure-is-called-done-while-a-disk-is-out.md)
 - [An error in reading a folder's permissions opened the output that replaced it](unread-permissions-of-an-output-folder.md)
 - [An expired output keeps a withdrawn person in the trash](expired-output-keeps-her-in-the-trash.md)
+- [An expired output of a job over paths kept a withdrawn person](expired-output-over-paths-kept-her.md)
 - [An expiry, a recount or a restore had a store unlink its batches](expired-version-is-deleted-for-good.md)
 - [An export after a readmission advised dropping a shared file](export-after-a-readmission-advises-a-drop.md)
 - [An export carried the counts of another reference](export-took-another-references-members.md)
@@ -583,6 +588,7 @@ Each page is as it was written. [Rules](../README.md#all-entries) have since rep
 - [Another person's withdrawal made an expiry final](anothers-withdrawal-made-an-expiry-final.md)
 - [Barcodes that a spreadsheet had rounded merged two people](rounded-barcodes-merged-two-people.md)
 - [Blobs that were deleted under a worker went on counting](deleted-blobs-went-on-counting.md)
+- [CRAM is decoded with the worker's rights](cram-decoding-is-not-confined.md)
 - [CRAM that was written with `embed_ref=2` gave wrong rows](cram-that-lacks-its-consensus.md)
 - [CRAM under a false `M5`: no fix is possible](cram-under-a-false-m5.md)
 - [CRAM's mate flags were not derived](cram-mate-flags-not-derived.md)
@@ -758,6 +764,7 @@ Each page is as it was written. [Rules](../README.md#all-entries) have since rep
 - [The old sheet of a panel is forgotten](old-sheet-of-a-panel-is-forgotten.md)
 - [The old targets of some links still counted](old-targets-of-links-still-count.md)
 - [The operator's guide prescribed a rolling upgrade that cannot work](guide-prescribes-a-rolling-upgrade.md)
+- [The others in a file that came after a withdrawal were listed as changed](late-files-relatives-were-listed-as-changed.md)
 - [The output that an overwrite had put aside was counted as input](previous-output-is-counted-as-input.md)
 - [The repeat of an adopting edit was refused](repeated-adopting-edit-is-refused.md)
 - [The repeat of an upload was told too soon that its file was lost](upload-called-lost-too-soon.md)

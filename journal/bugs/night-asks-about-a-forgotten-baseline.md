@@ -17,3 +17,8 @@ allows them and does not demand them, as it does where no changes came before.
 
 By that review's reading, three more end in the same refusal, and none in a wrong list: a whole output that is removed between its delivery and the confirmation, a `--since` that names a job over paths, and a named ordinary output whose
 provenance is pushed out by 8 MiB of later ones. And a `--since` of a trial that is never delivered keeps the named job's names in the catalog.
+
+The second and the third are mended: a provenance that a `--since` has named stays while that choice holds. `a_night_keeps_a_start_over_paths_that_was_named_though_that_output_is_gone` shows the second, and the third has no test.
+The first stays. To keep the samples of every undelivered output that is removed would keep withdrawn names, and to pass over that delivery would give a wrong list.
+
+The names in the record of a trial's delivery, or of a named job, stay too. The next changes with those options must list her as withdrawn, and only that record has her name. Forgetting it would turn that night into a refusal.

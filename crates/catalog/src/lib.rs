@@ -665,6 +665,7 @@ impl MetaState {
                 }
             }
             Change::RightsChecked(()) => {
+                self.repeat_lost_readmissions(change);
                 self.repeat_lost_withdrawals(change);
                 self.note_ended_path_readers();
                 self.dismiss_witnesses();
@@ -1087,6 +1088,9 @@ impl MetaState {
         };
         self.record_sheet(job, state == JobState::Committed);
         self.resolve_choice(job);
+        if state != JobState::Committed || !report.bad_files.0.is_empty() {
+            self.forget_paths(job);
+        }
         if state == JobState::Committed && self.rules == Rules::Present {
             self.record_set_aside(job, &report.bad_files);
         }
@@ -1169,6 +1173,9 @@ impl MetaState {
         self.receipts.note_removed(&entry);
         self.receipts.retire_token(&entry);
         self.pass_samples_on(&entry);
+        if let Resource::Job(job) = Resource::in_catalog(name) {
+            self.forget_paths(job);
+        }
         (!self.take_out_of_stores(&entry, why)).then_some(entry)
     }
 

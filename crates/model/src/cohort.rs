@@ -454,11 +454,8 @@ impl Cohort {
         }
         for lane in &named & &self.lanes_of(person) {
             let content = lane.content;
-            // A copy that the withdrawal has never seen may be another's, as may a file of another data set that has a sheet.
-            let is_same =
-                !self.doubled.contains(&content) && (then.life == life || !self.has_sheet);
-            let was_dropped = is_same && dropped.contains(&content);
-            if was_dropped && content.lanes(life).all(|lane| self.is_withheld(lane)) {
+            if dropped.contains(&content) && content.lanes(life).all(|lane| self.is_withheld(lane))
+            {
                 self.bar(content);
             }
         }

@@ -505,11 +505,16 @@ impl<H: Home> Referee<H> {
             let outcome = self.home.withdraw(dataset, person, false);
             Promise::NoGuess.require(outcome.is_err(), || "it is made".into())?;
         }
-        let mut listed = granted(self.home.withdraw(dataset, person, cohort.has_files_in_doubt()))?;
+        let is_confirmed = cohort.has_files_in_doubt();
+        let gives_up_subsets = is_confirmed && cohort.withdrawals.contains_key(&person);
+        let mut listed = granted(self.home.withdraw(dataset, person, is_confirmed))?;
         let before = cohort.clone();
         cohort.withdraw(person, self.step);
         self.truth.note_consents(dataset, &before);
         self.mark(must_ask, "a withdrawal is refused for a file in doubt");
+        if gives_up_subsets {
+            self.truth.forfeit(|_, record| !record.relies_on.is_disjoint(&theirs));
+        }
         let cohorts = self.truth.backups.iter().flat_map(|backup| backup.cohorts.values());
         let others = cohorts.filter(|cohort| cohort.name == dataset && cohort.life != before.life);
         let ever_theirs = Reads::from_iter(
@@ -520,8 +525,12 @@ impl<H: Home> Referee<H> {
             let is_there =
                 fate != Fate::Gone && (fate != Fate::Expired || self.truth.is_owed(*job));
             let must = is_there && !record.reads.is_disjoint(&theirs);
-            // Another data set may have had the same file, and an expired subset goes with anybody else in its files.
-            let reads = if fate == Fate::Expired { &record.relies_on } else { &record.reads };
+            // Another data set may have had the same file, and a confirmed repeat takes an expired subset of anybody in her files.
+            let reads = if fate == Fate::Expired && gives_up_subsets {
+                &record.relies_on
+            } else {
+                &record.reads
+            };
             let has_a_copy =
                 reads.iter().any(|read| ever_theirs.iter().any(|lane| lane.is_copy_of(*read)));
             let may = fate != Fate::Gone && has_a_copy;
@@ -619,7 +628,7 @@ impl<H: Home> Referee<H> {
         }
         self.truth.went_back_at = self.step;
         self.home.go_back(way, backup);
-        let recalled = self.truth.recall(&self.home);
+        let recalled = self.truth.recall(&self.home, way == Way::Clone);
         self.mark(recalled > 0, "a withdrawal is recalled");
         let is_owed = |job: &&Job| self.truth.is_owed(**job);
         let kept = self.truth.now.jobs_that_are(Fate::Kept);
@@ -627,7 +636,9 @@ impl<H: Home> Referee<H> {
             Vec::from_iter(kept.iter().filter(is_owed).map(|job| lost.jobs.get(job).copied()));
         self.mark(fates.contains(&Some(Fate::Expired)), "an expired output must come back");
         self.mark(fates.contains(&None), "a forgotten output must come back");
-        self.accept_renewed_withdrawals(backup);
+        if self.truth.was_cloned {
+            self.accept_renewed_withdrawals(backup);
+        }
         self.accept_optional_drops();
         self.forget_what_is_counted();
         let withdrawn = &self.truth.backups[backup].uploads() - &self.truth.now.uploads();
@@ -650,7 +661,7 @@ impl<H: Home> Referee<H> {
         *was_cloned = true;
     }
 
-    /// A restore can undo a readmission. The person was then withdrawn after it, and so may be again in a backup that has it.
+    /// A clone can undo a readmission. The person was then withdrawn after it, and so may be again in a backup that has it.
     fn accept_renewed_withdrawals(&mut self, backup: usize) {
         for (dataset, life) in self.truth.now.names.clone() {
             for person in Person::WITHDRAWABLE {

@@ -56,6 +56,7 @@ pub(crate) struct Consent {
     pub then: Option<Cohort>,
     /// Whether it begins a withdrawal. Any other only adds to one, or repeats it.
     pub is_first: bool,
+    pub life: Life,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -124,7 +125,7 @@ impl Truth {
             if before.withdrawal_and_drops(person) != after.withdrawal_and_drops(person) {
                 let then = after.withdrawals.contains_key(&person).then(|| after.clone());
                 let is_first = !before.withdrawals.contains_key(&person);
-                self.consents.push(Consent { dataset, person, then, is_first });
+                self.consents.push(Consent { dataset, person, then, is_first, life: after.life });
             }
         }
         self.now.consents_heard = self.consents.len();
@@ -135,14 +136,20 @@ impl Truth {
         let Some((cohort, file)) = self.now.cohort(dataset).zip(file) else { return };
         for person in cohort.persons_of_spared(file.content) {
             let then = Some(cohort.clone());
-            self.consents.push(Consent { dataset, person, then, is_first: false });
+            self.consents.push(Consent {
+                dataset,
+                person,
+                then,
+                is_first: false,
+                life: cohort.life,
+            });
         }
         self.now.consents_heard = self.consents.len();
     }
 
-    /// Makes the withdrawals again that this timeline has lost, and says how many. A lost readmission is not made
-    /// again, but it cancels a lost withdrawal.
-    pub fn recall(&mut self, home: &impl Home) -> usize {
+    /// Makes the withdrawals again that this timeline has lost, and says how many. A lost readmission cancels a lost
+    /// withdrawal. It is made again in its own data set, unless a clone has taken over, which knows of no loss.
+    pub fn recall(&mut self, home: &impl Home, is_clone: bool) -> usize {
         for cohort in self.now.cohorts.values_mut() {
             let life = cohort.life;
             let others = self.backups.iter().filter_map(|backup| backup.cohorts.get(&life));
@@ -151,6 +158,13 @@ impl Truth {
         let lost = &self.consents[self.now.consents_heard..];
         let latest =
             BTreeMap::from_iter(lost.iter().map(|lost| ((lost.dataset, lost.person), &lost.then)));
+        let last = BTreeMap::from_iter(lost.iter().map(|lost| ((lost.dataset, lost.person), lost)));
+        for lost in last.into_values().filter(|lost| lost.then.is_none() && !is_clone) {
+            let cohort = self.now.cohort(lost.dataset).filter(|cohort| cohort.life == lost.life);
+            if let Some(cohort) = cohort.filter(|it| it.withdrawals.contains_key(&lost.person)) {
+                cohort.readmit(lost.person);
+            }
+        }
         let mut recalled = 0;
         for ((dataset, person), then) in latest {
             let life = self.now.names.get(&dataset).copied();
@@ -256,7 +270,7 @@ impl Truth {
                 }
             };
             let at_stake =
-                if now.jobs.contains_key(&job) { &record.relies_on } else { &record.touches };
+                if now.jobs.contains_key(&job) { &record.reads } else { &record.touches };
             let is_removed = |life: Life| {
                 now.cohorts.contains_key(&life) && now.names.values().all(|other| *other != life)
             };

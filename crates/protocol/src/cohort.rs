@@ -185,6 +185,11 @@ pub struct Changes {
     pub withdrawn: Vec<String>,
 }
 
+impl Changes {
+    /// The name of the output format that lists them.
+    pub const FORMAT: &str = "changes";
+}
+
 /// What the [`Changes`] of a version are counted from.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum Baseline {

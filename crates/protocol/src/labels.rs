@@ -246,8 +246,11 @@ pub struct ExpiredOutput {
     pub user: String,
     /// Its [kind](crate::Program::kind).
     pub kind: String,
-    /// The labels for which the withdrawal removes it. If there are none, it stays, and has counted other input.
+    /// The labels for which the withdrawal removes it. If there are none, it stays.
     pub holds: BTreeSet<String>,
+    /// Whether it stays since it only shares a file with them. Otherwise it has counted other input.
+    #[serde(with = "crate::encoding::since::Field::<9>")]
+    pub delays_erasure: bool,
 }
 
 /// Reads that change hands.

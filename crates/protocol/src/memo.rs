@@ -97,6 +97,20 @@ pub enum Fact {
     Relabel(String),
     /// These lanes are withdrawn, and have left every cohort store.
     Erased(crate::Lanes),
+    /// Follows the [`Fact::Consent`] of a readmission, and says exactly what that has undone.
+    #[serde(with = "crate::encoding::since::Variant::<9>")]
+    Readmitted(Readmission),
+}
+
+/// A readmission, as far as a restored catalog needs it to make it again.
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Readmission {
+    /// The data set's id. Another of its name may have a namesake.
+    pub dataset: String,
+    /// The label's hash.
+    pub label: u64,
+    /// For each epoch, the number of the last memo of that label's withdrawal that its log had.
+    pub undone: BTreeMap<u64, u64>,
 }
 
 /// The reads of one file that are withdrawn with a label.
@@ -110,6 +124,9 @@ pub struct WithheldFile {
     pub has_all_else: Option<bool>,
     /// Whether the file has left the data set, since all of its reads are withdrawn.
     pub is_dropped: bool,
+    /// Whether it is dropped, and the data set has given no file with this content to anybody else.
+    #[serde(with = "crate::encoding::since::Field::<9>")]
+    pub is_nobody_elses: bool,
 }
 
 /// What can be taken away.

@@ -3,13 +3,18 @@
 //! The blobs of such an output lie in the workers' trash, from where a restore brings them back. So it stays in the
 //! catalog for as long, though no user sees it: a version keeps its members in the store, and no erasure of others
 //! unlinks any of its blobs. A withdrawal of somebody whom it holds removes it.
+//!
+//! A version of chosen samples keeps their whole files. The erasure of anybody else in those waits for it, unless the
+//! owner repeats the withdrawal and confirms that loss.
 
 use super::spans::blobs_of;
 use super::{Departure, Standing};
 use crate::cohort::Layer;
-use crate::{Entry, MetaState, Origin};
+use crate::datasets::consent::PathKey;
+use crate::{Entry, MetaState, Origin, Rules};
 use serde::{Deserialize, Serialize};
 use sluice_protocol::{Attachment, BlobId, JobId, KEEP_TRASH, Lanes, OnDemand, id_ranges};
+use std::collections::BTreeSet;
 use std::ops::Range;
 use std::time::Duration;
 
@@ -28,6 +33,9 @@ pub struct Hidden {
     under: Vec<Range<u64>>,
     /// For how long it has been hidden at least, once any time has been logged.
     age: Option<Duration>,
+    /// The keys of the files that it has read by their paths.
+    #[serde(with = "sluice_protocol::encoding::since::Field::<9>")]
+    pub(crate) paths: Vec<PathKey>,
 }
 
 impl MetaState {
@@ -41,9 +49,12 @@ impl MetaState {
         ids.any(|ids| ids.contains(&blob.0))
     }
 
-    /// The lanes that an output holds. A version of chosen samples keeps all of their files, whoever else is in those.
+    /// The lanes that an output holds. For a version of chosen samples, version 8 took all lanes of their files.
     fn lanes_in_output(&self, job: JobId) -> Lanes {
         let record = self.jobs.get(&job);
+        if let Some(record) = record.filter(|_| self.rules == Rules::Present) {
+            return record.reads.lanes.union(&record.reads.traced);
+        }
         let is_subset = record.is_some_and(|record| record.spec.program.labels.is_subset);
         let version = self.version_of(job).filter(|_| is_subset);
         let kept = version.and_then(|(store, version)| store.lanes_of(&version.members));
@@ -81,9 +92,11 @@ impl MetaState {
         ids.extend(self.blobs.end_output(job, Departure::Expired));
         let user = output.owner.clone();
         let has_paths = !output.input_paths.is_empty();
+        let paths =
+            self.jobs.get(&job).map(|record| record.reads.paths.clone()).unwrap_or_default();
         self.blobs
             .hidden
-            .insert(job, Hidden { user, lanes, kind, has_paths, ids, under, age: None });
+            .insert(job, Hidden { user, lanes, kind, has_paths, ids, under, age: None, paths });
         Departure::Expired
     }
 
@@ -103,8 +116,25 @@ impl MetaState {
     }
 
     pub(super) fn remove_hidden_outputs(&mut self, withdrawn: &Lanes) {
-        let removed =
-            self.blobs.hidden.values().filter(|hidden| hidden.lanes.intersects(withdrawn));
+        let holders =
+            self.hidden_outputs().filter(|(_, hidden)| hidden.lanes.intersects(withdrawn));
+        self.remove_hidden(&holders.map(|(job, _)| job).collect());
+    }
+
+    /// The hidden versions whose members have any of these lanes.
+    pub(crate) fn hidden_keepers_of(&self, lanes: &Lanes) -> BTreeSet<JobId> {
+        let mut keepers = BTreeSet::new();
+        for store in self.stores.values().filter(|store| !store.hidden_versions().is_empty()) {
+            let kept =
+                store.held().iter().filter(|member| store.has_any_lane(*member, lanes)).collect();
+            let versions = store.hidden_versions().iter();
+            keepers.extend(versions.filter(|(_, own)| own.intersects(&kept)).map(|(job, _)| *job));
+        }
+        keepers
+    }
+
+    pub(crate) fn remove_hidden(&mut self, jobs: &BTreeSet<JobId>) {
+        let removed = jobs.iter().filter_map(|job| self.blobs.hidden.get(job));
         for ids in Vec::from_iter(removed.flat_map(|hidden| hidden.ids.iter().cloned())) {
             self.blobs.turn(ids, |span| {
                 matches!(
@@ -117,6 +147,6 @@ impl MetaState {
                 .then_some(Standing::Erased)
             });
         }
-        self.end_hiding(|_, hidden| hidden.lanes.intersects(withdrawn));
+        self.end_hiding(|job, _| jobs.contains(&job));
     }
 }

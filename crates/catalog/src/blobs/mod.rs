@@ -34,7 +34,7 @@ pub struct Blobs {
     /// The ids whose uncommitted blobs go when a job ends, or else when a user removes its output.
     of_jobs: BTreeMap<JobId, Vec<Range<u64>>>,
     erasures: erasure::Erasures,
-    hidden: BTreeMap<JobId, Hidden>,
+    pub(crate) hidden: BTreeMap<JobId, Hidden>,
     /// The layers of sums that the stores had when a history was last lost, unless that has been purged.
     older_than_a_loss: BTreeSet<BlobId>,
     /// The files of which a worker may have kept runs that [name somebody who is withdrawn](MetaState::conceal_withheld).

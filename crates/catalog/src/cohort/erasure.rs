@@ -65,6 +65,29 @@ impl Store {
         Some(all?.into_iter().flat_map(Lanes::iter).collect())
     }
 
+    pub(crate) fn lanes_of_member(&self, member: MemberId) -> Option<&Lanes> {
+        self.erasures.lanes.get(&member)
+    }
+
+    pub(crate) fn coming_lanes(&self) -> &Lanes {
+        &self.erasures.coming
+    }
+
+    /// Notes that no member has some lanes of a file, but only the `others`. A batch whose label says otherwise is merged anew, since it would be unlinked
+    /// for them as soon as it is out of use.
+    pub(crate) fn note_absent(&mut self, absent: &Lanes, others: &Lanes) {
+        let Erasures { lanes, telling, .. } = &mut self.erasures;
+        for (member, own) in lanes.iter_mut().filter(|(_, own)| own.intersects(absent)) {
+            *own = own.difference(absent).union(others);
+            *telling = telling.union(&Members::from_iter([*member]));
+        }
+    }
+
+    /// Whether a member has a lane that is among these.
+    pub fn has_any_lane(&self, member: MemberId, lanes: &Lanes) -> bool {
+        self.lanes_of_member(member).is_some_and(|own| own.intersects(lanes))
+    }
+
     /// Whether a blob of these lanes is to be erased. One that cannot say whose it is goes at the first erasure.
     pub fn erases(&self, lanes: Option<&Lanes>) -> bool {
         let Erasures { erased, has_erased_anybody, .. } = &self.erasures;

@@ -302,6 +302,7 @@ fn a_lost_history_claims_only_the_stand_ins_that_it_has_not_withdrawn() {
         parts: Default::default(),
         has_all_else: None,
         is_dropped: true,
+        is_nobody_elses: false,
     };
     let facts = [
         Fact::StandInsServe { dataset: dataset.clone(), blobs },

@@ -248,7 +248,10 @@ impl MetaState {
             bytes += size_of(provenance);
             bytes <= MAX_PROVENANCE_BYTES
         });
-        for job in Vec::from_iter(surplus.map(|(job, _)| job).filter(|job| !needed.contains(job))) {
+        let is_needed = |job: &JobId| {
+            needed.contains(job) || self.rules == Rules::Present && self.is_named_start(*job)
+        };
+        for job in Vec::from_iter(surplus.map(|(job, _)| job).filter(|job| !is_needed(job))) {
             let forget = |entry: &mut Entry| entry.provenance = None;
             self.datasets.entry(output_name(job)).and_modify(forget);
         }

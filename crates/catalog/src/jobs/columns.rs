@@ -44,6 +44,10 @@ impl MemberRecords {
         self.lacking(store, members).is_empty()
     }
 
+    pub(crate) fn labels_of(&self, store: StoreId, member: MemberId) -> Option<&[String]> {
+        Some(&self.0.get(&store)?.records.get(&member)?.labels)
+    }
+
     /// What some members add to the digest of each label, if all of them are recorded.
     pub(super) fn digests(&self, store: StoreId, of: &Members) -> Option<BTreeMap<String, u64>> {
         let mut digests = BTreeMap::<_, u64>::new();
@@ -145,9 +149,9 @@ impl MetaState {
         }
         if let Resource::Job(job) = Resource::in_catalog(&removed.dataset.name)
             && let Some(record) = self.jobs.get(&job)
-            && record.lineage.is_some()
             && !record.spec.program.labels.is_subset
             && self.may_be_baseline(job)
+            && (record.lineage.is_some() || self.is_named_start(job))
         {
             let provenance = removed.provenance.clone();
             self.jobs.entry(job).and_modify(|record| record.handover.provenance = provenance);
@@ -158,7 +162,8 @@ impl MetaState {
         }
     }
 
-    /// Those whose data sets are gone, and those beyond their user's limit but her newest of each data set.
+    /// Those whose data sets are gone, and those beyond their user's limit but her newest of each data set. One that
+    /// a `--since` has named stays.
     fn surplus_provenances(&self) -> Vec<JobId> {
         let mut bytes = BTreeMap::<_, u64>::new();
         let mut seen = BTreeSet::new();
@@ -171,7 +176,7 @@ impl MetaState {
             let is_kept = self.dataset_counted_by(*job).is_some_and(|entry| {
                 seen.insert((user, &entry.dataset.name)) || *total <= MAX_PROVENANCE_BYTES
             });
-            surplus.extend((!is_kept).then_some(*job));
+            surplus.extend((!is_kept && !self.is_named_start(*job)).then_some(*job));
         }
         surplus
     }

@@ -182,6 +182,15 @@ impl MetaState {
         })
     }
 
+    /// Whether the next night over a present data set counts from this job since a `--since` has named it.
+    pub(super) fn is_named_start(&self, job: JobId) -> bool {
+        let names_it = |(night, record): (&JobId, &JobRecord)| {
+            record.spec.changes == Some(Since::Job(job))
+                && self.dataset_counted_by(*night).is_some()
+        };
+        self.jobs.range(job..).any(names_it) && self.is_chosen(job, NEXT)
+    }
+
     /// Whether a night that is unfinished or yet to come may go by this job unasked. Its samples must then stay known,
     /// whatever becomes of its output.
     pub(super) fn may_be_baseline(&self, job: JobId) -> bool {
@@ -531,7 +540,10 @@ impl MetaState {
             let is_only_chosen = !record.is_delivered && !record.handover.has_begun;
             match self.rules {
                 Rules::Version8 => is_behind && self.is_replaced(other, NEXT),
-                Rules::Present => (is_behind || is_only_chosen) && !self.may_be_baseline(other),
+                Rules::Present => match record.lineage {
+                    None if record.handover.provenance.is_some() => !self.is_named_start(other),
+                    _ => (is_behind || is_only_chosen) && !self.may_be_baseline(other),
+                },
             }
         };
         let remembered = self.jobs.iter().filter(|(_, record)| record.is_remembered());

@@ -11,8 +11,8 @@ use crate::rights::access::Caller;
 use crate::{Entry, MetaState, Origin, output_name};
 use serde::{Deserialize, Serialize};
 use sluice_protocol::{
-    Action, Dataset, Input, JobId, JobSpec, Parts, Reach, Refusal, Resource, StoredRecords,
-    TopicOutput,
+    Action, Changes, Dataset, ExportSetup, Input, JobId, JobSpec, Parts, Reach, Refusal, Resource,
+    Since, StoredRecords, TopicOutput,
 };
 use std::sync::Arc;
 
@@ -88,7 +88,7 @@ impl MetaState {
     }
 
     /// What an export of this output reads besides that output, and so needs a right to.
-    pub fn also_read(&self, output: &str, reach: Reach) -> Result<Option<Resource>, Refusal> {
+    fn also_read(&self, output: &str, reach: Reach) -> Result<Option<Resource>, Refusal> {
         match (Resource::in_catalog(output), reach) {
             (_, Reach::Rows) => Ok(None),
             (_, Reach::Since(earlier)) => Ok(Some(Resource::Job(earlier))),
@@ -101,6 +101,40 @@ impl MetaState {
                 Err(Refusal::not_found(format!("{output} belongs to no data set")))
             }
         }
+    }
+
+    /// All that a caller must have a right to read for an export, besides its output. A list of changes may name
+    /// those who are only in the job that it counts from.
+    pub fn further_reads(
+        &self,
+        caller: &Caller,
+        output: &str,
+        setup: &ExportSetup,
+    ) -> Result<Vec<Resource>, Refusal> {
+        let mut further = Vec::from_iter(self.also_read(output, setup.reach())?);
+        if let Resource::Job(job) = Resource::in_catalog(output)
+            && setup.format == Changes::FORMAT
+            && self.version_of(job).is_some_and(|(_, version)| version.names_withdrawn)
+            && let Some(record) = self.jobs.get(&job).filter(|it| it.spec.user != caller.user)
+            && let Some(counted) = &record.counted
+        {
+            let since = match record.spec.changes {
+                Some(Since::Job(named)) => Some(named),
+                _ => self.start_of((&record.spec.user, &counted.name), record.lineage, job),
+            };
+            let earlier = since.map(Resource::Job).filter(|it| self.owner(it).is_some());
+            let dataset = self.dataset_counted_by(job).map(|_| Resource::in_catalog(&counted.name));
+            let mut either = earlier.into_iter().chain(dataset);
+            let is_open = |what: &Resource| caller.may(self, Action::Read, what);
+            if !caller.is_operator && !either.clone().any(|what| is_open(&what)) {
+                further.push(either.next().ok_or_else(|| {
+                    Refusal::forbidden(format!(
+                        "the changes of job {job} count from a job that is not shared; fetch it with --deliver all"
+                    ))
+                })?);
+            }
+        }
+        Ok(further)
     }
 
     /// What a caller can ask of a job's output. `is_filling` says that it is about to get a twin.

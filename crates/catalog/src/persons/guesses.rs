@@ -68,6 +68,13 @@ impl Persons {
         reopened.into_iter().map(|(name, lanes)| (name, Lanes::from_iter(lanes))).collect()
     }
 
+    /// The present lanes that no withdrawal has seen, and that a job without a sheet leaves out for the name in their header.
+    pub(crate) fn withheld_by_header(&self) -> Lanes {
+        let lanes = self.special.iter().flat_map(|place| self.record(*place).filled());
+        let unseen = lanes.filter(|lane| !lane.is_withdrawn && lane.holder == lane.declared);
+        unseen.filter(|lane| self.is_withheld(lane)).map(|lane| lane.id).collect()
+    }
+
     /// The lanes that have each of these names in their headers.
     pub(crate) fn lanes_declared_as(
         &self,

@@ -36,6 +36,7 @@ pub use matching::Located;
 pub use recall::Imported;
 pub use record::NameHash;
 pub use sheets::Reading;
+pub(crate) use withdrawal::Marking;
 pub use withdrawal::{Held, Parting, Ruling};
 
 use record::{FileRecord, Lane};

@@ -32,9 +32,16 @@ impl Persons {
         let empty = |name: &NameHash| (*name, self.is_withdrawn(*name).then(Vec::new));
         let mut all = BTreeMap::from_iter(names.iter().map(empty));
         for record in self.with_withdrawn.iter().map(|place| self.record(*place)) {
+            let is_nobody_elses = std::cell::LazyCell::new(|| {
+                let names = record.withdrawn_names();
+                let places = record.content.into_iter().flat_map(|own| self.places_of_content(own));
+                let mut alike = places.map(|place| self.record(place));
+                alike.all(|other| other.is_barred() && other.withdrawn_names() == names)
+            });
             for (name, file) in record.withheld_files() {
                 if let Some(Some(files)) = all.get_mut(&name) {
-                    files.push(file);
+                    let is_nobody_elses = file.is_dropped && *is_nobody_elses;
+                    files.push(WithheldFile { is_nobody_elses, ..file });
                 }
             }
         }
@@ -55,10 +62,12 @@ impl Persons {
             editor.set_withdrawn(name, true);
             for file in files {
                 let places = editor.places_meant_by(name, file.content);
-                // Of several files with these bytes, nothing tells which were dropped unless all were.
+                // If some file with these bytes was somebody else's, nothing tells which of several that is.
                 let alike = files.iter().filter(|other| other.content == file.content);
                 let present = places.iter().filter(|place| editor.table.record(**place).is_present);
-                let is_spared = alike.filter(|other| other.is_dropped).count() < present.count();
+                let dropped_alike = Vec::from_iter(alike.filter(|other| other.is_dropped));
+                let is_spared = dropped_alike.len() < present.count()
+                    && !dropped_alike.iter().any(|other| other.is_nobody_elses);
                 for &place in &places {
                     seen_to_go.extend((file.is_dropped && !is_spared).then_some(place));
                     editor.change(place, |record, numbering| {
@@ -236,8 +245,13 @@ impl FileRecord {
         let mut files = BTreeMap::new();
         let Some(content) = self.content else { return files };
         let is_dropped = self.is_barred() && !(self.is_spared && self.is_present);
-        let empty =
-            || WithheldFile { content, parts: BTreeMap::new(), has_all_else: None, is_dropped };
+        let empty = || WithheldFile {
+            content,
+            parts: BTreeMap::new(),
+            has_all_else: None,
+            is_dropped,
+            is_nobody_elses: false,
+        };
         files.extend(self.unplaced.iter().map(|name| (*name, empty())));
         for lane in self.withdrawn() {
             let Some(name) = lane.holder else { continue };

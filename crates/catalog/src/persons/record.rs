@@ -61,8 +61,8 @@ pub(super) struct Lane {
     pub mark: u64,
     /// The lanes that had its reads before they were split. Older jobs and blobs know it by those.
     pub within: Vec<LaneId>,
-    /// The person who was withdrawn already when it came, for as long as it has been withheld as theirs.
-    /// Nothing was ever made of it then, so its withdrawal needs no mark, and changes nobody else in its file.
+    /// The person who was withdrawn already when it came or was first stored, for as long as it has been withheld as theirs.
+    /// No store has it then, so its withdrawal needs no mark, and changes nobody else in its file.
     pub came_withheld: Option<NameHash>,
     /// The names that it has had before a relabel, or in a job, as far as they are recorded.
     #[serde(with = "since::Field::<9>")]

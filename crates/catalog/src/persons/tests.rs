@@ -132,6 +132,46 @@ fn a_recalled_withdrawal_takes_its_read_group_from_a_file_that_is_hashed_later()
     assert_eq!([is_withheld(b"0"), is_withheld(b"1")], [true, false]);
 }
 
+/// The restored table has her file twice, and the withdrawal has seen it once.
+fn recall_with_a_copy(is_of_version_8: bool) {
+    let mut lost = Cohort::default();
+    lost.set(vec![file("ann", "first", &["Ann"])]);
+    lost.withdraw("Ann");
+    let mut memos = lost.table.withheld_files(&BTreeSet::from([name_hash("Ann")]));
+    memos.values_mut().flatten().flatten().for_each(|it| it.is_nobody_elses &= !is_of_version_8);
+    let memos = memos.into_iter().map(|(name, files)| (name, files.unwrap())).collect();
+    let mut restored = Cohort::default();
+    restored.set(["ann", "copy"].map(|name| file(name, "first", &["Ann"])).into());
+    restored.table.recall(&memos, &mut restored.numbering);
+    assert!(restored.table.out_of_step(&restored.files).0.len() == 2, "her files stay");
+}
+
+#[test]
+fn a_recall_drops_every_copy_of_a_content_that_was_nobody_elses() {
+    recall_with_a_copy(false);
+}
+
+#[test]
+#[should_panic(expected = "her files stay")]
+fn so_does_that_of_a_memo_of_version_8() {
+    recall_with_a_copy(true);
+}
+
+#[test]
+fn a_recall_drops_no_copy_that_a_lost_sheet_may_have_given_to_another() {
+    let files = Vec::from(["one", "two"].map(|name| file(name, "first", &["X"])));
+    let mut lost = Cohort::default();
+    lost.set(files.clone());
+    lost.record(&sheet([["one", "0", "Ann"], ["two", "0", "Bea"]]));
+    lost.withdraw("Ann");
+    let memos = lost.table.withheld_files(&BTreeSet::from([name_hash("Ann")]));
+    let memos = memos.into_iter().map(|(name, files)| (name, files.unwrap())).collect();
+    let mut restored = Cohort::default();
+    restored.set(files);
+    restored.table.recall(&memos, &mut restored.numbering);
+    assert!(restored.table.out_of_step(&restored.files).0.is_empty());
+}
+
 #[test]
 fn after_a_recall_a_job_needs_the_sheet_that_corrected_a_swap() {
     let shared = vec![file("pair", "first", &["Bea", "Ann"])];

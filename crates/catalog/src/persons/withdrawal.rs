@@ -36,6 +36,15 @@ pub struct Parting {
     pub staying: Vec<FilePart>,
 }
 
+/// The withdrawn reads of one file that have no mark yet.
+pub(crate) struct Marking {
+    pub persons: BTreeSet<NameHash>,
+    /// Their lanes, also by the numbers that they had together with others before a split.
+    pub leaving: Lanes,
+    /// The lanes that are not withdrawn.
+    pub staying: Lanes,
+}
+
 /// A withdrawal that is being planned.
 struct Leaving<'a> {
     table: &'a Persons,
@@ -171,9 +180,29 @@ impl Persons {
         names: &BTreeSet<String>,
         numbering: &mut Numbering,
     ) -> BTreeSet<NameHash> {
-        let has_sheet = self.has_sheet;
         let mut editor = Editor::new(self, numbering);
         let names = BTreeSet::from_iter(names.iter().map(|name| editor.spell(name)));
+        Persons::take_back(editor, &names)
+    }
+
+    /// The same for names of which only the hashes are known. The headers of these files may spell them.
+    pub(crate) fn readmit_as_told(
+        &mut self,
+        names: &BTreeSet<NameHash>,
+        files: &[DataFile],
+        numbering: &mut Numbering,
+    ) {
+        let mut editor = Editor::new(self, numbering);
+        for part in files.iter().flat_map(|file| file.labels.header.parts(&file.name)) {
+            if let Some(sample) = part.sample.filter(|name| names.contains(&name_hash(name))) {
+                editor.spell(sample);
+            }
+        }
+        Persons::take_back(editor, names);
+    }
+
+    fn take_back(mut editor: Editor<'_>, names: &BTreeSet<NameHash>) -> BTreeSet<NameHash> {
+        let has_sheet = editor.table.has_sheet;
         names.iter().for_each(|name| editor.set_withdrawn(*name, false));
         for place in &editor.table.with_withdrawn | &editor.table.special {
             editor.change(place, |record, _| {
@@ -230,6 +259,36 @@ impl Persons {
             });
         }
         editor.finish()
+    }
+
+    /// What a file that others share is about to be marked for, unless it loses a mark too.
+    pub(crate) fn marking(&self, file: &DataFile) -> Option<Marking> {
+        let record = self.record(self.place_of(file)?);
+        let (marks, had) = (record.marks(), &file.labels.withdrawn);
+        let new =
+            || record.withdrawn().filter(|lane| !lane.needs_no_mark() && !had.contains(&lane.mark));
+        let only_gains = record.unplaced.is_empty() && had.iter().all(|mark| marks.contains(mark));
+        (only_gains && !record.is_barred()).then(|| Marking {
+            persons: new().filter_map(|lane| lane.holder).collect(),
+            leaving: new().flat_map(Lane::ids).collect(),
+            staying: record.lanes.iter().filter(|it| !it.is_withdrawn).map(|it| it.id).collect(),
+        })
+    }
+
+    /// Notes that no store has any of these withdrawn lanes, which therefore need no marks.
+    pub(crate) fn note_uncounted(&mut self, lanes: &Lanes, numbering: &mut Numbering) {
+        let is_meant = |lane: &Lane| lanes.contains(lane.id);
+        let places = self.with_withdrawn.iter().copied();
+        let places =
+            Vec::from_iter(places.filter(|place| self.record(*place).withdrawn().any(is_meant)));
+        let mut editor = Editor::new(self, numbering);
+        for place in places {
+            editor.change(place, |record, _| {
+                let meant = record.lanes.iter_mut().filter(|lane| is_meant(lane));
+                meant.for_each(|lane| lane.came_withheld = lane.holder);
+            });
+        }
+        editor.finish();
     }
 
     /// The lanes of each of these persons who has any.
@@ -296,6 +355,13 @@ impl Persons {
     pub fn may_have_had(&self, contents: &BTreeSet<sluice_protocol::ContentHash>) -> bool {
         self.by_content.len() < self.records.len()
             || contents.iter().any(|content| self.places_of_content(*content).next().is_some())
+    }
+
+    /// Whether a present file is all withdrawn, and should have been dropped.
+    pub(crate) fn has_barred_file(&self) -> bool {
+        let mut present =
+            self.special.intersection(&self.with_withdrawn).map(|it| self.record(*it));
+        present.any(|record| record.is_barred() && !record.is_spared)
     }
 
     /// Those of these files that are all withdrawn, and those that have other marks than their lanes call for.

@@ -177,6 +177,9 @@ impl Caller {
                     self.user
                 )));
             }
+            if let (Action::Read, Resource::Dataset(name)) = (action, resource) {
+                meta.datasets.get(name).map_or(Ok(()), |entry| entry.check_no_file_is_barred())?;
+            }
             let is_analysts_read = action == Action::Read && !self.is_operator;
             let closed = is_analysts_read.then(|| meta.closed_folder(resource, None)).flatten();
             return closed.map_or(Ok(()), |why| Err(Refusal::forbidden(why)));
@@ -363,7 +366,7 @@ enum Object {
 }
 
 /// All that a request does which needs a right or belongs in the audit log.
-fn uses(facts: &Facts, request: &Request) -> Result<Vec<Use>, Refusal> {
+fn uses(facts: &Facts, caller: &Caller, request: &Request) -> Result<Vec<Use>, Refusal> {
     let of = |action, resource, detail: &str| Use {
         action,
         object: Object::Resource(resource),
@@ -456,7 +459,7 @@ fn uses(facts: &Facts, request: &Request) -> Result<Vec<Use>, Refusal> {
         Request::Export(export) => {
             let delivery = export.destination.as_ref().map(|it| format!("delivery to {it}"));
             let otherwise = if export.setup.look_up.is_some() { "look-up" } else { "export" };
-            let further = facts.meta.also_read(&export.dataset, export.setup.reach())?;
+            let further = facts.meta.further_reads(caller, &export.dataset, &export.setup)?;
             let read = [Resource::in_catalog(&export.dataset)].into_iter().chain(further);
             read.map(|what| of(Action::Read, what, delivery.as_deref().unwrap_or(otherwise)))
                 .collect()
@@ -576,7 +579,7 @@ pub fn authorize(
         *name = OnDemand::dataset_of(&caller.user, file.hash);
     }
     let meta = facts.meta;
-    let uses = uses(facts, request)?;
+    let uses = uses(facts, caller, request)?;
     for it in &uses {
         let verdict = match &it.object {
             Object::Resource(resource) => caller.check(meta, it.action, resource).and_then(|()| {

@@ -268,12 +268,13 @@ impl MetaState {
                 }
                 Fact::Erased(lanes) => self.recall_erasure(&lanes),
                 Fact::Version => self.follow_lost_history(),
-                Fact::Consent { .. } if self.memos.doubt.is_some() => {
+                Fact::Consent { .. } | Fact::Readmitted(_) if self.memos.doubt.is_some() => {
                     self.memos.waiting.push(memo.clone())
                 }
                 Fact::Sheet { dataset } => self.recall_sheet(&dataset, false),
                 Fact::Relabel(dataset) => self.recall_sheet(&dataset, true),
                 Fact::Consent { .. }
+                | Fact::Readmitted(_)
                 | Fact::StandInsServe { .. }
                 | Fact::Retired(_)
                 | Fact::PathsRead => {}

@@ -26,6 +26,7 @@ impl MetaState {
         self.record_set_aside_of_version_8();
         self.note_relabels_of_version_8();
         self.recover_cohort_events();
+        self.leave_late_lanes_out_of_version_7();
         self.doubt_guesses_about_version_7();
         self.keep_trash_of_version_7();
         self.workers.upgrade();

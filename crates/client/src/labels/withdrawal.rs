@@ -77,11 +77,18 @@ impl Holder {
 
     /// An output that has expired, after the withdrawal of these labels.
     fn expired(
-        ExpiredOutput { job, user, holds, .. }: ExpiredOutput,
+        ExpiredOutput { job, user, holds, delays_erasure, .. }: ExpiredOutput,
         labels: &BTreeSet<String>,
     ) -> Holder {
         let removed = !holds.is_empty();
-        let doubt = "it has counted other input, and has expired; `sluice admin purge` takes it out of the trash";
+        let doubt = match delays_erasure {
+            true => {
+                "it has expired, and keeps a file that they share for up to seven days; to give it up and erase them now, repeat this with --confirm"
+            }
+            false => {
+                "it has counted other input, and has expired; `sluice admin purge` takes it out of the trash"
+            }
+        };
         Holder {
             job,
             user,

@@ -177,7 +177,7 @@ impl Cluster {
         };
         let seen = self.meta.memos.seen.clone();
         let withdraws_again = matches!(change, Change::RightsChecked(()))
-            && !self.meta.lost_withdrawals(change).is_empty();
+            && !self.meta.edited_by_recall(change).is_empty();
         self.apply_to_meta(change);
         let concerns_stores = |part: &Change| {
             matches!(
@@ -227,7 +227,12 @@ impl Cluster {
                 self.meta.datasets.get_mut(&dataset.name).map(Entry::unshare_if_large);
                 self.copy_chunk_hashes(&dataset.files)
             }
-            Change::Edit(edit) => self.copy_chunk_hashes(&edit.added.files),
+            Change::Edit(edit) => {
+                self.copy_chunk_hashes(&edit.added.files);
+                if edit.consent.is_some() {
+                    self.drop_kept(self.meta.telling_runs().iter().copied().collect());
+                }
+            }
             _ => {}
         }
         match change {
@@ -268,7 +273,7 @@ impl Cluster {
             Change::Add { dataset, .. } => vec![dataset.name.clone()],
             Change::Edit(edit) => vec![edit.added.name.clone()],
             Change::Recall(_) | Change::RightsChecked(()) => {
-                self.meta.lost_withdrawals(change).into_keys().collect()
+                self.meta.edited_by_recall(change).into_iter().collect()
             }
             Change::Remove(name) | Change::Expire(name) | Change::Search(name, _) => {
                 vec![name.clone()]

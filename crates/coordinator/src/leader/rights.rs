@@ -70,7 +70,7 @@ impl Leader {
             }
             Operation::Export(export) => {
                 caller.check(meta, Action::Read, &Resource::in_catalog(&export.dataset))?;
-                let further = meta.also_read(&export.dataset, export.setup.reach())?;
+                let further = meta.further_reads(&caller, &export.dataset, &export.setup)?;
                 further.iter().try_for_each(|what| caller.check(meta, Action::Read, what))
             }
             Operation::Download(download) => {

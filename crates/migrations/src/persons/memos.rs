@@ -27,7 +27,13 @@ pub fn convert(old: v7::Fact) -> Option<Fact> {
 
 /// Nothing says which of its reads are withdrawn.
 pub fn unplaced(content: ContentHash) -> WithheldFile {
-    WithheldFile { content, parts: Default::default(), has_all_else: None, is_dropped: false }
+    WithheldFile {
+        content,
+        parts: Default::default(),
+        has_all_else: None,
+        is_dropped: false,
+        is_nobody_elses: false,
+    }
 }
 
 pub fn by_header(content: ContentHash, label: u64) -> WithheldFile {

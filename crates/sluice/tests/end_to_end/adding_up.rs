@@ -214,6 +214,19 @@ fn a_night_keeps_the_start_that_was_named_though_that_output_is_gone() {
 }
 
 #[test]
+fn a_night_keeps_a_start_over_paths_that_was_named_though_that_output_is_gone() {
+    let sandbox = three_files();
+    sandbox.ok(&format!("run {VARIANTS} cohort/*.sam"));
+    sandbox.ok(&format!("data adopt cohort {}", sandbox.path("cohort").display()));
+    let night = format!("run {VARIANTS} --deliver changes data:cohort");
+    sandbox.ok(&format!("{night} --since 1"));
+    sandbox.ok("data rm job-1");
+    sandbox.ok("data drop cohort one.sam");
+    let listed = changes(&sandbox, &night);
+    assert!(listed.starts_with("job-1 S1 withdrawn"), "{listed}");
+}
+
+#[test]
 fn a_night_keeps_a_start_whose_output_was_gone_when_it_was_named() {
     let sandbox = three_files();
     sandbox.ok("data put cohort cohort/*.sam");

@@ -158,6 +158,18 @@ fn a_second_withdrawal_from_a_data_set_of_the_same_name_outlasts_a_restore() {
 }
 
 #[test]
+fn a_copy_of_her_file_that_the_withdrawal_has_never_seen_leaves_a_restored_data_set() {
+    let (sandbox, adopt) = two_files();
+    sandbox.shell("mkdir cohort/again && cp cohort/S2.sam cohort/again");
+    for command in [&adopt, "admin backup before", "data rm cohort"] {
+        sandbox.ok(command);
+    }
+    sandbox.shell("sluice data put cohort cohort/*.sam; sluice data withdraw cohort S2");
+    wipe_and_restore(&sandbox, "before");
+    assert_that_her_file_is_not_read(&sandbox);
+}
+
+#[test]
 fn both_names_of_her_file_leave_a_restored_data_set() {
     let (sandbox, adopt) = two_files();
     sandbox.shell("mkdir cohort/again && cp cohort/S2.sam cohort/again");
@@ -165,5 +177,19 @@ fn both_names_of_her_file_leave_a_restored_data_set() {
         sandbox.ok(command);
     }
     wipe_and_restore(&sandbox, "before");
+    assert_that_her_file_is_not_read(&sandbox);
+}
+
+#[test]
+fn a_restored_data_set_that_has_only_her_file_is_not_read() {
+    let (sandbox, adopt) = two_files();
+    sandbox.ok(&format!("{adopt} S2.sam"));
+    sandbox.shell(
+        "sluice admin backup before
+         sluice data add cohort cohort/S1.sam; sluice data withdraw cohort S2",
+    );
+    wipe_and_restore(&sandbox, "before");
+    sandbox.fails("run wordcount data:cohort", "withdrawn before a restore");
+    sandbox.shell("sluice data add cohort cohort/S1.sam; sluice data withdraw cohort S2");
     assert_that_her_file_is_not_read(&sandbox);
 }

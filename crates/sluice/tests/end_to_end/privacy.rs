@@ -84,6 +84,29 @@ fn an_adoption_does_not_tell_whether_a_name_exists_in_a_folder_that_is_not_share
 }
 
 #[test]
+fn a_shared_night_names_nobody_who_is_only_in_a_job_that_is_not_shared() {
+    let sandbox = two_analysts();
+    ["Bea", "Wanda"].iter().for_each(|name| crate::store_homes::write_sample(&sandbox, name));
+    let night = format!("{ADA} run {} --deliver changes data:cohort", crate::sandbox::VARIANTS);
+    sandbox.ok(&format!("{ADA} data put cohort cohort/*.sam"));
+    sandbox.ok(&format!("{night} -o monday"));
+    sandbox.ok(&format!("{ADA} data withdraw cohort Wanda"));
+    sandbox.ok(&format!("{night} -o tuesday"));
+    sandbox.ok(&format!("{ADA} share job-2 eve"));
+    sandbox.ok(&format!("{EVE} fetch 2 -o whole"));
+    let changes = format!("{EVE} fetch 2 --deliver changes --overwrite -o changes");
+    sandbox.fails(&changes, "not shared with eve");
+    assert_eq!(sandbox.shell("grep -rls Wanda whole changes || true"), "");
+
+    for what in ["job-1", "data:cohort"] {
+        sandbox.ok(&format!("{ADA} share {what} eve"));
+        sandbox.ok(&changes);
+        assert!(sandbox.shell("cat changes/changes.tsv").contains("Wanda\twithdrawn"));
+        sandbox.ok(&format!("{ADA} unshare {what} eve"));
+    }
+}
+
+#[test]
 fn an_owner_shares_and_unshares_and_the_audit_log_outlives_the_leader() {
     let sandbox = two_analysts();
     sandbox.ok(&format!("{ADA} data adopt notes {}", sandbox.path("ada").display()));

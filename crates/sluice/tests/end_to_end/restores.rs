@@ -254,9 +254,8 @@ fn a_lost_withdrawal_holds_in_a_data_set_that_is_made_again_of_her_new_files() {
     assert_eq!(night(&sandbox, SHEET), "ann@100 another@200 cleo@300 dora@400");
 }
 
-#[test]
-#[should_panic(expected = "an output that lacks the withdrawn person is lost")]
-fn a_restore_brings_back_an_expired_subset_whose_file_has_a_withdrawn_relative() {
+/// Ann and Bea share a file, and Bea is withdrawn after an output of Ann alone has expired. Also returns that job.
+fn with_an_expired_subset() -> (Sandbox, String) {
     let sandbox = four_people();
     sandbox.shell(
         "{ grep -h '^@' reads/ann.sam; grep -h '^@RG' reads/bea.sam; grep -hv '^@' reads/{ann,bea}.sam; } > pair.sam
@@ -265,17 +264,87 @@ fn a_restore_brings_back_an_expired_subset_whose_file_has_a_withdrawn_relative()
     night(&sandbox, "");
     let job = sandbox.ok(&format!("run {VARIANTS} --samples ann data:cohort"))["job"].to_string();
     sandbox.shell("sluice admin backup before; sluice admin keep-outputs 1s");
-    until("it has expired", || !sandbox.shell("sluice data ls").contains(&format!("job-{job}")));
+    until("both have expired", || !sandbox.ok("data ls")["datasets"].to_string().contains("job-"));
+    sandbox.ok("admin keep-outputs forever");
     sandbox.ok("data withdraw cohort bea");
     until("the erasure has ended", || {
         let store = store(&sandbox);
         store.files_to_erase == 0 && !store.summary_to_erase
     });
     night(&sandbox, "");
+    (sandbox, job)
+}
 
+#[test]
+fn a_restore_brings_back_an_expired_subset_whose_file_has_a_withdrawn_relative() {
+    let (sandbox, job) = with_an_expired_subset();
     wipe_and_restore(&sandbox, "before");
-    // It would wait for the holders of the lost parts.
-    let fetch = format!("timeout 20 sluice fetch {job} -o back > /dev/null || echo lost");
-    let fetched = sandbox.shell(&fetch);
-    assert!(fetched.is_empty(), "an output that lacks the withdrawn person is lost");
+    assert_eq!(carriers(&sandbox, &job), "ann@100");
+}
+
+#[test]
+fn an_erasure_shows_that_it_waits_for_an_expired_subset_until_that_is_given_up() {
+    let (sandbox, job) = with_an_expired_subset();
+    let listed = sandbox.ok("data withdraw cohort bea --outputs")["outputs"][0].take();
+    assert!(listed["job"].as_u64() == job.parse().ok() && listed["removed"] == false, "{listed}");
+    assert!(listed["doubt"].to_string().contains("--confirm"), "{listed}");
+    assert_eq!(store(&sandbox).former_files, 1);
+
+    assert_eq!(sandbox.ok("data withdraw cohort bea --confirm")["outputs"][0]["removed"], true);
+    until("her pileups are erased", || {
+        let store = store(&sandbox);
+        store.former_files + store.expired_files + store.files_to_erase == 0
+    });
+}
+
+#[test]
+fn a_repeated_withdrawal_changes_nobody_in_a_lazily_adopted_file_that_came_after_it() {
+    let sandbox = restored_before_the_adoption();
+    write_sam(&sandbox, "bea2", 250);
+    sandbox.shell(
+        "{ grep -h '^@' reads/ann.sam; grep -h '^@RG' reads/bea2.sam; grep -hv '^@' reads/{ann,bea2}.sam; } \\
+             | sed s/SM:bea2/SM:bea/ > reads/pair.sam; rm reads/{ann,bea2}.sam",
+    );
+    adopt(&sandbox, "--lazy");
+    assert_eq!(night(&sandbox, ""), "ann@100 cleo@300 dora@400");
+    let done = sandbox.ok("data withdraw cohort bea --confirm");
+    assert_eq!(done["kept_files"][0], "pair.sam");
+    let next =
+        sandbox.ok(&format!("run {VARIANTS} --deliver changes --overwrite -o out data:cohort"));
+    assert_eq!(sandbox.shell("tail -n +3 out/changes.tsv"), "");
+    assert_eq!(carriers(&sandbox, &next["job"].to_string()), "ann@100 cleo@300 dora@400");
+    assert_eq!(store(&sandbox).former_files, 0);
+}
+
+/// Bea shares a file with Ann, and Cleo has her own. The backup `before` has both of them withdrawn.
+fn readmitted_after_a_backup() -> Sandbox {
+    let sandbox = four_people();
+    sandbox.shell(
+        "{ grep -h '^@' reads/ann.sam; grep -h '^@RG' reads/bea.sam; grep -hv '^@' reads/{ann,bea}.sam; } > pair.sam
+         sluice data put cohort pair.sam reads/cleo.sam; sluice data withdraw cohort bea cleo
+         sluice admin backup before; sluice data readmit cohort bea cleo",
+    );
+    sandbox
+}
+
+#[test]
+fn a_readmission_outlasts_a_restore_and_may_be_repeated() {
+    let sandbox = readmitted_after_a_backup();
+    wipe_and_restore(&sandbox, "before");
+    sandbox.ok("data add cohort reads/cleo.sam");
+    assert_eq!(night(&sandbox, ""), "ann@100 bea@200 cleo@300");
+    sandbox.ok("data readmit cohort bea cleo");
+    sandbox.fails("data readmit cohort ann", "is not withdrawn");
+}
+
+#[test]
+fn a_lost_readmission_undoes_no_later_withdrawal() {
+    let sandbox = readmitted_after_a_backup();
+    sandbox.ok("data withdraw cohort cleo");
+    wipe_and_restore(&sandbox, "before");
+    sandbox.shell("sluice data add cohort reads/cleo.sam reads/dora.sam");
+    assert_eq!(night(&sandbox, ""), "ann@100 bea@200 dora@400");
+    sandbox.ok("data withdraw cohort bea");
+    wipe_and_restore(&sandbox, "before");
+    assert_eq!(night(&sandbox, ""), "ann@100");
 }

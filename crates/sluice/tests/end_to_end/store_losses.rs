@@ -916,6 +916,41 @@ fn a_withdrawal_lists_an_expired_output_over_paths_and_leaves_it_to_a_purge() {
 }
 
 #[test]
+fn a_withdrawal_erases_the_expired_outputs_that_have_read_her_adopted_file_by_its_path() {
+    let sandbox = Sandbox::with_cluster("--threads 1 --schedulers 1");
+    ["Ada", HER].iter().for_each(|name| write_sample(&sandbox, name));
+    let expire = |jobs: &[&str]| {
+        sandbox.ok("admin keep-outputs 1s");
+        until("they have expired", || {
+            let listed = sandbox.ok("data ls")["datasets"].to_string();
+            !jobs.iter().any(|job| listed.contains(job))
+        });
+        sandbox.ok("admin keep-outputs forever");
+    };
+    let removed = || {
+        let outputs = sandbox.ok(&format!("data withdraw cohort {HER}"))["outputs"].take();
+        let removed = outputs.as_array().unwrap().iter().filter(|output| output["removed"] == true);
+        Vec::from_iter(removed.map(|output| output["job"].as_u64().unwrap()))
+    };
+    let trashed = || std::collections::BTreeSet::from_iter(sandbox.trashed());
+    sandbox.ok(&format!("run {VARIANTS} cohort/Ada.sam"));
+    sandbox.ok(&format!("run {VARIANTS} --samples Ada cohort/*.sam"));
+    expire(&["job-1", "job-2"]);
+    until("both are in the trash", || sandbox.blobs().is_empty());
+    let others = trashed();
+    assert!(!others.is_empty());
+    sandbox.ok(&format!("run {VARIANTS} --pooled cohort/*.sam"));
+    expire(&["job-3"]);
+    sandbox.ok(&format!("run wordcount cohort/{HER}.sam"));
+
+    sandbox.ok(&format!("data adopt cohort {}", sandbox.path("cohort").display()));
+    assert_eq!(removed(), [3]);
+    expire(&["job-4"]);
+    assert_eq!(removed(), [4]);
+    until("only the others are left", || sandbox.blobs().is_empty() && trashed() == others);
+}
+
+#[test]
 fn a_withdrawal_lists_an_expired_output_of_a_data_set_that_was_removed() {
     let sandbox = Sandbox::with_cluster("--threads 1 --schedulers 1");
     found(&sandbox, &["Ada", HER]);

@@ -12,7 +12,7 @@ use std::io::{self, BufWriter, Write};
 pub struct ChangeList;
 
 impl ChangeList {
-    pub const NAME: &str = "changes";
+    pub const NAME: &str = Changes::FORMAT;
 }
 
 impl OutputFormat for ChangeList {

@@ -2,7 +2,7 @@
 
 use crate::persons::NameHash;
 use crate::{Entry, MetaState, blocks, output_name};
-use sluice_protocol::{Fact, JobId, Lanes};
+use sluice_protocol::{Fact, JobId, Lanes, NamedBy};
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
@@ -23,6 +23,28 @@ impl MetaState {
                 *all = all.union(&lanes);
             }
             self.note_guessed_absences(&name, &guessed);
+        }
+    }
+
+    /// The conversion has given each job all lanes of a file that came after a withdrawal. But one that went by the headers,
+    /// and was accepted after the last withdrawal, has left those persons out.
+    pub(crate) fn leave_late_lanes_out_of_version_7(&mut self) {
+        let inputs =
+            self.datasets.iter().map(|(name, entry)| (name, entry.persons.withheld_by_header()));
+        let late = BTreeMap::from_iter(inputs.filter(|(_, lanes)| !lanes.is_empty()));
+        let absent = self.jobs.iter().filter_map(|(job, record)| {
+            let entry = self.dataset_counted_by(*job)?;
+            let lanes = late.get(&entry.dataset.name)?;
+            let is_by_headers =
+                matches!(record.spec.program.labels.names, NamedBy::Files | NamedBy::Pool);
+            (is_by_headers && entry.last_job_before_consent < Some(*job))
+                .then(|| (*job, lanes.clone()))
+        });
+        for (job, lanes) in Vec::from_iter(absent) {
+            self.jobs.entry(job).and_modify(|record| {
+                let reads = Arc::make_mut(&mut record.reads);
+                reads.lanes = reads.lanes.difference(&lanes);
+            });
         }
     }
 

@@ -7,9 +7,13 @@
 mod carrying;
 mod descendants;
 mod guesses;
+mod paths;
+mod readmissions;
 mod recall;
 mod recording;
+mod uncounted;
 
+pub(crate) use paths::PathKey;
 pub use recording::Reads;
 
 use crate::blobs::Hidden;
@@ -43,6 +47,9 @@ enum Step {
         members: BTreeMap<JobId, BTreeMap<MemberId, Vec<String>>>,
         #[serde(with = "sluice_protocol::encoding::since::Field::<9>")]
         forfeits: crate::cohort::Forfeits,
+        /// The hidden outputs that it removes, also those that only share a file with its persons.
+        #[serde(with = "sluice_protocol::encoding::since::Field::<9>")]
+        expired: BTreeSet<JobId>,
     },
     Readmit(BTreeSet<String>),
     Relabel(Option<Sheet>),
@@ -106,15 +113,17 @@ impl MetaState {
         let (step, preview) = match consent {
             Consent::Withdraw(request) => self.plan_withdrawal(entry, request)?,
             Consent::Readmit(labels) => {
-                let withdrawn = entry.persons.withdrawn_names();
-                if let Some(label) =
-                    labels.iter().find(|label| !withdrawn.contains(&name_hash(label)))
+                // It may be repeated, as after a restore that has made it again by itself.
+                let known = entry.persons.withdrawn_names() | &self.readmitted_names(entry);
+                if let Some(label) = labels.iter().find(|label| !known.contains(&name_hash(label)))
                 {
                     return Err(Refusal::not_found(format!(
                         "{label} is not withdrawn from {name}"
                     )));
                 }
-                (Step::Readmit(labels.clone()), Preview::default())
+                let mut labels = labels.clone();
+                labels.retain(|label| entry.persons.withdrawn_names().contains(&name_hash(label)));
+                (Step::Readmit(labels), Preview::default())
             }
             Consent::Relabel(Relabel { sheet, state }) => {
                 entry.check_state(*state)?;
@@ -165,19 +174,23 @@ impl MetaState {
         }
         let (ruling, mut preview) = plan?;
         preview.exports = entry.links_lacking(&names);
-        preview.expired_outputs = self.expired_outputs(entry, &ruling, &request.labels);
         let files = &preview.dropped_files | &preview.kept_files;
         let taken = Vec::from_iter(entry.files_named(&files).into_values());
         // Only by its hash is a file known when it comes again.
         if !request.is_confirmed && taken.iter().any(|file| file.hash.is_none()) {
             entry.check_hashed()?;
         }
+        preview.expired_outputs =
+            self.expired_outputs(entry, &ruling, &request.labels, &taken, confirms_losses);
+        let removed = preview.expired_outputs.iter().filter(|output| !output.holds.is_empty());
+        let expired =
+            removed.map(|output| output.job).filter(|_| self.rules == Rules::Present).collect();
         preview.members = self.delivered_members(&entry.dataset.name, &taken);
         let forfeits = match confirms_losses {
             true => self.forfeits(entry, &ruling, &preview.kept_files),
             false => Default::default(),
         };
-        Ok((Step::Withdraw { ruling, files, members: request.members, forfeits }, preview))
+        Ok((Step::Withdraw { ruling, files, members: request.members, forfeits, expired }, preview))
     }
 
     fn check_room_for_memos(&self, entry: &Entry) -> Result<(), Refusal> {
@@ -190,12 +203,15 @@ impl MetaState {
         Ok(())
     }
 
-    /// The hidden outputs that a withdrawal would remove, and those of the data set's owner that it cannot judge.
+    /// The hidden outputs that a withdrawal of these files would remove, those that its erasure would wait for, and those of
+    /// the data set's owner that it cannot judge.
     fn expired_outputs(
         &self,
         entry: &Entry,
         ruling: &Ruling,
         labels: &BTreeSet<String>,
+        files: &[&DataFile],
+        confirms_losses: bool,
     ) -> Vec<ExpiredOutput> {
         let held = LazyCell::new(|| {
             let mut after = Persons::clone(&entry.persons);
@@ -213,18 +229,41 @@ impl MetaState {
         let is_untraced = |hidden: &Hidden| {
             hidden.has_paths || !hidden.lanes.is_empty() && !hidden.lanes.intersects(&recorded)
         };
+        let by_path = LazyCell::new(|| paths::LanesByPath::of(entry, files.iter().copied()));
+        let keepers_for = |is_meant: &dyn Fn(&u64) -> bool| {
+            let meant = held.iter().filter(|(name, _)| is_meant(name));
+            self.hidden_keepers_of(&meant.flat_map(|(_, lanes)| lanes.iter()).collect())
+        };
+        // Only a repeat confirms such a loss, since no first withdrawal has told of it.
+        let is_confirmed =
+            |name: &u64| confirms_losses && entry.persons.withdrawn_names().contains(name);
+        let keepers = LazyCell::new(|| keepers_for(&|_| true));
+        let forfeited = LazyCell::new(|| keepers_for(&is_confirmed));
         let mut expired = Vec::new();
         for (job, hidden) in self.hidden_outputs() {
+            let mut own = hidden.lanes.clone();
+            if hidden.user == entry.owner && !hidden.paths.is_empty() {
+                own = own.union(&by_path.at(&hidden.paths));
+            }
             let is_held = |label: &&String| {
-                held.get(&name_hash(label)).is_some_and(|lanes| lanes.intersects(&hidden.lanes))
+                held.get(&name_hash(label)).is_some_and(|lanes| lanes.intersects(&own))
             };
-            let holds = BTreeSet::from_iter(labels.iter().filter(is_held).cloned());
-            if !holds.is_empty() || hidden.user == entry.owner && is_untraced(hidden) {
+            let mut holds = BTreeSet::from_iter(labels.iter().filter(is_held).cloned());
+            if holds.is_empty() && forfeited.contains(&job) {
+                holds
+                    .extend(labels.iter().filter(|label| is_confirmed(&name_hash(label))).cloned());
+            }
+            let delays_erasure = holds.is_empty() && keepers.contains(&job);
+            if !holds.is_empty()
+                || delays_erasure
+                || hidden.user == entry.owner && is_untraced(hidden)
+            {
                 expired.push(ExpiredOutput {
                     job,
                     user: hidden.user.clone(),
                     kind: hidden.kind.clone(),
                     holds,
+                    delays_erasure,
                 });
             }
         }
@@ -319,11 +358,19 @@ impl MetaState {
                 let names = labels.iter().map(|label| name_hash(label)).collect();
                 self.note_readmission(name, &names);
                 self.forget_awaited(name, &names);
+                self.remember_readmissions(name, &names);
             }
             Step::Carry { roll, files } => self.take_roll(name, roll, files),
             Step::Relabel(sheet) => self.relabel(name, sheet.as_ref()),
             Step::Describe(headers) => self.describe_files(name, headers),
             Step::Follow => {}
+        }
+        if self.rules == Rules::Present {
+            self.trace_paths(name);
+            // A lost history may have stored what this one has not.
+            if change.step != Step::Follow {
+                self.spare_needless_marks(name);
+            }
         }
         let mut edit = edit.clone();
         if let Some(entry) = self.datasets.get_mut(name) {
@@ -414,8 +461,9 @@ impl MetaState {
     /// Has all erased that a user's own request has withdrawn, besides the lanes that were withdrawn `before`. A repeat
     /// also erases those of its names.
     pub(crate) fn erase_for_consent(&mut self, name: &str, change: &ConsentChange, before: &Lanes) {
-        if let Step::Withdraw { forfeits, .. } = &change.step {
+        if let Step::Withdraw { forfeits, expired, .. } = &change.step {
             self.forfeit(forfeits);
+            self.remove_hidden(expired);
         }
         let Some(entry) = self.datasets.get(name).filter(|_| change.step != Step::Follow) else {
             return;

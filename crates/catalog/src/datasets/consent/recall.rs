@@ -64,6 +64,20 @@ fn names_of(recalled: &Recalled, files: &[DataFile]) -> BTreeSet<String> {
     files.iter().filter(is_listed).map(|file| file.name.clone()).collect()
 }
 
+impl Entry {
+    /// Refuses to let anybody read a file that a recalled withdrawal could not drop, since no other was left.
+    pub(crate) fn check_no_file_is_barred(&self) -> Result<(), Refusal> {
+        if self.is_growing() || !self.persons.has_barred_file() {
+            return Ok(());
+        }
+        let name = &self.dataset.name;
+        Err(Refusal::conflict(format!(
+            "data:{name} has a file of a sample that was withdrawn before a restore; repeat that \
+             withdrawal, or run `sluice data rm {name}` if it has no other file"
+        )))
+    }
+}
+
 impl MetaState {
     /// Has the workers remember the withdrawals of these names from a data set.
     pub(super) fn remember_consents(&mut self, name: &str, labels: &BTreeSet<NameHash>) {
@@ -74,14 +88,17 @@ impl MetaState {
     }
 
     /// The same for a withdrawal that is repeated, unless that is the last that they have heard of it. They may have heard
-    /// nothing from an old release, or of a readmission from a history that is lost.
+    /// nothing from an old release, or of a readmission from a history that is lost. One that this log has yet to hear of
+    /// can only undo the memos of earlier epochs.
     pub(super) fn remember_consents_again(&mut self, name: &str, labels: &BTreeSet<NameHash>) {
         let mut facts = self.consent_facts(name, labels);
         let latest =
-            self.memos.latest.iter().filter_map(|memo| Some((subject_of(&memo.fact)?, &memo.fact)));
+            self.memos.latest.iter().filter_map(|memo| Some((subject_of(&memo.fact)?, memo)));
         let latest = BTreeMap::from_iter(latest);
+        let is_recent = |memo: &Memo| memo.id.0 == self.id_offset || self.rules == Rules::Version8;
         facts.retain(|fact| {
-            subject_of(fact).and_then(|subject| latest.get(&subject)) != Some(&fact)
+            let last = subject_of(fact).and_then(|subject| latest.get(&subject));
+            !last.is_some_and(|last| last.fact == *fact && is_recent(last))
         });
         self.remember(facts);
     }
@@ -96,12 +113,16 @@ impl MetaState {
             label,
             files,
         };
-        entry.persons.withheld_files(labels).into_iter().map(fact).collect()
+        let mut withheld = entry.persons.withheld_files(labels);
+        for file in withheld.values_mut().flatten().flatten() {
+            file.is_nobody_elses &= self.rules == Rules::Present;
+        }
+        withheld.into_iter().map(fact).collect()
     }
 
     /// The withdrawals that the log has lost and that this change makes again, by the names of their data sets. A lost
-    /// readmission is not made again, but it cancels a lost withdrawal.
-    pub fn lost_withdrawals(&self, change: &Change) -> BTreeMap<String, Recalled> {
+    /// readmission cancels a lost withdrawal.
+    fn lost_withdrawals(&self, change: &Change) -> BTreeMap<String, Recalled> {
         let mut by_name = BTreeMap::<_, Recalled>::new();
         for memo in self.memos.due_with(change) {
             if let Fact::Consent { owner, dataset, label, files } = memo.fact {
@@ -114,6 +135,12 @@ impl MetaState {
             Some((name.clone(), by_name.remove(&(entry.owner.clone(), name.clone()))?))
         };
         self.datasets.iter().filter_map(lost).filter(|(_, labels)| !labels.is_empty()).collect()
+    }
+
+    /// The data sets in which this change makes a lost withdrawal or readmission again.
+    pub fn edited_by_recall(&self, change: &Change) -> BTreeSet<String> {
+        let readmitted = self.lost_readmissions(change).into_keys();
+        self.lost_withdrawals(change).into_keys().chain(readmitted).collect()
     }
 
     pub(crate) fn repeat_lost_withdrawals(&mut self, change: &Change) {
@@ -314,7 +341,7 @@ impl MetaState {
         self.spare_lanes(&lanes);
     }
 
-    /// Follows the readmissions among a worker's memos that the log has lost. Those persons stay withdrawn here, but a
+    /// Follows the readmissions among a worker's memos that the log has lost. Those persons may stay withdrawn here, but a
     /// later output of that history may have their old pileups.
     pub(crate) fn spare_readmitted(&mut self, held: &[Memo]) {
         for memo in self.memos.forgotten(held) {
@@ -354,8 +381,14 @@ impl MetaState {
     /// Drops and marks a data set's files as its table says, by an edit that no user has asked for. If it cannot be
     /// edited now, every job is still told to leave those reads out.
     pub(crate) fn follow_withdrawals(&mut self, name: &str) {
-        let has_any = |entry: &&Entry| entry.persons.has_withdrawn_reads();
-        let Some(entry) = self.datasets.get(name).filter(has_any) else { return };
+        if self.datasets.get(name).is_some_and(|entry| entry.persons.has_withdrawn_reads()) {
+            self.follow_table(name);
+        }
+    }
+
+    /// The same, also if the table has no withdrawn reads left.
+    pub(super) fn follow_table(&mut self, name: &str) {
+        let entry = &self.datasets[name];
         let (mut barred, mismarked) = entry.persons.out_of_step(&entry.dataset.files);
         // A data set cannot be empty.
         if barred.len() == entry.dataset.files.len() {

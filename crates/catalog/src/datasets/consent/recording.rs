@@ -31,6 +31,12 @@ pub struct Reads {
     /// The further lanes that it may have, since they were only guessed to be those of a person who was withdrawn then.
     #[serde(with = "since::Field::<9>")]
     pub(crate) guessed_absent: BTreeMap<NameHash, Lanes>,
+    /// The files that it names by [their paths](super::paths), for as long as it has an output.
+    #[serde(with = "since::Field::<9>")]
+    pub(crate) paths: Vec<super::PathKey>,
+    /// The lanes that withdrawals have found in those.
+    #[serde(with = "since::Field::<9>")]
+    pub(crate) traced: Lanes,
 }
 
 /// Whether a job's sheet may be a mere try on a part of the data set. One that delivers changes is a night, also if
@@ -83,6 +89,9 @@ impl MetaState {
         let naming = spec.program.labels.naming.as_deref();
         let has_sheet = naming.is_some_and(|naming| naming.sheet.is_some());
         let mut reads = Reads { has_recorded_names: has_sheet, ..Reads::default() };
+        if self.rules == Rules::Present {
+            reads.paths = super::paths::keys_read_by(spec);
+        }
         let mut rules = BTreeMap::new();
         for entry in dataset_names(&spec.inputs).filter_map(|name| self.datasets.get(name)) {
             if let Some(earlier) = self.reads_behind(entry) {

@@ -58,7 +58,11 @@ impl StoreSurvey {
         let (files, files_to_erase) = (store.current().len(), store.unneeded().len());
         let returned = cluster.returned_members(store).len();
         let telling = store.telling().difference(&store.unneeded()).len();
-        let expired = store.expired_members();
+        // One with withdrawn reads counts as a former file, for which an erasure waits.
+        let withdrawn = std::cell::LazyCell::new(|| cluster.meta.withdrawn_lanes());
+        let all_expired = store.expired_members();
+        let expired = all_expired.iter().filter(|member| !store.has_any_lane(*member, &withdrawn));
+        let expired = sluice_protocol::Members::from_iter(expired);
         let forgotten = store.forgotten();
         let counted = store.held().difference(&forgotten).difference(&store.resting_originals());
         let counted = counted.difference(&expired);
@@ -69,7 +73,7 @@ impl StoreSurvey {
         let wanted_copies = Copies::kept_on(cluster.store_copies(), machines);
         // After a restore, a batch that no file and no output needs may be gone, and nothing could repair it.
         let idle = forgotten
-            .union(&expired)
+            .union(&all_expired)
             .union(&store.spares().intersection(&cluster.lost_members(store)))
             .union(&store.unneeded());
         let idle =

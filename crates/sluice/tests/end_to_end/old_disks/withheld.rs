@@ -93,6 +93,28 @@ fn an_upgrade_erases_the_names_of_withheld_files_and_read_groups_and_keeps_every
     assert_eq!(workers_files_with_the_name(&sandbox), [""; 0]);
 }
 
+#[test]
+fn no_repeated_withdrawal_or_relabel_changes_those_in_a_file_that_came_after_it() {
+    let sandbox = upgraded();
+    sandbox.shell(
+        "sluice data withdraw plain Wilhelmina; sluice data withdraw pool Wilhelmina --confirm",
+    );
+    assert_eq!(has_everybody_else(&sandbox), "");
+    sandbox.shell(
+        "sluice data relabel named --sample-sheet sheet.csv; sluice data withdraw named Wilhelmina",
+    );
+    assert_eq!(has_everybody_else(&sandbox), "");
+}
+
+#[test]
+#[should_panic(expected = "an unchanged sample is listed")]
+fn nor_does_one_before_the_first_night_with_a_sheet_of_version_7() {
+    let sandbox = upgraded();
+    sandbox.ok("data relabel named --sample-sheet sheet.csv");
+    sandbox.ok("data withdraw named Wilhelmina --confirm");
+    assert!(has_everybody_else(&sandbox).is_empty(), "an unchanged sample is listed");
+}
+
 /// Runs a night over `sexed` with the sheet of version 7, and one whose options do not name Xanthippe. It keeps only the latter.
 fn nights_without_her_lines(sandbox: &Sandbox) {
     let night = "run variants --reference reference.fa --genotypes --ploidy-file ploidy --sexes sexes \
