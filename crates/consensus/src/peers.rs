@@ -210,8 +210,8 @@ struct Peer {
     /// so that a member can be replaced on another machine without restarting the rest.
     announced: String,
     accepted_entries: Option<Instant>,
-    /// Whether it has yet to accept the last entries that were sent to it. Heartbeats have none.
-    lacks_entries: bool,
+    /// When it was first sent entries after it last accepted some. Heartbeats have none.
+    lacks_entries_since: Option<Instant>,
     /// When it was first called after it was last heard.
     unanswered_since: Option<Instant>,
     /// When the latest long call to it began, and what it last said of that call, until it ends.
@@ -232,6 +232,10 @@ impl Peer {
         self.unanswered_since.is_some_and(|since| since.elapsed() > MISSING_AFTER)
     }
 
+    fn gets_only_heartbeats(&self) -> bool {
+        self.follows() && self.lacks_entries_since.is_some_and(|it| it.elapsed() > CALL_TIMEOUT / 2)
+    }
+
     fn follows(&self) -> bool {
         self.accepted_entries.is_some_and(|at| at.elapsed() < CALL_TIMEOUT)
     }
@@ -246,7 +250,7 @@ impl Peers {
             address: at.clone(),
             announced: at.clone(),
             accepted_entries: None,
-            lacks_entries: false,
+            lacks_entries_since: None,
             unanswered_since: None,
             progress: None,
             version: None,
@@ -494,7 +498,7 @@ impl Peers {
     }
 
     pub fn has_all_entries(&self, id: MemberId) -> bool {
-        self.with_peer(id, |peer| peer.follows() && !peer.lacks_entries)
+        self.with_peer(id, |peer| peer.follows() && peer.lacks_entries_since.is_none())
     }
 
     /// What a peer last said of a long call that is under way.
@@ -519,7 +523,7 @@ impl Peers {
                 Some(format!("scheduler {id} is receiving the log at {rate}/s"))
             }
             Some((_, Progress::Storing)) => Some(format!("scheduler {id} is waiting for its disk")),
-            None if peer.follows() && peer.lacks_entries => Some(format!(
+            None if peer.gets_only_heartbeats() => Some(format!(
                 "scheduler {id} gets heartbeats but not the log; check the network's MTU"
             )),
             None => peer.is_missing().then(|| format!("scheduler {id} does not answer")),
@@ -806,7 +810,10 @@ impl PeerClient {
     }
 
     pub fn set_lacks_entries(&self, lacks: bool) {
-        self.peers.with_peer(self.to, |peer| peer.lacks_entries = lacks);
+        self.peers.with_peer(self.to, |peer| {
+            peer.lacks_entries_since =
+                lacks.then(|| peer.lacks_entries_since.unwrap_or_else(Instant::now))
+        });
     }
 
     /// How long ago this member last voted.

@@ -30,13 +30,15 @@ fn a_leader_whose_large_packets_are_dropped_gives_way() {
 }
 
 #[test]
-fn a_leader_stays_if_no_other_could_commit_either() {
+fn a_leader_stays_and_says_why_if_no_other_could_commit_either() {
     let cluster = Cluster::started(3);
     let [leader, ..] = cluster.roles::<3>();
     let (terms, line) = (cluster.leaders(), line_of(10_000));
     cluster.narrow(&[1, 2, 3]);
     assert!(cluster.propose(leader, &line));
     sleep(4 * A_WHILE);
+    let why = cluster.slow_commit(leader).unwrap();
+    assert!(why.contains("MTU") && !why.contains("disk"), "{why}");
     cluster.narrow(&[]);
     eventually("the commit", || cluster.diary().contains(&line).then_some(()));
     assert_eq!(cluster.leaders(), terms);

@@ -323,6 +323,10 @@ impl Cluster {
         self.as_leader(id, |leadership| leadership.proposer.propose(line.to_owned())).is_some()
     }
 
+    pub fn slow_commit(&self, id: MemberId) -> Option<String> {
+        self.as_leader(id, |leadership| leadership.proposer.slow_commit())?
+    }
+
     /// Commits a line, proposing it once in each term that lacks it.
     pub fn commit(&self, line: &str) {
         let mut proposed_in = 0;
