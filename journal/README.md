@@ -109,6 +109,7 @@ These ten, in this order, explain most of the design. They use today's names and
 - [A commit records what it counted](a-commit-records-what-it-counted.md)
 - [An error is not an answer](an-error-is-not-an-answer.md): the check of files that may have been rewritten
 - [A folder's log proves itself](a-log-that-proves-itself.md)
+- [Tests lower the thresholds](low-thresholds.md)
 - [Which copies count](which-copies-count.md)
 - [No verdict without evidence](verdicts-need-evidence.md): kinship and sex checks
 

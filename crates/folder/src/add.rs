@@ -7,14 +7,14 @@ use crate::register::{Entry, Register, Scope, lines_for};
 use crate::round::{Culprits, Fate, Round};
 use serde::Serialize;
 use sluice_catalog::persons::{NameHash, Names};
-use sluice_mapreduce::{BadFiles, Failure, Result, Sheet, disk, tails};
+use sluice_mapreduce::{BadFiles, Failure, Result, Sheet, Threshold, disk, tails};
 use sluice_plan::merging::MAX_BATCH_MEMBERS;
 use sluice_protocol::{Header, check_one_file_each, name_hash};
 use std::collections::{BTreeMap, BTreeSet, HashMap, HashSet};
 use std::path::PathBuf;
 
 /// A round ends with the file that takes it past this size. That bounds its temporary files, and what a kill costs.
-const FULL_ROUND_BYTES: u64 = 64 << 30;
+const FULL_ROUND_BYTES: Threshold<u64> = Threshold::new(64 << 30, 1);
 
 /// What `sluice cohort add` is given.
 #[derive(Default)]
@@ -109,7 +109,7 @@ fn next_round<'a, 'b>(sources: &'b [&'a Source]) -> &'b [&'a Source] {
     let mut bytes = 0;
     let fits = |source: &&&Source| {
         bytes += source.bytes;
-        bytes - source.bytes < FULL_ROUND_BYTES
+        bytes - source.bytes < FULL_ROUND_BYTES.get()
     };
     &sources[..sources.iter().take(most).take_while(fits).count()]
 }

@@ -13,7 +13,7 @@ use crate::log::Ticket;
 use crate::manifest::{FORMAT, OLDEST_FORMAT, TicketId};
 use crate::place::{DATA, Draft};
 use serde::{Deserialize, Serialize};
-use sluice_mapreduce::{ContentHash, ContentHasher, Result, disk};
+use sluice_mapreduce::{ContentHash, ContentHasher, Result, Threshold, disk};
 use sluice_protocol::Partition;
 use sluice_storage::side_by_side;
 use std::collections::BTreeMap;
@@ -25,9 +25,9 @@ use xxhash_rust::xxh3::xxh3_64_with_seed;
 pub const BLOCK_BYTES: u64 = 8 << 10;
 pub const CHECKSUM_BYTES: u64 = 8;
 /// A pack ends with the layer that takes it past this size.
-const FULL_PACK_BYTES: u64 = 1 << 30;
+const FULL_PACK_BYTES: Threshold<u64> = Threshold::new(1 << 30, 8 << 10);
 /// A larger layer waits for its turn in a temporary file.
-const MAX_SPOOLED_BYTES: usize = 4 << 20;
+const MAX_SPOOLED_BYTES: Threshold<usize> = Threshold::new(4 << 20, 256);
 const BUFFER_BYTES: usize = 1 << 20;
 
 /// One layer for each range, in packs of ascending ranges.
@@ -200,7 +200,7 @@ impl Packer {
             };
             writer.push_layer(made).map_err(disk(&writer.draft.path))?;
             self.next += 1;
-            match writer.pack.bytes >= FULL_PACK_BYTES {
+            match writer.pack.bytes >= FULL_PACK_BYTES.get() {
                 true => full.push(writer),
                 false => self.open = Some(writer),
             }
@@ -245,7 +245,7 @@ impl Ticket<'_> {
             {
                 return Ok(Vec::new());
             }
-            let content = SpooledTempFile::new_in(MAX_SPOOLED_BYTES, &work.scratch);
+            let content = SpooledTempFile::new_in(MAX_SPOOLED_BYTES.get(), &work.scratch);
             let mut out = BufWriter::new(Made::new(content));
             sluice_mapreduce::catching_panics(|| make(range, &mut out))?;
             let made = out.into_inner().map_err(|error| disk(&work.scratch)(error.into_error()))?;

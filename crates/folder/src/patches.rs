@@ -14,13 +14,13 @@ use crate::manifest::{DRAFT, FORMAT};
 use base64::Engine;
 use base64::engine::general_purpose::STANDARD as BASE64;
 use serde::{Deserialize, Serialize};
-use sluice_mapreduce::{ContentHash, Result};
+use sluice_mapreduce::{ContentHash, Result, Threshold};
 use std::collections::VecDeque;
 use std::io::{self, Read, Write};
 use std::sync::{Arc, Mutex, PoisonError};
 
 /// A manifest of this length takes one block of a disk anyway.
-const MAX_WHOLE_BYTES: usize = 4000;
+const MAX_WHOLE_BYTES: Threshold<usize> = Threshold::new(4000, 0);
 const DIGIT_BITS: u32 = 4;
 /// A command reads the log many times, and meets the same few bases.
 const MAX_KNOWN_BASES: usize = 8;
@@ -40,7 +40,7 @@ pub struct Patch {
 
 /// The number of the base of a manifest that has this JSON, unless it is stored whole.
 pub fn base_of(number: u64, json: &str) -> Option<u64> {
-    Some(without_last_digit(number)).filter(|base| *base > 0 && json.len() > MAX_WHOLE_BYTES)
+    Some(without_last_digit(number)).filter(|base| *base > 0 && json.len() > MAX_WHOLE_BYTES.get())
 }
 
 fn without_last_digit(number: u64) -> u64 {

@@ -4,7 +4,7 @@
 
 use crate::pack::{BLOCK_BYTES, CHECKSUM_BYTES, Layers, Listed, Pack};
 use crate::place::Place;
-use sluice_mapreduce::{Failure, PartBytes, ReadAt, Result};
+use sluice_mapreduce::{Failure, PartBytes, ReadAt, Result, Threshold};
 use sluice_protocol::Partition;
 use sluice_storage::{REQUESTS_AT_ONCE, side_by_side};
 use std::collections::{HashMap, VecDeque};
@@ -16,7 +16,7 @@ const PAGE_BYTES: u64 = 16 * BLOCK_BYTES;
 const MAX_PAGES_AHEAD: u64 = 32;
 const MAX_CACHED_PAGES: usize = 4096;
 /// So much takes about as long as a request, so a pack or a layer of this size is read whole.
-const SMALL_BYTES: u64 = 1 << 20;
+const SMALL_BYTES: Threshold<u64> = Threshold::new(1 << 20, 256);
 
 /// A pack's nonce, and a page's number in it.
 type PageId = (u64, u64);
@@ -52,7 +52,7 @@ impl Extent {
     fn tail(&self) -> Range<u64> {
         let Listed { bytes, .. } = self.listed;
         let end = self.start + bytes;
-        end - if bytes <= SMALL_BYTES { bytes } else { PAGE_BYTES }..end
+        end - if bytes <= SMALL_BYTES.get() { bytes } else { PAGE_BYTES }..end
     }
 }
 
@@ -165,7 +165,7 @@ impl<'a> Reader<'a> {
         if let Some(known) = locked(&self.cache.indexes).get(&pack.nonce) {
             return Ok(known.clone());
         }
-        if self.place.is_remote() && pack.bytes <= SMALL_BYTES {
+        if self.place.is_remote() && pack.bytes <= SMALL_BYTES.get() {
             self.load(pack, 0..pack.bytes, 0)?;
         }
         let coded = self.read(pack, pack.bytes - pack.index_bytes..pack.bytes, 0)?;

@@ -44,6 +44,7 @@ mod standard_input;
 mod strips;
 mod tasks;
 mod temp_folder;
+mod threshold;
 mod trial;
 pub mod typed;
 mod workspace;
@@ -94,6 +95,7 @@ pub use tasks::{
     repartition,
 };
 pub use temp_folder::{TempFolder, remove_tree};
+pub use threshold::Threshold;
 pub use trial::trial;
 pub use workspace::{LocalPool, LookUpMemory, MemoryLoan, MemoryPool, Workspace};
 pub use writers::{is_local_and_may_hide_writes, local_disk, shows_next_write};

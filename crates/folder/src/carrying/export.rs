@@ -9,7 +9,7 @@ use crate::settings::Settings;
 use crate::{Cohort, Snapshot, log};
 use sluice_mapreduce::cohort::{carve, labels_of, renumber};
 use sluice_mapreduce::{
-    Description, Failure, Job, Opened, PartBytes, Result, Sheet, disk, unwritable,
+    Description, Failure, Job, Opened, PartBytes, Result, Sheet, Threshold, disk, unwritable,
 };
 use sluice_protocol::{
     BasePart, CarriedFile, CopyOrder, LEDGER, MemberId, Members, Partition, Review, Roll,
@@ -22,7 +22,7 @@ use std::path::Path;
 use std::sync::Mutex;
 
 /// Blobs are fetched together until they have this size. That bounds the temporary files.
-const WINDOW_BYTES: u64 = 1 << 30;
+const WINDOW_BYTES: Threshold<u64> = Threshold::new(1 << 30, 4 << 10);
 
 /// Some files of the data set, by the members that they have there.
 type Wanted<'a> = BTreeMap<MemberId, (&'a CarriedFile, &'a StoredFile)>;
@@ -292,7 +292,7 @@ impl<'a> Source<'a> {
             let mut bytes = 0;
             let fits = |blob: &&BasePart| {
                 bytes += blob.bytes;
-                bytes - blob.bytes < WINDOW_BYTES
+                bytes - blob.bytes < WINDOW_BYTES.get()
             };
             let window = *next..*next + self.blobs[*next..].iter().take_while(fits).count();
             let paths = Vec::from_iter(window.clone().map(path));

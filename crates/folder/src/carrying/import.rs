@@ -11,7 +11,9 @@ use crate::register::{Register, Scope};
 use crate::settings::Settings;
 use crate::{Cohort, Snapshot};
 use sluice_mapreduce::cohort::renumber;
-use sluice_mapreduce::{Description, Host, Job, LabelRules, Program, Result, Sheet, disk};
+use sluice_mapreduce::{
+    Description, Host, Job, LabelRules, Program, Result, Sheet, Threshold, disk,
+};
 use sluice_protocol::{
     Attribution, CarriedFile, ContentHash, Grounds, ImportedBatch, LEDGER, MemberId, Members,
     Partition, Roll, StoreOrigin, StoreOutline, StoredFile, Transcript, WhichStore,
@@ -23,9 +25,9 @@ use std::io::BufWriter;
 use std::path::Path;
 
 /// So many files go into one entry of the cluster's log.
-const MAX_FILES_AT_ONCE: usize = 5000;
+const MAX_FILES_AT_ONCE: Threshold<usize> = Threshold::new(5000, 2);
 /// A batch lies in temporary files until the cluster has it. A larger one goes in pieces, which the cluster merges.
-const MAX_BATCH_BYTES: u64 = 64 << 30;
+const MAX_BATCH_BYTES: Threshold<u64> = Threshold::new(64 << 30, 1);
 
 /// The job by which a cluster makes the cohort's table out of what was imported.
 pub struct Night {
@@ -158,11 +160,12 @@ impl Errand<'_> {
         let is_unknown = |told: &&Attribution| {
             told.withdrawn_names().next().is_none() && known.like(told).is_none()
         };
-        let former = Vec::from_iter(roll.others.iter().filter(is_unknown).take(MAX_FILES_AT_ONCE));
+        let former =
+            Vec::from_iter(roll.others.iter().filter(is_unknown).take(MAX_FILES_AT_ONCE.get()));
         // An empty data set can be edited only by giving it files.
         if !files.is_empty() || !former.is_empty() && !transcript.roll.files.is_empty() {
             let mut news = Roll {
-                files: files.into_iter().take(MAX_FILES_AT_ONCE).cloned().collect(),
+                files: files.into_iter().take(MAX_FILES_AT_ONCE.get()).cloned().collect(),
                 has_sheet: roll.has_sheet,
                 ..rolls::withdrawals_for(&transcript.roll, &roll)
             };
@@ -246,7 +249,7 @@ impl Errand<'_> {
             let wanted =
                 Vec::from_iter(batch.members.iter().filter(|member| lacking.contains_key(member)));
             let member_bytes = batch.layers.stored_bytes().div_ceil(batch.members.len() as u64);
-            for some in wanted.chunks((MAX_BATCH_BYTES / member_bytes).max(1) as usize) {
+            for some in wanted.chunks((MAX_BATCH_BYTES.get() / member_bytes).max(1) as usize) {
                 let first = shipment.first;
                 let departure =
                     Departure { snapshot, job, members: some.iter().copied().collect(), first };

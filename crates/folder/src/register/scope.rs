@@ -14,7 +14,7 @@ use crate::{Snapshot, Workplace};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use sluice_catalog::persons::{NameHash, Names, Persons, Records, TableHead};
-use sluice_mapreduce::{ContentHash, Failure, Result, tails, unwritable};
+use sluice_mapreduce::{ContentHash, Failure, Result, Threshold, tails, unwritable};
 use sluice_protocol::encoding::{self, Version};
 use sluice_protocol::{DataFile, Header, Members, name_hash};
 use std::collections::{BTreeMap, BTreeSet};
@@ -63,9 +63,9 @@ impl Scope {
 
     /// The same for a command that writes nothing back. Many rows are read faster together with all others.
     pub fn to_read<'a>(names: impl IntoIterator<Item = &'a String>) -> Scope {
-        const MANY_FILES: usize = 10_000;
+        const MANY_FILES: Threshold<usize> = Threshold::new(10_000, 2);
         let scope = Scope::of_files(names);
-        if scope.keys.len() < MANY_FILES { scope } else { Scope::whole() }
+        if scope.keys.len() < MANY_FILES.get() { scope } else { Scope::whole() }
     }
 
     /// Adds a file that is to be entered, which may concern further `persons` than its header and its lines name.

@@ -13,7 +13,7 @@ use super::ledger_index::IndexWriter;
 use super::trailer::{BODY, BlobWriter, Kind, Layer, Section, decode, encode};
 use super::{Members, Schema, Subset, malformed};
 use crate::block::{put_record, put_varint, take_record, take_varint};
-use crate::{ContentHash, KeyRange, PartBytes, ReadAt, Result, unwritable};
+use crate::{ContentHash, KeyRange, PartBytes, ReadAt, Result, Threshold, unwritable};
 use serde::{Deserialize, Serialize};
 use sluice_protocol::{BasePart, BatchLabel, LEDGER, LabelledBlob, MemberId, Partition};
 use smallvec::SmallVec;
@@ -22,8 +22,8 @@ use std::io::Write;
 use std::ops::Range;
 
 /// A block ends when its directory or its values have grown to this.
-const DIRECTORY_BYTES: usize = 16 << 10;
-const VALUES_BYTES: usize = 2 << 20;
+const DIRECTORY_BYTES: Threshold<usize> = Threshold::new(16 << 10, 64);
+const VALUES_BYTES: Threshold<usize> = Threshold::new(2 << 20, 256);
 /// A blob is verified in chunks of this size, so a shorter gap is not worth skipping.
 const MIN_GAP_BYTES: u64 = sluice_protocol::HASH_CHUNK_BYTES as u64;
 
@@ -90,7 +90,8 @@ impl<'a> BatchWriter<'a> {
         put_varint(&mut self.directory, value.len() as u64);
         key.clone_into(&mut self.last_key);
         self.values.extend_from_slice(value);
-        let is_full = self.directory.len() >= DIRECTORY_BYTES || self.values.len() >= VALUES_BYTES;
+        let is_full = self.directory.len() >= DIRECTORY_BYTES.get()
+            || self.values.len() >= VALUES_BYTES.get();
         if is_full { self.end_block() } else { Ok(()) }
     }
 

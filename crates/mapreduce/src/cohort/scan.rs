@@ -5,7 +5,7 @@ use super::ledger::Entry;
 use super::provisional::{Record, Settlement};
 use super::{Members, Schema, Subset, malformed, summarizer};
 use crate::tasks::write_part;
-use crate::{Job, KeyRange, PartBytes, Records, Result};
+use crate::{Job, KeyRange, PartBytes, Records, Result, Threshold};
 use sluice_protocol::{BatchLabel, MemberId, Partition};
 use std::cmp::Ordering;
 use std::collections::binary_heap::PeekMut;
@@ -14,7 +14,7 @@ use std::io::Write;
 
 /// The cursors of a scan read this much ahead between them, and none more than the second figure.
 const READ_AHEAD_BYTES: u64 = 32 << 20;
-const MAX_CURSOR_BYTES: u64 = 512 << 10;
+const MAX_CURSOR_BYTES: Threshold<u64> = Threshold::new(512 << 10, 64);
 
 /// Writes one batch that has these members of some others, which lie one after another in a file.
 pub fn merge_batches(
@@ -98,7 +98,7 @@ impl<'a> Scan<'a> {
         let mut cursors = BinaryHeap::new();
         for batch in batches.iter().filter(|batch| batch.ids.intersects(&members)) {
             let mut cursor =
-                Cursor::new(schema, batch, &members, groups, share.min(MAX_CURSOR_BYTES))?;
+                Cursor::new(schema, batch, &members, groups, share.min(MAX_CURSOR_BYTES.get()))?;
             if cursor.advance()? {
                 cursors.push(Earliest(Box::new(cursor)));
             }

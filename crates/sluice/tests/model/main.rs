@@ -70,6 +70,11 @@ fn every_plan_gives_the_models_table() {
     }
 }
 
+#[test]
+fn every_plan_gives_the_models_table_with_low_thresholds() {
+    explore_on(cluster_with_low_thresholds, 25, 25, check_plans);
+}
+
 /// Few random sites lie in a repeat whose reads show them at several positions.
 #[test]
 fn every_plan_calls_a_listed_indel_from_all_of_its_spellings() {
@@ -95,6 +100,14 @@ fn small_cluster(shape: u64) -> Sandbox {
     Sandbox::with_cluster(&format!(
         "--schedulers 1 --workers {workers} --threads {threads} --memory 64MiB"
     ))
+}
+
+/// Its few reads take the paths of a large cohort.
+fn cluster_with_low_thresholds(_: u64) -> Sandbox {
+    let mut sandbox = Sandbox::new();
+    sandbox.set(sluice::mapreduce::Threshold::VARIABLE, "1");
+    sandbox.up("--schedulers 1 --workers 2 --threads 2 --memory 128MiB");
+    sandbox
 }
 
 /// The same on other clusters, each of which is made from its number.

@@ -3,7 +3,7 @@
 use super::code::{CellWriter, Copies, Entry, compress, encode_directory, put_stretches};
 use crate::output::Caller;
 use rustc_hash::FxHashMap;
-use sluice_mapreduce::{Records, Result, Workspace, disk, unwritable};
+use sluice_mapreduce::{Records, Result, Threshold, Workspace, disk, unwritable};
 use sluice_pileups::lookahead::Lookahead;
 use sluice_pileups::pileup::{
     Allele, Change, Counts, Coverage, Lookup, Pileup, Sign, Site, Strands, decode_strands,
@@ -13,7 +13,7 @@ use std::io::{self, BufWriter, Seek, Write};
 use std::ops::Range;
 
 /// A window is held whole. One whose records take more room than this is not indexed, and is read from the pileups.
-const MAX_WINDOW_BYTES: usize = 32 << 20;
+const MAX_WINDOW_BYTES: Threshold<usize> = Threshold::new(32 << 20, 4 << 10);
 /// About the room that a long indel's record takes besides its key, or an allele's cells besides their bytes.
 const ALLELE_BYTES: usize = 128;
 /// Nor is one whose pileups have fewer bytes than this on average, as most of an exome's have. Such a pileup has a few
@@ -78,21 +78,21 @@ impl WindowRecords {
         let (mut held, mut bytes) = (WindowRecords::default(), 0);
         while let Some((sample, value)) = records.next_pileup(window)? {
             bytes += value.len();
-            if bytes <= MAX_WINDOW_BYTES {
+            if bytes <= MAX_WINDOW_BYTES.get() {
                 held.values.extend_from_slice(value);
                 held.pileups.push((number(sample)?, bytes - value.len()..bytes));
             }
         }
         while let Some((key, value)) = records.next_under(&window.key())? {
             bytes += key.len() + ALLELE_BYTES;
-            if bytes <= MAX_WINDOW_BYTES {
+            if bytes <= MAX_WINDOW_BYTES.get() {
                 let reads = decode_strands(value).ok_or_else(undecodable)?;
                 let of_sample = held.long_indels.entry(number(Key::long_indel_sample(key)?)?);
                 of_sample.or_default().push((Key::long_indel_of(key)?, reads));
             }
         }
         held.pileups.sort_unstable_by_key(|(sample, _)| *sample);
-        let fitting = MIN_MEAN_PILEUP_BYTES * held.pileups.len()..=MAX_WINDOW_BYTES;
+        let fitting = MIN_MEAN_PILEUP_BYTES * held.pileups.len()..=MAX_WINDOW_BYTES.get();
         Ok(fitting.contains(&bytes).then_some(held))
     }
 }
@@ -162,7 +162,7 @@ impl CellFinder {
                     &Counts::new(counts.site, reads),
                 );
             }
-            if ALLELE_BYTES * cells.len() + 8 * count > MAX_WINDOW_BYTES {
+            if ALLELE_BYTES * cells.len() + 8 * count > MAX_WINDOW_BYTES.get() {
                 return Ok(None);
             }
         }

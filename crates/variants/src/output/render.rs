@@ -4,17 +4,18 @@ use super::index::Chunks;
 use super::select::Places;
 use super::table::{Block, Table};
 use rayon::prelude::*;
+use sluice_mapreduce::Threshold;
 use sluice_pileups::bgzf;
 use std::io::{self, Read, Write};
 
 /// So many blocks at most are rendered side by side, and held until they can be written in order.
 pub const MAX_BLOCKS_AT_ONCE: usize = 16;
 /// A block that is larger than this is written as it is rendered.
-const MAX_HELD_BLOCK_BYTES: u64 = 1 << 20;
+const MAX_HELD_BLOCK_BYTES: Threshold<u64> = Threshold::new(1 << 20, 16);
 
 /// With fewer samples, or with terse cells, too little of the text is whole cells that repeat, and a
 /// general compressor makes it a fifth smaller.
-const MIN_WIDE_SAMPLES: usize = 200;
+const MIN_WIDE_SAMPLES: Threshold<usize> = Threshold::new(200, 3);
 
 /// Writes BGZF blocks, and returns their piece of the index. The bytes do not depend on the number
 /// of threads.
@@ -22,7 +23,7 @@ pub fn write_vcf(table: &dyn Table, out: &mut dyn Write) -> io::Result<Chunks> {
     let mut chunks = Chunks::find(Tee { from: table.text().reader(0), to: &mut *out })?;
     let is_wide = table
         .columns()?
-        .is_some_and(|(samples, style)| samples.len() >= MIN_WIDE_SAMPLES && !style.terse);
+        .is_some_and(|(samples, style)| samples.len() >= MIN_WIDE_SAMPLES.get() && !style.terse);
     write_blocks(table, &mut chunks, out, &|block, out| write_block(block, is_wide, out))?;
     Ok(chunks)
 }
@@ -62,7 +63,7 @@ pub fn write_blocks(
 
 /// Whether these are several blocks, and small enough to be rendered side by side.
 pub fn can_be_held(blocks: &[&dyn Block]) -> bool {
-    blocks.len() > 1 && blocks.iter().all(|block| block.bytes() <= MAX_HELD_BLOCK_BYTES)
+    blocks.len() > 1 && blocks.iter().all(|block| block.bytes() <= MAX_HELD_BLOCK_BYTES.get())
 }
 
 fn write_block(block: &dyn Block, is_wide: bool, out: &mut dyn Write) -> io::Result<Chunks> {

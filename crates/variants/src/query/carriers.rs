@@ -14,12 +14,12 @@ use crate::ploidy::Ploidy;
 use rayon::iter::{IntoParallelRefIterator, IntoParallelRefMutIterator, ParallelIterator};
 use rustc_hash::{FxHashMap, FxHashSet};
 use serde::{Deserialize, Serialize};
-use sluice_mapreduce::{Failure, Result};
+use sluice_mapreduce::{Failure, Result, Threshold};
 use sluice_pileups::pileup::{Change, Counts};
 use std::io::{self, Write};
 
 /// One thread makes a frame of about so many lines.
-const LINES_PER_FRAME: usize = 4 << 10;
+const LINES_PER_FRAME: Threshold<usize> = Threshold::new(4 << 10, 3);
 /// So many of a line's last columns are of the background, if there is one.
 pub const BACKGROUND_COLUMNS: usize = 4;
 
@@ -329,8 +329,8 @@ fn answer_from_calls(piece: &Piece<'_>, view: &View<'_>, out: &mut dyn Write) ->
         }
         let mut lines = 0;
         let shares = Vec::from_iter(rows.split_inclusive(|(_, carriers)| {
-            lines = if lines >= LINES_PER_FRAME { 0 } else { lines } + carriers.len();
-            lines >= LINES_PER_FRAME
+            lines = if lines >= LINES_PER_FRAME.get() { 0 } else { lines } + carriers.len();
+            lines >= LINES_PER_FRAME.get()
         }));
         // One frame is not worth starting the threads.
         let frame = |rows: &&[_]| frame_of_calls(plan, (table, &sexes), rows);

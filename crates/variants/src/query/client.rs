@@ -179,7 +179,7 @@ impl Asked {
             }
             (None, None) => self.ask_rows(holders, Reach::Rows, &self.query),
             (None, Some(earlier))
-                if self.query.regions.len() <= MAX_PLANNED_REGIONS
+                if self.query.regions.len() <= MAX_PLANNED_REGIONS.get()
                     && holders.also_hold(earlier)? =>
             {
                 self.ask_rows(holders, Reach::Since(earlier), &self.query)

@@ -7,7 +7,7 @@ use crate::output::{append_number, begin_parquet, tsv_cell, write_column};
 use parquet::basic::{Repetition, Type as Physical};
 use parquet::data_type::{ByteArray, ByteArrayType, DoubleType, Int64Type};
 use serde::{Deserialize, Serialize};
-use sluice_mapreduce::{Answer, Layout, OutputFormat, PartBytes, Result, disk};
+use sluice_mapreduce::{Answer, Layout, OutputFormat, PartBytes, Result, Threshold, disk};
 use std::fs::File;
 use std::io::{self, Write};
 use std::ops::Range;
@@ -17,7 +17,7 @@ use std::sync::mpsc;
 /// So many threads make text about as fast as one can write it.
 const TEXT_THREADS: usize = 8;
 /// A shorter series is not worth starting them.
-const MIN_SHARED_BYTES: u64 = 32 << 10;
+const MIN_SHARED_BYTES: Threshold<u64> = Threshold::new(32 << 10, 1);
 
 /// A value begins with one of these bytes. Any lower one is an integer by itself.
 const INTEGER: u8 = 251;
@@ -116,11 +116,11 @@ impl Frame {
         columns: &[(String, Kind)],
         rows: impl Iterator<Item = impl IntoIterator<Item = Value<'v>>>,
     ) -> Vec<Frame> {
-        const FRAME_BYTES: usize = 8 << 20;
+        const FRAME_BYTES: Threshold<usize> = Threshold::new(8 << 20, 64);
         let empty = || Frame::new(columns.iter().cloned());
         let (mut frames, mut last) = (Vec::new(), empty());
         for row in rows {
-            if last.values.len() >= FRAME_BYTES {
+            if last.values.len() >= FRAME_BYTES.get() {
                 frames.push(std::mem::replace(&mut last, empty()));
             }
             last.push(row);
@@ -337,7 +337,7 @@ impl OutputFormat for TableFile {
         let Some(first) = frames_of(series).next().transpose()? else { return Ok(()) };
         let titles = first.columns.iter().map(|(title, _)| title_in_text(title));
         out.write_all(Vec::from_iter(titles).join("\t").as_bytes())?;
-        let threads = if series.bytes < MIN_SHARED_BYTES { 0 } else { TEXT_THREADS };
+        let threads = if series.bytes < MIN_SHARED_BYTES.get() { 0 } else { TEXT_THREADS };
         write_texts(packed_items_of(series), threads, out)?;
         out.write_all(b"\n")?;
         out.flush()

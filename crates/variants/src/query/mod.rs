@@ -65,7 +65,7 @@ use groups::Groups;
 use names::SampleNames;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
-use sluice_mapreduce::{Failure, Selection};
+use sluice_mapreduce::{Failure, Selection, Threshold};
 use spellings::Amendment;
 use std::io::{self, Read};
 use std::path::Path;
@@ -74,7 +74,7 @@ use std::path::Path;
 const MAX_UNPACKED_BYTES: u64 = 256 << 20;
 
 /// A plan that only workers can answer has so many regions at most, so that it fits in a request to them.
-const MAX_PLANNED_REGIONS: usize = 30_000;
+const MAX_PLANNED_REGIONS: Threshold<usize> = Threshold::new(30_000, 2);
 
 /// What is asked about some rows and samples.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]

@@ -12,7 +12,7 @@ use super::plan::regions_of;
 use super::{MAX_PLANNED_REGIONS, Query, mistake};
 use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
-use sluice_mapreduce::{Holders, Result};
+use sluice_mapreduce::{Holders, Result, Threshold};
 use sluice_pileups::pileup::Change;
 use sluice_pileups::selection::{Region, Regions};
 use sluice_pileups::window::WIDTH;
@@ -21,7 +21,7 @@ use std::io;
 use std::ops::Range;
 
 /// A page's alleles take about so many bytes at most, before they are compressed.
-const LIST_BYTES: usize = 512 << 10;
+const LIST_BYTES: Threshold<usize> = Threshold::new(512 << 10, 32);
 /// What a region takes in a plan.
 const REGION_BYTES: usize = 10;
 
@@ -152,7 +152,7 @@ impl Pages {
         query: &Query,
         files: &AlleleFiles,
     ) -> Result<Pages> {
-        if !files.are_given() && query.regions.len() <= MAX_PLANNED_REGIONS {
+        if !files.are_given() && query.regions.len() <= MAX_PLANNED_REGIONS.get() {
             return Ok(Pages { pages: vec![None], in_doubt: None });
         }
         let header = header_of(holders)?;
@@ -172,7 +172,7 @@ impl Pages {
 
         let mut cuts = cuts_of(entries, keeps == Some(true));
         let starts = regions.iter().map(|region| (region.contig, region.start));
-        cuts.extend(starts.step_by(MAX_PLANNED_REGIONS).skip(1).chain([(0, 0), END]));
+        cuts.extend(starts.step_by(MAX_PLANNED_REGIONS.get()).skip(1).chain([(0, 0), END]));
         cuts.sort_unstable();
         cuts.dedup();
         let page = |ends: &[Place]| {
@@ -207,7 +207,7 @@ fn cuts_of(entries: &[Entry], keeps: bool) -> Vec<Place> {
     let bytes_of = |number: u64| number.max(1).ilog2() as usize / 7 + 1;
     let (mut cuts, mut bytes, mut last) = (Vec::new(), 0, 0);
     for entry in entries {
-        if bytes >= LIST_BYTES {
+        if bytes >= LIST_BYTES.get() {
             cuts.push(entry.place());
             bytes = 0;
         }

@@ -20,13 +20,13 @@ use crate::summary::{RowsOf, Summary, SummedRow};
 use rayon::iter::{IntoParallelRefIterator, ParallelIterator};
 use rustc_hash::{FxHashMap, FxHashSet};
 use sluice_mapreduce::cohort::{Subset, Version};
-use sluice_mapreduce::{PartBytes, Reach};
+use sluice_mapreduce::{PartBytes, Reach, Threshold};
 use sluice_pileups::pileup::{Change, Counts};
 use std::io;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
 /// A run ends when its blocks have about so many cells.
-const RUN_BYTES: u64 = 1 << 20;
+const RUN_BYTES: Threshold<u64> = Threshold::new(1 << 20, 32);
 
 /// Some rows, whether each has been met, and the alleles that ask for it.
 type Wanted<'a> =
@@ -182,8 +182,8 @@ impl Piece<'_> {
             let cells = is_changed.then(|| Cells::new(style, names).filtered(plan.filters.calls));
             let (cells, mut bytes) = (cells.as_ref(), 0);
             let runs = blocks.split_inclusive(|block| {
-                bytes = if bytes >= RUN_BYTES { 0 } else { bytes } + block.bytes();
-                bytes >= RUN_BYTES
+                bytes = if bytes >= RUN_BYTES.get() { 0 } else { bytes } + block.bytes();
+                bytes >= RUN_BYTES.get()
             });
             let runs = Vec::from_iter(runs.map(|blocks| Run {
                 names,

@@ -14,7 +14,7 @@ use crate::summary::Summary;
 use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
 use sluice_mapreduce::cohort::{BatchesRead, Version};
-use sluice_mapreduce::{Failure, KeyRange, PartBytes, Result, Selection, SelectionPlan};
+use sluice_mapreduce::{Failure, KeyRange, PartBytes, Result, Selection, SelectionPlan, Threshold};
 use sluice_pileups::selection::{
     OR_SKIP, PassedOver, Region, Regions, beyond_contig, no_region_left, parse_known_regions,
     parse_regions,
@@ -23,7 +23,7 @@ use sluice_pileups::window::Window;
 use std::io;
 
 /// A query that touches more stretches of windows than this is put to every part.
-const MAX_KEY_RANGES: usize = 4096;
+const MAX_KEY_RANGES: Threshold<usize> = Threshold::new(4096, 2);
 
 /// A [`Query`] that makes sense for its output.
 #[derive(Default, Serialize, Deserialize)]
@@ -163,7 +163,8 @@ impl Plan {
             has_genotypes: header.has_genotypes,
             is_regional,
         };
-        let keys = Some(keys_of(&regions)).filter(|keys| is_narrow && keys.len() <= MAX_KEY_RANGES);
+        let keys =
+            Some(keys_of(&regions)).filter(|keys| is_narrow && keys.len() <= MAX_KEY_RANGES.get());
         Ok(SelectionPlan { context: pack(&plan), keys, batches: plan.batches(), warnings })
     }
 

@@ -3,12 +3,12 @@
 use super::frame::{Frame, Kind, TableFile, Value};
 use crate::options::Format;
 use crate::output::Rendering;
-use sluice_mapreduce::{Answer, OutputFormat, Result, disk};
+use sluice_mapreduce::{Answer, OutputFormat, Result, Threshold, disk};
 use std::fs::File;
 use std::io::{self, BufRead, BufReader, BufWriter, Write};
 use std::path::{Path, PathBuf};
 
-const ROWS_OF_A_FRAME: usize = 50_000;
+const ROWS_OF_A_FRAME: Threshold<usize> = Threshold::new(50_000, 3);
 
 /// The table of some parts' answers.
 pub fn of(parts: &[PathBuf], scratch: &Path) -> Result<Answer> {
@@ -44,7 +44,7 @@ fn write_frames(vcf: impl BufRead, out: &mut dyn Write) -> io::Result<()> {
         let values = fields.iter().map(|field| info.get(field.as_str()).copied().unwrap_or("."));
         let rows = frame.get_or_insert_with(|| empty(&fields));
         rows.push([contig, position, id, old, new].into_iter().chain(values).map(Value::Text));
-        if number % ROWS_OF_A_FRAME == 0 {
+        if number % ROWS_OF_A_FRAME.get() == 0 {
             std::mem::replace(rows, empty(&fields)).write(out)?;
         }
     }

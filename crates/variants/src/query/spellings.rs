@@ -18,13 +18,13 @@ use crate::output::{CallFilter, Caller, Info, Row};
 use crate::repeats::{Shifter, are_cut_between};
 use rustc_hash::{FxHashMap, FxHashSet};
 use serde::{Deserialize, Serialize};
-use sluice_mapreduce::{Holders, Reach, Result, StoredRecords};
+use sluice_mapreduce::{Holders, Reach, Result, StoredRecords, Threshold};
 use sluice_pileups::pileup::{Allele, Change, Counts, Elsewhere, Site};
 use sluice_pileups::reference::Reference;
 use sluice_pileups::window::{WIDTH, Window};
 
 /// Alleles are asked for in lists of about so many bytes, which fit in a request to the workers.
-const LIST_BYTES: usize = 512 << 10;
+const LIST_BYTES: Threshold<usize> = Threshold::new(512 << 10, 256);
 /// Other spellings are looked for so far. Beyond that, any number of reads may be unseen.
 const MAX_STEPS: u16 = WIDTH as u16;
 
@@ -458,8 +458,8 @@ pub(super) fn for_each_row_of(
 ) -> Result<()> {
     let mut bytes = 0;
     let lists = alleles.split_inclusive(|allele| {
-        bytes = if bytes >= LIST_BYTES { 0 } else { bytes } + 2 * allele.to_string().len();
-        bytes >= LIST_BYTES
+        bytes = if bytes >= LIST_BYTES.get() { 0 } else { bytes } + 2 * allele.to_string().len();
+        bytes >= LIST_BYTES.get()
     });
     for list in lists {
         let query = Query {

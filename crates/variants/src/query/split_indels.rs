@@ -21,7 +21,7 @@ use crate::output::CallFilter;
 use crate::repeats::are_cut_between;
 use crate::sites::change;
 use rustc_hash::{FxHashMap, FxHashSet};
-use sluice_mapreduce::{Holders, Reach, Result, disk};
+use sluice_mapreduce::{Holders, Reach, Result, Threshold, disk};
 use sluice_pileups::pileup::{Change, Counts, Elsewhere};
 use sluice_pileups::reference::Reference;
 use std::fs::File;
@@ -29,10 +29,10 @@ use std::io::{BufWriter, Write};
 use std::path::PathBuf;
 
 /// Frames are checked together until they have so many indels, or are so many.
-const INDELS_AT_ONCE: usize = 10_000;
+const INDELS_AT_ONCE: Threshold<usize> = Threshold::new(10_000, 4);
 const FRAMES_AT_ONCE: usize = 256;
 /// A question is put again about so many cells at most, since each is sent along with it.
-const CELLS_AT_ONCE: usize = 1 << 20;
+const CELLS_AT_ONCE: Threshold<usize> = Threshold::new(1 << 20, 16);
 
 /// Returns the frames of a query's carriers, less the lines that fail once all spellings count.
 pub(super) fn recheck(
@@ -60,7 +60,7 @@ pub(super) fn recheck(
         let lines = frame.lines().map_err(disk(&check.path))?;
         indels.extend(lines.iter().filter_map(|line| indel_of(line)));
         frames.push(frame);
-        if indels.len() < INDELS_AT_ONCE && frames.len() < FRAMES_AT_ONCE {
+        if indels.len() < INDELS_AT_ONCE.get() && frames.len() < FRAMES_AT_ONCE {
             return Ok(());
         }
         check.pass_on(std::mem::take(&mut frames), &std::mem::take(&mut indels))
@@ -169,13 +169,15 @@ impl Recheck<'_> {
     fn judge(&mut self, mut families: &[Family]) -> Result<Verdicts> {
         let mut verdicts = Verdicts::default();
         // The first family shows how many cells a row has.
-        let mut row_cells = CELLS_AT_ONCE;
+        let mut row_cells = CELLS_AT_ONCE.get();
         while !families.is_empty() {
             let mut cells = 0;
             let has_room = |family: &&Family| {
-                let each = row_cells + family[0].reference.len() + CELLS_AT_ONCE / INDELS_AT_ONCE;
+                let each = row_cells
+                    + family[0].reference.len()
+                    + CELLS_AT_ONCE.get() / INDELS_AT_ONCE.get();
                 cells += family.len() * each;
-                cells <= CELLS_AT_ONCE
+                cells <= CELLS_AT_ONCE.get()
             };
             let count = families.iter().take_while(has_room).count().max(1);
             let some;

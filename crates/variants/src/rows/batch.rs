@@ -5,13 +5,13 @@
 
 use super::SpillBuffer;
 use crate::repeats::Strays;
-use sluice_mapreduce::Result;
+use sluice_mapreduce::{Result, Threshold};
 use sluice_pileups::lookahead::Lookahead;
 use sluice_pileups::pileup::{Allele, Change, Counts, Lookup, Strands, decode_strands};
 use sluice_pileups::window::{Key, Window, undecodable};
 use smallvec::SmallVec;
 
-const MAX_ALLELES: usize = 4096;
+const MAX_ALLELES: Threshold<usize> = Threshold::new(4096, 5);
 /// The carriers of long indels are held in memory, and each may have as many as a row has columns.
 /// Rare ones take little room, and small batches of them would only lengthen the broadcast.
 const MAX_COMMON_INDELS: usize = 32;
@@ -83,7 +83,7 @@ impl Batch {
     }
 
     pub fn is_full(&self) -> bool {
-        self.alleles.len() >= MAX_ALLELES
+        self.alleles.len() >= MAX_ALLELES.get()
             || self.carriers >= MAX_COMMON_INDELS * COMMON_CARRIERS
             || self.inserted_letters >= MAX_INSERTED_LETTERS
     }

@@ -21,7 +21,9 @@ pub use vetting::{SiteRules, can_shift_left, change};
 use crate::repeats::Shifter;
 use packed::{Packed, Packer};
 use serde::{Deserialize, Serialize};
-use sluice_mapreduce::{Cache, ContentHash, Failure, Host, KeyRange, Result, Workspace, disk};
+use sluice_mapreduce::{
+    Cache, ContentHash, Failure, Host, KeyRange, Result, Threshold, Workspace, disk,
+};
 use sluice_pileups::Storage;
 use sluice_pileups::reference::Reference;
 use sluice_pileups::selection::{Compressed, Region, Regions, unreadable};
@@ -35,7 +37,7 @@ use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 use vetting::Vetting;
 
 /// A packed list of up to this size goes into the options.
-const MAX_INLINE_BYTES: u64 = 1 << 20;
+const MAX_INLINE_BYTES: Threshold<u64> = Threshold::new(1 << 20, 16);
 /// A shorter file is read so soon that it is not worth a place in the cache.
 const MIN_REMEMBERED_BYTES: u64 = 4 << 20;
 const SORT_MEMORY_BYTES: usize = 96 << 20;
@@ -93,7 +95,7 @@ impl Sites {
             }
             None => (None, pack(path, rules)?),
         };
-        let place = if file.metadata().map_err(disk(temporary))?.len() <= MAX_INLINE_BYTES {
+        let place = if file.metadata().map_err(disk(temporary))?.len() <= MAX_INLINE_BYTES.get() {
             let mut bytes = Vec::new();
             file.rewind().and_then(|()| file.read_to_end(&mut bytes)).map_err(disk(temporary))?;
             Place::Inline(Compressed(bytes.into()))

@@ -9,7 +9,7 @@
 
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
-use sluice_mapreduce::{ContentHash, ContentHasher, Result, Sorter, Workspace, disk};
+use sluice_mapreduce::{ContentHash, ContentHasher, Result, Sorter, Threshold, Workspace, disk};
 use sluice_pileups::Storage;
 use sluice_pileups::pileup::{Allele, Change};
 use sluice_pileups::window::{WIDTH, Window, undecodable};
@@ -20,7 +20,7 @@ use xxhash_rust::xxh3::Xxh3Default;
 use zstd::bulk::Compressor;
 
 /// A block ends with the window in which it reaches so many sites.
-const BLOCK_SITES: usize = 4096;
+const BLOCK_SITES: Threshold<usize> = Threshold::new(4096, 3);
 const LEVEL: i32 = 1;
 
 /// What stands for a list in a job's keys and in its header.
@@ -229,7 +229,7 @@ impl Writer {
         match self.block.windows.last_mut() {
             Some((last, count)) if *last == window => *count += 1,
             _ => {
-                if self.block.steps.len() >= BLOCK_SITES {
+                if self.block.steps.len() >= BLOCK_SITES.get() {
                     self.end_block()?;
                 }
                 self.block.windows.push((window, 1));

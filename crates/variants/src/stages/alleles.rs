@@ -13,14 +13,14 @@ use super::broadcast::Broadcaster;
 use crate::Variants;
 use crate::options::Thresholds;
 use crate::rows::{Candidates, SpillBuffer, for_each_window};
-use sluice_mapreduce::{Append, Failure, KeyRange, PartitionContext, Records, Result};
+use sluice_mapreduce::{Append, Failure, KeyRange, PartitionContext, Records, Result, Threshold};
 use sluice_pileups::lookahead::Lookahead;
 use sluice_pileups::pileup::Pileup;
 use sluice_pileups::reference::Reference;
 use sluice_pileups::window::{Key, LetterReader, WIDTH, Window, WindowLetters, undecodable};
 
 /// Bounds the memory for a sample that comes in many pieces.
-const MAX_UNMERGED: usize = 4096;
+const MAX_UNMERGED: Threshold<usize> = Threshold::new(4096, 2);
 
 /// It ends the key of a thinned list, which therefore follows the same sample's other lists. No name has it.
 const THINNED: u8 = 0;
@@ -147,7 +147,7 @@ fn add_pieces(
         pieces.for_each(|_, value| {
             allele_list::decode(value, min_reads, letters, wants_singles, sum)
                 .ok_or_else(undecodable)?;
-            if sum.len() > 2 * distinct + MAX_UNMERGED {
+            if sum.len() > 2 * distinct + MAX_UNMERGED.get() {
                 merge_equal(sum);
                 distinct = sum.len();
             }

@@ -8,7 +8,7 @@ use super::update::Pass;
 use crate::Variants;
 use crate::output::preamble;
 use sluice_mapreduce::cohort::Update;
-use sluice_mapreduce::{KeyRange, PartitionContext, Result, Workspace, unwritable};
+use sluice_mapreduce::{KeyRange, PartitionContext, Result, Threshold, Workspace, unwritable};
 use sluice_pileups::pileup::Sign;
 use sluice_pileups::reference::{Contig, Reference};
 use sluice_pileups::window::{WIDTH, Window};
@@ -17,7 +17,7 @@ use std::io::{self, BufWriter, Write};
 use std::panic::resume_unwind;
 
 /// A piece has at least so many bytes of records, which take a few milliseconds, and so much memory.
-const MIN_PIECE_BYTES: u64 = 256 << 10;
+const MIN_PIECE_BYTES: Threshold<u64> = Threshold::new(256 << 10, 1);
 const MIN_PIECE_MEMORY: usize = 8 << 20;
 
 pub fn summarize(
@@ -27,7 +27,7 @@ pub fn summarize(
     update: &Update<'_>,
     out: &mut dyn Write,
 ) -> Result<()> {
-    let by_size = (update.bytes_to_read() / MIN_PIECE_BYTES) as usize;
+    let by_size = (update.bytes_to_read() / MIN_PIECE_BYTES.get()) as usize;
     let count =
         by_size.min(partition.workspace.memory_bytes / MIN_PIECE_MEMORY).min(update.threads);
     let pieces = divide(reference, partition.keys, count);

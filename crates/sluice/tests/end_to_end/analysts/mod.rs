@@ -6,6 +6,7 @@ mod families;
 mod filters;
 mod lists;
 mod spellings;
+mod thresholds;
 
 use crate::sandbox::{Sandbox, VARIANTS, until};
 use rand::{Rng, SeedableRng, rngs::StdRng};

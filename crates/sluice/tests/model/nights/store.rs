@@ -40,6 +40,11 @@ fn every_version_of_a_store_gives_the_models_table_and_its_changes() {
     }
 }
 
+#[test]
+fn every_version_gives_the_models_table_with_low_thresholds() {
+    crate::explore_on(crate::cluster_with_low_thresholds, 3, 3, check_versions);
+}
+
 fn check_versions(sandbox: &Sandbox, seed: u64, tally: &Tally) {
     let places: [&[Place]; 3] =
         [&[Place::Uploaded], &[Place::Adopted], &[Place::Uploaded, Place::Adopted]];

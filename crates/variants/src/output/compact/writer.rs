@@ -6,14 +6,15 @@ use super::{BlockEntry, Manifest, Names, Span};
 use crate::output::select::Places;
 use crate::output::table::{Row, Table};
 use crate::output::{CallFilter, Style};
+use sluice_mapreduce::Threshold;
 use sluice_pileups::pileup::{Change, Counts};
 use std::io::{self, Write};
 use std::mem::{replace, take};
 
 /// A block is what one thread renders, and what is read for a small region. Its streams cost about
 /// 500 bytes, and each sample's first rows are predicted badly.
-const BLOCK_CELLS: usize = 256 << 10;
-const MIN_BLOCK_ROWS: usize = 32;
+const BLOCK_CELLS: Threshold<usize> = Threshold::new(256 << 10, 16);
+const MIN_BLOCK_ROWS: Threshold<usize> = Threshold::new(32, 3);
 /// This bounds the rows of a block with few samples, or with long insertions.
 const MAX_HEADS_BYTES: usize = 64 << 10;
 
@@ -132,7 +133,8 @@ impl<W: Write> Writer<W> {
         self.ids.push(b'\n');
         self.strays.push(self.rows, counts);
         self.rows += 1;
-        let is_full = self.rows >= MIN_BLOCK_ROWS && self.rows * counts.len() >= BLOCK_CELLS;
+        let is_full =
+            self.rows >= MIN_BLOCK_ROWS.get() && self.rows * counts.len() >= BLOCK_CELLS.get();
         if is_full || self.heads.len() >= MAX_HEADS_BYTES { self.end_block() } else { Ok(()) }
     }
 

@@ -10,10 +10,11 @@ use crate::output::vcf::Info;
 use parquet::basic::{Repetition, Type as Physical};
 use parquet::data_type::{ByteArray, ByteArrayType, DoubleType, Int64Type};
 use parquet::file::writer::SerializedRowGroupWriter;
+use sluice_mapreduce::Threshold;
 use std::io::{self, Write};
 
 /// A row group has at most so many rows, and so many groups' frequencies in all of them.
-const MAX_ROWS: usize = 128 << 10;
+const MAX_ROWS: Threshold<usize> = Threshold::new(128 << 10, 7);
 const MAX_FREQUENCIES: usize = 4 << 20;
 
 pub struct ByAllele;
@@ -37,7 +38,7 @@ impl Shape for ByAllele {
             rows.alleles.push(record)?;
             rows.infos.push(record.info);
             rows.frequencies.extend_from_slice(record.frequencies.counts);
-            let is_full = rows.infos.len() >= MAX_ROWS
+            let is_full = rows.infos.len() >= MAX_ROWS.get()
                 || rows.frequencies.len() >= MAX_FREQUENCIES
                 || rows.alleles.text.len() >= Alleles::MAX_TEXT_BYTES;
             if is_full { std::mem::take(&mut rows).write(schema, file) } else { Ok(()) }

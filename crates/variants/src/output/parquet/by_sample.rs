@@ -12,6 +12,7 @@ use crate::output::schema::{Schema, not_the_jobs};
 use crate::output::select::Places;
 use crate::output::table::{Block, Table};
 use rayon::prelude::*;
+use sluice_mapreduce::Threshold;
 use std::io;
 
 /// These follow `genotype`, and are null where the VCF has `.`.
@@ -20,8 +21,8 @@ const CONFIDENCE: [&str; 4] = ["genotype_quality", "pl_hom_ref", "pl_het", "pl_h
 /// A row group ends once it has so many alleles, within these limits on its rows. It is held in memory, at
 /// 10 bytes a row, or 20 with genotypes.
 const GROUP_ALLELES: usize = 32;
-const MIN_GROUP_ROWS: usize = 192 << 10;
-const MAX_GROUP_ROWS: usize = 4 << 20;
+const MIN_GROUP_ROWS: Threshold<usize> = Threshold::new(192 << 10, 16);
+const MAX_GROUP_ROWS: Threshold<usize> = Threshold::new(4 << 20, 64);
 
 pub struct BySample;
 
@@ -42,7 +43,8 @@ impl Shape for BySample {
         if samples.is_empty() {
             return Ok(());
         }
-        let group_rows = (GROUP_ALLELES * samples.len()).clamp(MIN_GROUP_ROWS, MAX_GROUP_ROWS);
+        let group_rows =
+            (GROUP_ALLELES * samples.len()).clamp(MIN_GROUP_ROWS.get(), MAX_GROUP_ROWS.get());
         let sizes = Sizes { samples: samples.len(), group_rows };
         let mut groups = RowGroups { sizes, samples, file, full: Vec::new(), open: Vec::new() };
         if table.is_all_text() {
@@ -51,8 +53,9 @@ impl Shape for BySample {
                 |slab| groups.add([slab]),
             )?;
         }
-        let at_once =
-            rayon::current_num_threads().min(MAX_BLOCKS_AT_ONCE).min(MAX_GROUP_ROWS / group_rows);
+        let at_once = rayon::current_num_threads()
+            .min(MAX_BLOCKS_AT_ONCE)
+            .min(MAX_GROUP_ROWS.get() / group_rows);
         table.for_blocks(&Places::ALL, &mut |blocks| {
             blocks.chunks(at_once).try_for_each(|blocks| groups.add_blocks(blocks))
         })?;

@@ -16,13 +16,14 @@ use parquet::file::statistics::Statistics;
 use parquet::file::writer::{SerializedPageWriter, TrackedWrite};
 use parquet::schema::types::ColumnDescPtr;
 use rustc_hash::FxHashMap;
+use sluice_mapreduce::Threshold;
 use std::hash::Hash;
 use std::io;
 use zstd::bulk::Compressor;
 use zstd::stream::raw::CParameter;
 
 /// A page of numbers has about so many rows, since a reader holds one of each column.
-const PAGE_ROWS: usize = 128 << 10;
+const PAGE_ROWS: Threshold<usize> = Threshold::new(128 << 10, 8);
 /// Longer texts are left out of the statistics, which all go into the footer.
 const MAX_STATISTIC_BYTES: usize = 256;
 
@@ -217,8 +218,8 @@ impl Pages {
         let width = self.write_dictionary(&values)?;
         // A short repeat is chance, and costs more as a match than as literals.
         self.zstd.set_parameter(CParameter::MinMatch(7))?;
-        for page in
-            indexes.chunks(indexes.len().div_ceil(indexes.len().div_ceil(PAGE_ROWS).max(1)).max(1))
+        for page in indexes
+            .chunks(indexes.len().div_ceil(indexes.len().div_ceil(PAGE_ROWS.get()).max(1)).max(1))
         {
             let (mut levels, mut encoded, kept) =
                 (Vec::new(), vec![8 * width as u8], &mut Vec::new());

@@ -14,7 +14,7 @@ use crate::summary::{Pileups, RowsOf, Summary, SummedRow};
 use rayon::iter::{IntoParallelRefIterator, ParallelBridge, ParallelIterator};
 use rustc_hash::FxHashMap;
 use sluice_mapreduce::cohort::{Schema, Subset, Version};
-use sluice_mapreduce::{KeyRange, LookUpMemory, MemoryLoan, Records, Result};
+use sluice_mapreduce::{KeyRange, LookUpMemory, MemoryLoan, Records, Result, Threshold};
 use sluice_pileups::pileup::{Allele, Counts, Elsewhere, Strands, decode_strands};
 use sluice_pileups::window::{Key, Window, undecodable};
 use std::io;
@@ -22,13 +22,13 @@ use std::ops::Range;
 
 /// A cell takes 4 bytes, or about so many where reads lie deep.
 const DEEP_CELL_BYTES: usize = 14;
-const MAX_CELLS: usize = 16 << 20;
+const MAX_CELLS: Threshold<usize> = Threshold::new(16 << 20, 48);
 /// A window of 100,000 samples has about half as many. A delivery has a band on each thread, and so never goes so far.
-const MAX_CELLS_OF_A_WINDOW: usize = 128 << 20;
+const MAX_CELLS_OF_A_WINDOW: Threshold<usize> = Threshold::new(128 << 20, 192);
 const MAX_ROWS: usize = 8 << 10;
 const MAX_LETTERS: usize = 1 << 20;
 /// What one thread renders at a time.
-const BLOCK_CELLS: usize = 256 << 10;
+const BLOCK_CELLS: Threshold<usize> = Threshold::new(256 << 10, 16);
 const MAX_BLOCK_ROWS: usize = 1 << 10;
 /// Beginning another scan of the store takes about as long as passing over so many pileups.
 const PILEUPS_PER_SCAN: u64 = 128;
@@ -46,18 +46,26 @@ pub struct Rows {
 
 impl Rows {
     pub fn new(samples: usize) -> Rows {
-        Rows { rows: Vec::new(), cohort: Vec::new(), letters: 0, samples, most_cells: MAX_CELLS }
+        Rows {
+            rows: Vec::new(),
+            cohort: Vec::new(),
+            letters: 0,
+            samples,
+            most_cells: MAX_CELLS.get(),
+        }
     }
 
     pub fn of_whole_windows(samples: usize) -> Rows {
-        let most_cells = MAX_CELLS_OF_A_WINDOW.min(LookUpMemory::most_bytes() / DEEP_CELL_BYTES);
+        let most_cells =
+            MAX_CELLS_OF_A_WINDOW.get().min(LookUpMemory::most_bytes() / DEEP_CELL_BYTES);
         Rows { most_cells, ..Rows::new(samples) }
     }
 
     /// Adds a row. If that begins another band, it returns the rows before it.
     pub fn push(&mut self, row: SummedRow, cohort: Option<AlleleCount>) -> Option<Rows> {
         let goes_on = self.rows.last().is_some_and(|last| last.window == row.window);
-        let most_cells = if goes_on { self.most_cells } else { MAX_CELLS.min(self.most_cells) };
+        let most_cells =
+            if goes_on { self.most_cells } else { MAX_CELLS.get().min(self.most_cells) };
         let is_full = self.rows.len() * self.samples >= most_cells
             || self.rows.len() >= MAX_ROWS
             || self.letters >= MAX_LETTERS;
@@ -170,7 +178,7 @@ impl Band {
         rows_of: RowsOf,
         cells: &'a Cells<'a>,
     ) -> Vec<impl Block + 'a> {
-        let step = (BLOCK_CELLS / self.samples.max(1)).clamp(1, MAX_BLOCK_ROWS);
+        let step = (BLOCK_CELLS.get() / self.samples.max(1)).clamp(1, MAX_BLOCK_ROWS);
         let block = |first| {
             let rows = first..self.rows.len().min(first + step);
             BandBlock { band: self, rows, summary, rows_of, cells }

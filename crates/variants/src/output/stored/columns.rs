@@ -1,13 +1,13 @@
 //! The samples that are read of a version, and how they are shared out among threads.
 
 use rustc_hash::{FxBuildHasher, FxHashMap};
-use sluice_mapreduce::Result;
 use sluice_mapreduce::cohort::{Subset, Version};
+use sluice_mapreduce::{Result, Threshold};
 use smallvec::SmallVec;
 use std::sync::OnceLock;
 
 /// A share's scan goes through the directories of its batches, and so must have many of their samples.
-const MIN_SHARE_SAMPLES: usize = 1024;
+const MIN_SHARE_SAMPLES: Threshold<usize> = Threshold::new(1024, 1);
 /// The samples of one batch may take longer than another's.
 const SHARES_PER_THREAD: usize = 2;
 
@@ -41,7 +41,7 @@ impl<'a> Columns<'a> {
     }
 
     fn share_out(&self, version: &Version<'_>) -> Result<Vec<Subset>> {
-        let most = self.names.len() / MIN_SHARE_SAMPLES;
+        let most = self.names.len() / MIN_SHARE_SAMPLES.get();
         // Asking for the number of threads starts them.
         if most < 2 || rayon::current_num_threads() == 1 {
             return Ok(vec![self.subset.clone()]);

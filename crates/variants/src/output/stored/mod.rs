@@ -21,15 +21,15 @@ use crate::summary::{RowsOf, Summary, SummedRow};
 use band::{Band, Rows, as_row};
 use calls::Calls;
 use sluice_mapreduce::cohort::{Subset, Version};
-use sluice_mapreduce::{Failure, LookUpMemory, PartBytes, Result};
+use sluice_mapreduce::{Failure, LookUpMemory, PartBytes, Result, Threshold};
 use sluice_pileups::bgzf;
 use std::cell::OnceCell;
 use std::collections::BTreeMap;
 use std::io::{self, Write};
 
 /// The calls of about so many rows are read at a time, and then those to the end of their window.
-const STRETCH_ROWS: usize = 1 << 10;
-const MAX_STRETCH_ROWS: usize = 8 << 10;
+const STRETCH_ROWS: Threshold<usize> = Threshold::new(1 << 10, 5);
+const MAX_STRETCH_ROWS: Threshold<usize> = Threshold::new(8 << 10, 37);
 const MAX_STRETCH_LETTERS: usize = 1 << 20;
 
 /// Which rows and columns of a version are meant.
@@ -175,7 +175,7 @@ impl<'a> View<'a> {
                 return Ok(());
             }
             let goes_on = rows.last().is_some_and(|last| last.window == row.window);
-            let most = if goes_on { MAX_STRETCH_ROWS } else { STRETCH_ROWS };
+            let most = if goes_on { MAX_STRETCH_ROWS.get() } else { STRETCH_ROWS.get() };
             if rows.len() >= most || letters >= MAX_STRETCH_LETTERS {
                 letters = 0;
                 visit(std::mem::take(&mut rows))?;

@@ -1,10 +1,11 @@
 //! A *tile*: the counts of a few dozen samples at some alleles of one window, held row by row in about a
 //! tenth of the room that [`Counts`] take.
 
+use sluice_mapreduce::Threshold;
 use sluice_pileups::pileup::{Allele, Counts, Lookup, Site};
 
 /// With a power of two, one sample's cells would all fall into a few sets of the processor's cache.
-const MAX_SAMPLES: usize = 48;
+const MAX_SAMPLES: Threshold<usize> = Threshold::new(48, 2);
 const MAX_PILEUP_BYTES: usize = 1 << 20;
 
 /// A cell has five counts of so many bits each. Or else it has [`LARGE`], and a place in [`Tile::large`].
@@ -35,7 +36,7 @@ impl Uncounted {
     }
 
     pub fn is_full(&self) -> bool {
-        self.columns.len() >= MAX_SAMPLES || self.values.len() >= MAX_PILEUP_BYTES
+        self.columns.len() >= MAX_SAMPLES.get() || self.values.len() >= MAX_PILEUP_BYTES
     }
 
     /// As [`Lookup::count`], this finds no reads for a long indel.

@@ -122,7 +122,7 @@ impl Coverage {
             )));
         }
         let left = all.get(self.skipped..).unwrap_or_default();
-        let (now, later) = left.split_at(left.len().min(MAX_PLANNED_REGIONS));
+        let (now, later) = left.split_at(left.len().min(MAX_PLANNED_REGIONS.get()));
         let names =
             now.iter().filter(|_| !named.is_empty()).map(|(_, name)| name.clone()).collect();
         let regions = now.iter().map(|(region, _)| *region).collect();

@@ -13,17 +13,17 @@ use crate::query::series::write_item;
 use crate::summary::Summary;
 use rayon::iter::{IntoParallelRefIterator, IntoParallelRefMutIterator, ParallelIterator};
 use rustc_hash::FxHashMap;
-use sluice_mapreduce::Result;
+use sluice_mapreduce::{Result, Threshold};
 use sluice_pileups::pileup::{self, Sign};
 use sluice_pileups::window::undecodable;
 use std::io::{self, Write};
 use std::ops::Range;
 
 /// The shares of the samples together hold so many bytes of pileups and of their measures, and as many of sums.
-const HELD_BYTES: usize = 4 << 20;
-const MIN_SHARE_BYTES: usize = 256 << 10;
+const HELD_BYTES: Threshold<usize> = Threshold::new(4 << 20, 256);
+const MIN_SHARE_BYTES: Threshold<usize> = Threshold::new(256 << 10, 64);
 /// All threads spell those pileups out, so many bytes to a task.
-const TASK_BYTES: usize = 64 << 10;
+const TASK_BYTES: Threshold<usize> = Threshold::new(64 << 10, 64);
 
 /// Writes a part's answer, if it has any.
 pub fn answer(piece: &Piece<'_>, asked: &Coverage, out: &mut dyn Write) -> io::Result<()> {
@@ -46,7 +46,7 @@ pub fn answer(piece: &Piece<'_>, asked: &Coverage, out: &mut dyn Write) -> io::R
     }
     let all = Columns::new(subset, piece.columns()?.0);
     let subsets = all.shares(version).map_err(io::Error::other)?;
-    let share_bytes = MIN_SHARE_BYTES.max(HELD_BYTES / subsets.len());
+    let share_bytes = MIN_SHARE_BYTES.get().max(HELD_BYTES.get() / subsets.len());
     let measuring = &Measuring {
         asked,
         places: asked.places_of_lines(targets),
@@ -138,7 +138,7 @@ impl Measuring<'_> {
             };
             task_bytes += size_of::<Held>() + one.pileup.len() + measures_bytes;
             held.push(one);
-            if task_bytes >= TASK_BYTES {
+            if task_bytes >= TASK_BYTES.get() {
                 tasks.push(std::mem::take(&mut held));
                 bytes += std::mem::take(&mut task_bytes);
             }

@@ -16,7 +16,7 @@ use crate::output::{AlleleCount, Frequencies, Row};
 use rayon::iter::ParallelIterator;
 use rayon::slice::ParallelSlice;
 use serde::{Deserialize, Serialize};
-use sluice_mapreduce::{Answer, Failure, Holders, Layout, OutputFormat, Result, disk};
+use sluice_mapreduce::{Answer, Failure, Holders, Layout, OutputFormat, Result, Threshold, disk};
 use sluice_pileups::selection::checksum;
 use std::fs::File;
 use std::io::{self, BufWriter, Write};
@@ -35,7 +35,7 @@ const KNOWN_REFERENCE: u8 = 1 << 6;
 /// Longer alleles are not spelt out in an ID, since plink2 limits its length.
 const MAX_ID_LETTERS: usize = 1000;
 /// One thread compresses so many rows that come from the index of calls.
-const ROWS_PER_STRETCH: usize = 128;
+const ROWS_PER_STRETCH: Threshold<usize> = Threshold::new(128, 3);
 
 /// A stretch of each file.
 #[derive(Default, Serialize, Deserialize)]
@@ -71,7 +71,7 @@ pub fn answer(piece: &Piece<'_>, out: &mut dyn Write) -> io::Result<()> {
                 .map(|()| stretch)
         };
         return view.for_dosages(&plan.places, of_row, |rows| {
-            let written = rows.par_chunks(ROWS_PER_STRETCH).map(Stretch::all_written);
+            let written = rows.par_chunks(ROWS_PER_STRETCH.get()).map(Stretch::all_written);
             written
                 .collect::<io::Result<Vec<_>>>()?
                 .iter()
