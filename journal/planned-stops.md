@@ -51,7 +51,11 @@ These are single runs of 18 s on a busy machine, with `--untimed --hold 15s`. Th
 ## Not solved
 
 **A lost range is not rebuilt alone.** The plan was to read only its part of each file, and to prove the result by the blob's hash. But a batch that has been merged or carved is not what an append would write, and the range's sums would have to be made again too.
-So three lost homes still cost a count of all files. Homes in [a few sets](homes.md#sets) make that rarer.
+So three lost homes still cost a count of all files. Homes in [a few sets](homes.md#sets) make that rarer, and the sets [no longer wear out](bugs/sets-of-homes-wore-out.md).
+
+We looked at it again for the sake of archived files. Making one range alone would not help those: a file has reads in nearly every range, so its part of the lost one can come only from the file.
+It would save time where the files are there, and was not built. What matters for an archived file is that its other ranges stay, and they do. Nothing is logged for a lost batch, no merge takes it, and an erasure rewrites the ranges that are left.
+`a_lost_range_costs_an_archived_file_none_of_its_other_ranges` holds that fast. But if the ledger's range is among the lost ones, no question is answered about the others either.
 
 **A rolling restart and a slow disk** were [traced later](what-a-fault-costs.md).
 

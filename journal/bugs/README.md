@@ -28,6 +28,7 @@ Each page is as it was written. [Rules](../README.md#all-entries) have since rep
 - [A backup of an empty cluster replaced the real one](backup-of-nothing-replaces-the-real-one.md)
 - [A backup replaced a link or a device](backup-to-a-pipe-is-not-a-backup.md)
 - [A bad file was set aside though its sample had been counted in another data set](bad-file-of-another-data-set-takes-counts.md)
+- [A bad successor that was given by its path was set aside](bad-successor-by-path-is-set-aside.md)
 - [A base kept the counts of a changed copy](base-forgets-a-changed-copy.md)
 - [A base outlived a mended index](base-outlives-a-mended-index.md)
 - [A borrower could use held slots against other users](borrower-abuses-held-slots.md)
@@ -173,6 +174,7 @@ Each page is as it was written. [Rules](../README.md#all-entries) have since rep
 - [A job with regions reported the read counters of whole files](regions-reuse-wrong-read-counters.md)
 - [A job without a cluster counted a mixture if its input folder was replaced and put back](local-run-reads-a-folder-that-is-put-back.md)
 - [A job without a cluster counted a part of a folder that was replaced as it began](local-run-counts-part-of-a-replaced-folder.md)
+- [A job without a store counted the other copy of a rewritten file](job-counts-the-other-copy-of-a-rewritten-file.md)
 - [A job without room for a second copy never ended](no-room-for-the-second-copy.md)
 - [A job's scratch files stayed after one failed removal](scratch-stays-after-one-failed-removal.md)
 - [A job's small transfers waited behind stand-ins](small-transfers-wait-behind-stand-ins.md)
@@ -182,6 +184,7 @@ Each page is as it was written. [Rules](../README.md#all-entries) have since rep
 - [A large block of Spark's never arrived beside another user](preempted-loan-never-arrived.md)
 - [A large cohort of deep amplicons was refused by chance](large-cohort-of-amplicons-is-refused-by-chance.md)
 - [A large piece of an index hung a delivery](large-index-piece-hangs-delivery.md)
+- [A lasting error of a disk hid a rewritten file](lasting-disk-error-hides-a-rewritten-file.md)
 - [A late deletion on S3 hit the next delivery's object](s3-late-deletion-hits-the-same-bytes.md)
 - [A late mount failed a job that had only just begun](late-mount-fails-a-new-job.md)
 - [A later leader deleted a clone's blob](later-leader-deletes-a-clones-blob.md)
@@ -254,6 +257,7 @@ Each page is as it was written. [Rules](../README.md#all-entries) have since rep
 - [A phenotype was read as a sex](phenotype-is-read-as-a-sex.md)
 - [A plan could invent workers](plan-invents-workers.md)
 - [A plot beside a BAM file had its folder refused](plot-beside-a-bam-refuses-the-folder.md)
+- [A policy that denied everything passed for an archive](deny-all-policy-passes-for-an-archive.md)
 - [A pooled output outlives a withdrawal](pooled-output-outlives-a-withdrawal.md)
 - [A power cut emptied a worker's memory of mounts](memory-of-mounts-is-not-synced.md)
 - [A power cut emptied the settings of a new cluster](power-cut-empties-settings.md)
@@ -379,7 +383,7 @@ Each page is as it was written. [Rules](../README.md#all-entries) have since rep
 - [A small reference that could not be saved failed its task](small-cache-fails-tasks.md)
 - [A sort of even keys is sometimes divided, and takes up to five times as long](even-sort-is-divided.md)
 - [A sound check before `&&` failed a `stream` job](sound-check-before-and-fails-a-stream-job.md)
-- [A sound file is set aside for a copy that was never proved](sound-file-is-set-aside-for-an-unproved-copy.md)
+- [A sound file was set aside for a copy that was never proved](sound-file-is-set-aside-for-an-unproved-copy.md)
 - [A sparse CRAM was decoded with the wrong reference](sparse-cram-other-reference.md)
 - [A split was raced only once](two-hung-tries-of-one-split.md)
 - [A split went back for ever to a worker that could not fetch it](remote-read-across-a-cut-for-ever.md)
@@ -699,6 +703,7 @@ Each page is as it was written. [Rules](../README.md#all-entries) have since rep
 - [Reads of storage outlived their slot](storage-reads-outlive-their-slot.md)
 - [Reads without names were all each other's mates](nameless-reads-lose-bases.md)
 - [Regions skipped CRAM slices that had their reads](cram-regions-skip-later-slices.md)
+- [Reports gave false causes](reports-gave-false-causes.md)
 - [Requests just under the limit on memory dropped every worker](swelling-requests-drop-the-workers.md)
 - [Retired workers counted towards --expect-workers](lazy-adoption-counts-retired-workers.md)
 - [SIGHUP left the hidden folder behind](hangup-leaves-hidden-folder.md)

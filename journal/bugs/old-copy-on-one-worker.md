@@ -12,3 +12,5 @@
 were down. After their return and a change of leader, a job in splits of 32 kB gave the rows of the adopted file.
 
 **Cost.** None.
+
+**Later.** That also hid [a corrected copy](job-counts-the-other-copy-of-a-rewritten-file.md). Now only a copy that is the beginning of its file is gone round.

@@ -8,4 +8,4 @@ A disk that gives errors counts as dead if another copy serves, and that was dec
 
 Such a disk is now asked again for 6 s, which is what a holder gets to rejoin. Each night costs that much more until a failed disk is unmounted.
 
-`a_disk_that_gives_errors_is_asked_again_before_another_copy_excuses_it` shows it.
+`a_disk_that_gives_errors_is_asked_again_before_another_copy_excuses_it` showed it, until [no error was excused any more](lasting-disk-error-hides-a-rewritten-file.md).

@@ -55,7 +55,11 @@ impl Scenario {
             Question::Soundness(_) => Finding::Soundness(at_a_look),
             Question::StampCheck(check) if check.look_for == LookFor::Deletion => {
                 let (suspects, has_blind_spots) = (Vec::new(), false);
-                Finding::StampCheck(StampsChecked::Looked { suspects, has_blind_spots })
+                Finding::StampCheck(StampsChecked::Looked {
+                    suspects,
+                    has_blind_spots,
+                    shows_objects: false,
+                })
             }
             other => panic!("a worker is asked {other:?}"),
         };

@@ -98,7 +98,11 @@ impl Scenario {
                 seen.looks_at_lists += 1;
                 let mut paths = list.entries().iter().map(|entry| &entry.listed.copy.listed.path);
                 let has_blind_spots = paths.any(|path| damaged == Some(path));
-                Finding::StampCheck(StampsChecked::Looked { suspects: Vec::new(), has_blind_spots })
+                Finding::StampCheck(StampsChecked::Looked {
+                    suspects: Vec::new(),
+                    has_blind_spots,
+                    shows_objects: false,
+                })
             }
             other => panic!("a worker is asked {other:?}"),
         }

@@ -13,7 +13,7 @@
 //!   since it fell behind. So that stretch of the maps is charged to the switch too.
 //! - A step that the job has been past before is lost work, unless a large partition was divided.
 
-use sluice_protocol::{Cause, Partition, Step, Wave};
+use sluice_protocol::{Cause, Lack, Partition, Step, Wave};
 use std::collections::BTreeMap;
 
 /// The switch is full if this part of its slots is busy.
@@ -33,11 +33,18 @@ pub struct Blame {
     pub worker: Option<u32>,
     pub file: Option<u32>,
     pub partition: Option<Partition>,
+    pub lack: Option<Lack>,
 }
 
 impl From<Cause> for Blame {
     fn from(cause: Cause) -> Blame {
-        Blame { cause, worker: None, file: None, partition: None }
+        Blame { cause, worker: None, file: None, partition: None, lack: None }
+    }
+}
+
+impl From<Lack> for Blame {
+    fn from(lack: Lack) -> Blame {
+        Blame { lack: Some(lack), ..Cause::Stall.into() }
     }
 }
 
@@ -86,18 +93,18 @@ impl Charge {
 }
 
 #[derive(Clone, Debug, Default)]
-struct Charges(BTreeMap<(Step, Cause), Charge>);
+struct Charges(BTreeMap<(Step, Cause, Option<Lack>), Charge>);
 
 impl Charges {
     fn add(&mut self, step: Step, charge: Charge) {
         if charge.seconds > 0.0 {
-            let entry = self.0.entry((step, charge.blame.cause));
+            let entry = self.0.entry((step, charge.blame.cause, charge.blame.lack));
             entry.and_modify(|sum| sum.absorb(charge)).or_insert(charge);
         }
     }
 
     fn add_all(&mut self, later: Charges) {
-        later.0.into_iter().for_each(|((step, _), charge)| self.add(step, charge));
+        later.0.into_iter().for_each(|((step, ..), charge)| self.add(step, charge));
     }
 
     fn add_full_slots(&mut self, step: Step, slots: Slots, seconds: f64) {
@@ -235,12 +242,12 @@ impl Ledger {
         let Ledger { mut charges, stretch, catching_up_s, .. } = ledger;
         let was_far_behind = catching_up_s + backlog_s >= FAR_BEHIND * now_s;
         charges.add_all(if was_far_behind { stretch.as_switch } else { stretch.as_mapping });
-        if let Some(mapping) = charges.0.get_mut(&(Step::Map, Cause::Mapping)) {
+        if let Some(mapping) = charges.0.get_mut(&(Step::Map, Cause::Mapping, None)) {
             let lost_s = mapping.seconds * remapped;
             mapping.seconds -= lost_s;
             charges.add(Step::Map, Charge::new(Cause::LostWork.into(), lost_s));
         }
-        charges.0.into_iter().map(|((step, _), charge)| (step, charge)).collect()
+        charges.0.into_iter().map(|((step, ..), charge)| (step, charge)).collect()
     }
 }
 

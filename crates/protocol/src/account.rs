@@ -69,6 +69,31 @@ pub struct TimePart {
     pub file: Option<String>,
     /// The partition, likewise, and its share of all that was shuffled.
     pub partition: Option<(Partition, f64)>,
+    /// What it lacked in a [stall](Cause::Stall), if that is known.
+    #[serde(default, with = "crate::encoding::since::OptionalField::<9>")]
+    pub lack: Option<Lack>,
+}
+
+/// What a job that cannot go on is waiting for.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Lack {
+    /// Room for a copy.
+    Room,
+    /// A worker that can run it, or a further machine or rack for its copies.
+    Worker,
+    /// A holder of some input, or of a range of its cohort store.
+    Holder,
+    /// Copies of its attachments.
+    Attachments,
+    /// A way between workers that it needs.
+    Network,
+    /// Data from S3.
+    Storage,
+    /// A task or a transfer that does not fail.
+    Success,
+    /// The holders' word on whether their adopted files have changed.
+    FileChecks,
 }
 
 /// How far a job has come. After the maps, this is the step of the wave that is furthest behind.
@@ -126,8 +151,8 @@ pub enum Cause {
     SickWorker,
     /// A worker had left, or work had to be done again.
     LostWork,
-    /// It could not go on, for want of a good copy of a file, of room, or of a second machine. If a worker
-    /// is named and no file, it waited for that one to hash its copies.
+    /// It could not go on, for some [lack](TimePart::lack). If only a worker is named, it waited for that one to
+    /// compare its copies.
     Stall,
     /// The slots were full of the job's transfers.
     Switch,

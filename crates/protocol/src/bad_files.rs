@@ -74,6 +74,13 @@ impl BadFiles {
         )
     }
 
+    /// Another, for a file that is given by its path, so that its sample is not known.
+    pub fn may_be_a_successor(file: &str) -> String {
+        format!(
+            "a sample has fewer files than in your last output, and {file} may be meant to replace one; mend it or take it out"
+        )
+    }
+
     /// What the user is told if they are set aside.
     pub fn warnings(&self) -> impl Iterator<Item = String> {
         self.0.iter().map(|(file, reason)| {

@@ -93,6 +93,8 @@ pub enum StampsChecked {
         suspects: Vec<(String, Verdict)>,
         /// Whether some [showed no folder](Verdict::shows_no_folder), so that another worker may see more.
         has_blind_spots: bool,
+        /// Whether S3 has shown any object, so that the worker's key is not denied everything.
+        shows_objects: bool,
     },
 }
 

@@ -158,6 +158,9 @@ pub enum Settlement {
     /// The content that has been counted is the one that is meant, and not that of a copy which was left out.
     #[serde(with = "crate::encoding::since::Variant::<9>")]
     CountedContent(FileOfDataset),
+    /// Like [`Settlement::Archived`], and also if S3 hides all of them. The leader chooses between the two.
+    #[serde(with = "crate::encoding::since::Variant::<9>")]
+    AllArchived(String),
 }
 
 /// Names one file.
@@ -472,6 +475,9 @@ pub struct DatasetSummary {
     /// The URLs of the cohorts that it was exported to or imported from. Only its owner and the operators are told.
     #[serde(default)]
     pub exports: Vec<String>,
+    /// Whether a new leader has yet to hear from some workers, so that there may be more copies.
+    #[serde(default, with = "crate::encoding::since::OptionalField::<9>")]
+    pub awaits_workers: bool,
 }
 
 /// The cluster as its leader sees it.

@@ -2,7 +2,7 @@
 
 const MAX_NAMED_TILES = 48;
 
-const SAFETY_CLASSES = { awaits_third_copies: 'pending', at_risk: 'fault', unreadable: 'fault.lost' };
+const SAFETY_CLASSES = { awaits_third_copies: 'pending', unknown: 'pending', at_risk: 'fault', unreadable: 'fault.lost' };
 
 const describeInput = (job) => [job.dataset && `data:${job.dataset}`, ...job.names.options].filter(Boolean).join(' ');
 
@@ -56,6 +56,7 @@ function showCluster(cluster, { shown }) {
     const hue = ['down', 'sick'].includes(worker.state) || (worker.up && worker.failed_disks) ? 'fault' : worker.state !== 'up' ? 'send' : worker.mapping ? 'map' : 'idle';
     return make(`div.${hue}`, isDense ? '' : describeWorker(worker));
   }));
+  fill('worker-notes', cluster.shown.notes.map((note) => make('p', note)));
   explain($('tiles'), (x, y, tile) => {
     const worker = workers[[...$('tiles').children].indexOf(tile)];
     return isDense && worker && describeWorker(worker);

@@ -112,7 +112,7 @@ function gapInTrace({ status, trace, earlier }) {
     const before = last ? ` The earlier leader had mapped ${bytes(last.mapped_bytes)} and shuffled ${bytes(last.delivered_bytes)} at ${seconds(last.at_s)}, when this page last heard from it.` : '';
     return `A new leader took this job over at ${seconds(trace.since_s)}. It kept what the workers still had, and did the rest again. Its charts and its counts of transfers begin there.${before}`;
   }
-  return trace || !isOver(status) ? '' : 'The leader has no charts of this job: it never ran, or it ended under an earlier leader or long ago.';
+  return trace || !isOver(status) ? '' : 'The leader has no charts of this job: it ended before its first task, under an earlier leader, or long ago.';
 }
 
 function showFaults({ faults, fault_count: all, inherited, since_s: sinceS }, { remapped_bytes: remapped }, earlier) {

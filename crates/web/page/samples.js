@@ -5,6 +5,8 @@ const SAMPLES_IN_A_TIP = 5;
 const LISTED_SAMPLES = 200;
 const SAMPLE_COLUMNS = ['sample', 'depth', 'missing', 'heterozygous', 'foreign_reads', 'x_depth', 'y_depth', 'sex', 'flags'];
 
+const headOf = (column) => capital(column.replace('_', ' '));
+
 // Undoes what keeps a name from being read as a quotation or a formula.
 function textOfCell(cell) {
   return (cell.startsWith('"') ? cell.slice(1, -1).replaceAll('""', '"') : cell).replace(/^'(?='*[-=+@])/, '');
@@ -33,7 +35,7 @@ function listSamples(samples) {
   const found = samples.filter(({ sample, flags }) => `${sample} ${flags ?? ''}`.toLowerCase().includes(sought));
   const listed = found.slice(0, LISTED_SAMPLES);
   $('sample-count').textContent = `${listed.length < found.length ? `the first ${listed.length} of ` : ''}${count(found.length, 'sample')}`;
-  const heads = SAMPLE_COLUMNS.map((column) => capital(column.replace('_', ' ')));
+  const heads = SAMPLE_COLUMNS.map(headOf);
   fillTable('sample-table', heads, listed.map((sample) => SAMPLE_COLUMNS.map((column) => sample[column] ?? '–')), (at) => listed[at].flags && 'fault');
 }
 
@@ -41,7 +43,8 @@ function listSamples(samples) {
 function scatter(id, samples, ...axes) {
   const shown = samples.filter((sample) => axes.every(([column]) => sample[column] !== null));
   const unplotted = samples.length - shown.length;
-  $(`${id}-gap`).textContent = unplotted ? `(${count(unplotted, 'sample')} with too few reads only in the table)` : '';
+  const lacking = axes.map(([column]) => column).filter((column) => samples.some((sample) => sample[column] === null)).map(headOf);
+  $(`${id}-gap`).textContent = unplotted ? `(${count(unplotted, 'sample')} only in the table, with no figure under ${lacking.join(' or ')})` : '';
   const [across, up] = axes.map(([column, least, label]) => {
     const most = 1.05 * shown.reduce((so, sample) => Math.max(so, sample[column]), least);
     const step = [1, 2, 5, 10].map((times) => times * 10 ** Math.floor(Math.log10(most / 6))).find((size) => 6 * size >= most);

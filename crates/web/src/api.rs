@@ -173,7 +173,9 @@ async fn nodes<B: Backend>(leader: Leader<B>) -> Result<Response, Error> {
     let warnings = show::scheduler_warnings(&cluster).chain(show::worker_warnings(&cluster));
     let states = Vec::from_iter(cluster.workers.iter().map(show::worker_state));
     let mut answer = json!(cluster);
-    answer["shown"] = json!({ "states": states, "warnings": Vec::from_iter(warnings) });
+    let (warnings, notes) =
+        (Vec::from_iter(warnings), Vec::from_iter(show::worker_notes(&cluster)));
+    answer["shown"] = json!({ "states": states, "warnings": warnings, "notes": notes });
     Ok(Json(answer).into_response())
 }
 

@@ -16,6 +16,8 @@ pub enum Safety {
     Whole,
     /// It has those at which it was confirmed, and gets the others in idle slots.
     AwaitsThirdCopies,
+    /// It seems to have fewer, but a new leader has yet to hear from some workers.
+    Unknown,
     /// Some part has fewer than it was confirmed at.
     AtRisk,
     /// Some part is on no worker that is up.
@@ -25,13 +27,24 @@ pub enum Safety {
 impl Safety {
     /// That of a data set's files or of its cohort stores, whichever is worse.
     pub fn of(dataset: &DatasetSummary) -> Safety {
-        let of_stores = dataset.stores.iter().filter(|store| store.batches > 0).map(|store| {
+        Safety::of_files(dataset).max(Safety::of_stores(dataset))
+    }
+
+    fn of_files(dataset: &DatasetSummary) -> Safety {
+        let DatasetSummary { files, copies, needed_copies, wanted_copies, .. } = *dataset;
+        let safety = (files > 0).then(|| Safety::of_copies(copies, needed_copies, wanted_copies));
+        safety.unwrap_or(Safety::Whole).as_far_as_known(dataset)
+    }
+
+    fn of_stores(dataset: &DatasetSummary) -> Safety {
+        let each = dataset.stores.iter().filter(|store| store.batches > 0).map(|store| {
             Safety::of_copies(store.copies, store.wanted_copies.min(2), store.wanted_copies)
         });
-        let of_files = (dataset.files > 0).then(|| {
-            Safety::of_copies(dataset.copies, dataset.needed_copies, dataset.wanted_copies)
-        });
-        of_stores.chain(of_files).max().unwrap_or(Safety::Whole)
+        each.max().unwrap_or(Safety::Whole).as_far_as_known(dataset)
+    }
+
+    fn as_far_as_known(self, dataset: &DatasetSummary) -> Safety {
+        if dataset.awaits_workers { self.min(Safety::Unknown) } else { self }
     }
 
     fn of_copies(copies: u32, needed: u8, wanted: u8) -> Safety {
@@ -95,16 +108,31 @@ pub fn of_work(datasets: &[DatasetSummary], jobs: &[JobStatus]) -> Vec<Problem> 
     let numbers = |jobs: Vec<&JobStatus>| {
         named(Vec::from_iter(jobs.iter().map(|status| status.job.to_string())), "job")
     };
+    let has_lost_only_a_store = |dataset: &DatasetSummary| {
+        Safety::of_stores(dataset) == Safety::Unreadable
+            && Safety::of_files(dataset) != Safety::Unreadable
+    };
     let all = [
-        sets(&|dataset| Safety::of(dataset) == Safety::Unreadable).map(|names| {
+        sets(&|dataset| Safety::of_files(dataset) == Safety::Unreadable).map(|names| {
             Problem::critical(format!(
                 "{names} cannot be read in full: some part is on no worker that is up; bring the \
                  workers or their disks back, and see `sluice data ls`"
             ))
         }),
+        sets(&has_lost_only_a_store).map(|names| {
+            Problem::critical(format!(
+                "a cohort store of {names} cannot be read in full: some part is on no worker that is up; \
+                 bring the workers or their disks back, or else a run with its options needs the files"
+            ))
+        }),
         sets(&|dataset| Safety::of(dataset) == Safety::AtRisk).map(|names| {
             Problem::critical(format!(
                 "{names} may not survive another fault: some part has too few copies; see `sluice data ls`"
+            ))
+        }),
+        sets(&|dataset| Safety::of(dataset) == Safety::Unknown).map(|names| {
+            Problem::warning(format!(
+                "the copies of {names} are not known until the workers have rejoined the leader"
             ))
         }),
         sets(&|dataset| dataset.differing_files > 0).map(|names| {
@@ -139,7 +167,7 @@ pub fn of_job(status: &JobStatus, output: Option<&DatasetSummary>) -> Vec<Proble
         Safety::AtRisk => {
             Some("its output may not survive another fault: some part has too few copies")
         }
-        Safety::AwaitsThirdCopies | Safety::Whole => None,
+        Safety::Unknown | Safety::AwaitsThirdCopies | Safety::Whole => None,
     });
     let delivery = awaits_delivery(status).then(|| {
         format!(

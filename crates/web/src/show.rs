@@ -346,6 +346,7 @@ pub fn datasets(datasets: &[DatasetSummary]) -> String {
 pub(crate) fn dataset_row(dataset: &DatasetSummary) -> [String; 5] {
     let DatasetSummary { name, owner, files, bytes, copies, wanted_copies, .. } = dataset;
     let copies = match *copies < u32::from(*wanted_copies) {
+        true if dataset.awaits_workers => "not yet known".into(),
         true => format!("{copies} of {wanted_copies}"),
         false if *files > 0 && dataset.on_shared_storage == *files => "shared".into(),
         false => copies.to_string(),
@@ -455,12 +456,8 @@ pub fn nodes(cluster: &ClusterStatus) -> String {
         };
         [id.to_string(), address.clone(), state.into()]
     });
-    let excused =
-        cluster.workers.iter().filter_map(|WorkerStatus { name, maintenance_s, .. }| {
-            maintenance_s
-                .map(|left_s| format!("{name} is under maintenance for {} more", seconds(left_s)))
-        });
-    let warnings = excused.chain(worker_warnings(cluster)).map(|what| format!("\n{what}"));
+    let warnings =
+        worker_notes(cluster).chain(worker_warnings(cluster)).map(|what| format!("\n{what}"));
     format!(
         "{}\n{}{}\n{} of {} in use, at {} each; {} waiting{}",
         headed(["SCHEDULER", "ADDRESS", "STATE"], schedulers),
@@ -472,6 +469,14 @@ pub fn nodes(cluster: &ClusterStatus) -> String {
         count(cluster.waiting_transfers, "transfer"),
         String::from_iter(uplinks.chain(warnings)),
     )
+}
+
+/// What an operator should know of the workers, though nothing is amiss.
+pub(crate) fn worker_notes(cluster: &ClusterStatus) -> impl Iterator<Item = String> {
+    cluster.workers.iter().filter_map(|WorkerStatus { name, maintenance_s, .. }| {
+        maintenance_s
+            .map(|left_s| format!("{name} is under maintenance for {} more", seconds(left_s)))
+    })
 }
 
 pub(crate) fn scheduler_warnings(cluster: &ClusterStatus) -> impl Iterator<Item = String> {

@@ -77,6 +77,9 @@ pub(crate) fn sentences(status: &JobStatus) -> Vec<String> {
         ));
     }
     match report.bound_s.zip(account.bounds.as_ref()) {
+        Some(_) if !is_over && report.remaining_s.is_none() => {
+            sentences.push("It is taking longer than was foreseen, so its end is not known.".into())
+        }
         Some((bound_s, bounds)) => {
             sentences.extend(against_bound(whole_s, bound_s, bounds, link, is_over))
         }
@@ -153,6 +156,7 @@ fn name<'l>(part: &TimePart, link: &'l str) -> &'l str {
         Cause::Straggler => "a straggler",
         Cause::SickWorker => "a sick worker",
         Cause::LostWork => "lost work",
+        Cause::Stall if part.lack == Some(Lack::FileChecks) => "the check of its files",
         Cause::Stall => "a stall",
         Cause::Switch => link,
         Cause::LargePartition => "a large partition",
@@ -199,12 +203,16 @@ fn why(part: &TimePart) -> String {
         | Cause::Straggler
         | Cause::SickWorker => format!("idle workers waited for {}", input(part)),
         Cause::LostWork => format!("work was lost{}", on(" with ")),
-        Cause::Stall => match &part.file {
-            Some(file) => format!("it could not go on with {file}"),
-            None if part.worker.is_some() => {
+        Cause::Stall => match (part.lack, &part.file) {
+            (Some(Lack::Holder), Some(file)) => {
+                format!("it waited for a holder of input such as {file}")
+            }
+            (Some(lack), _) => lacked(lack).into(),
+            (None, Some(file)) => format!("it could not go on with {file}"),
+            (None, None) if part.worker.is_some() => {
                 format!("it waited to compare the input's copies{}", on(" on "))
             }
-            None => "it lacked room on the disks, or a machine for a copy".into(),
+            (None, None) => "it could not go on, and the cause was not recorded".into(),
         },
         Cause::Switch if is_mapping => "the slots were full, and fell behind the maps".into(),
         Cause::Switch => "the slots were full".into(),
@@ -217,6 +225,19 @@ fn why(part: &TimePart) -> String {
             )
         }
         Cause::Mapping | Cause::Finishing => format!("slots were free{}", on("; it waited for ")),
+    }
+}
+
+fn lacked(lack: Lack) -> &'static str {
+    match lack {
+        Lack::Room => "it lacked room for a copy",
+        Lack::Worker => "it lacked a worker to run it, or to hold a copy",
+        Lack::Holder => "it waited for a holder or a copy of its input or its store",
+        Lack::Attachments => "it waited for copies of its attachments",
+        Lack::Network => "workers that it needed could not reach each other",
+        Lack::Storage => "splits from S3 were slow to be read or mapped",
+        Lack::Success => "its tasks or its transfers kept failing",
+        Lack::FileChecks => "it waited for holders to say whether its files had changed",
     }
 }
 

@@ -16,13 +16,21 @@ use std::sync::Arc;
 pub enum HiddenObjects {
     #[default]
     Unknown,
+    /// They are archived, as long as S3 shows some other.
     Archived,
+    /// They are archived, even if S3 shows none.
+    AllArchived,
 }
 
 impl Entry {
     /// Whether its owner has said that the objects which S3 hides are archived.
     pub fn has_archived_objects(&self) -> bool {
-        self.hidden_objects == HiddenObjects::Archived
+        self.hidden_objects != HiddenObjects::Unknown
+    }
+
+    /// Whether that was said while S3 hid all of them.
+    pub fn may_have_all_objects_archived(&self) -> bool {
+        self.hidden_objects == HiddenObjects::AllArchived
     }
 
     /// Refuses a job, which could not notice that such a link was pointed at other content.
@@ -89,7 +97,9 @@ impl MetaState {
 
     pub(crate) fn check_settlement(&self, settlement: &Settlement) -> Result<(), Refusal> {
         match settlement {
-            Settlement::NoLinks(name) | Settlement::Archived(name) => self.entry(name).map(drop),
+            Settlement::NoLinks(name)
+            | Settlement::Archived(name)
+            | Settlement::AllArchived(name) => self.entry(name).map(drop),
             Settlement::CountedContent(FileOfDataset { dataset, file }) => {
                 match self.entry(dataset)?.files_named([file]).values().next() {
                     None => Err(Refusal::invalid(format!("data:{dataset} has no file {file}"))),
@@ -124,6 +134,11 @@ impl MetaState {
             Settlement::Archived(name) => {
                 if let Some(entry) = self.datasets.get_mut(name) {
                     entry.hidden_objects = HiddenObjects::Archived;
+                }
+            }
+            Settlement::AllArchived(name) => {
+                if let Some(entry) = self.datasets.get_mut(name) {
+                    entry.hidden_objects = HiddenObjects::AllArchived;
                 }
             }
             Settlement::CountedContent(FileOfDataset { dataset, file }) => {

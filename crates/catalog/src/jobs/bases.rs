@@ -164,6 +164,36 @@ impl Provenance {
         own.iter().any(|(place, _, labelling)| place.is_none() && !labelling.labels.is_empty())
     }
 
+    /// Whether it has a counted file or a label in common with a job whose files have given these.
+    pub(super) fn overlaps(&self, files: &FileKeys, labellings: &[Labelling]) -> bool {
+        let labels = BTreeSet::from_iter(labellings.iter().flat_map(|given| &given.labels));
+        let has_counted = |(place, _, given): &(Option<usize>, _, &Labelling)| {
+            place.is_some() && !given.labels.is_empty()
+        };
+        self.labels().any(|label| labels.contains(label))
+            || self.files_among(files).iter().any(has_counted)
+    }
+
+    /// Whether that job lacks more of the files that gave it some label than it has new ones with that label.
+    pub(super) fn has_more_files_of_a_label(
+        &self,
+        files: &FileKeys,
+        labellings: &[Labelling],
+    ) -> bool {
+        let (mut balance, mut is_new) = (FxHashMap::<_, i64>::default(), vec![true; files.0.len()]);
+        for (place, _, labelling) in self.files_among(files) {
+            match place {
+                Some(place) => is_new[place] = labelling.labels.is_empty(),
+                None => labelling.labels.iter().for_each(|it| *balance.entry(it).or_default() -= 1),
+            }
+        }
+        let new = labellings.iter().zip(is_new).filter(|(_, is_new)| *is_new);
+        for label in new.flat_map(|(labelling, _)| &labelling.labels) {
+            *balance.entry(label).or_default() += 1;
+        }
+        balance.values().any(|files| *files < 0)
+    }
+
     fn bytes(&self) -> u64 {
         self.files.iter().map(|file| file.bytes).fold(0, u64::saturating_add)
     }

@@ -8,7 +8,7 @@ use crate::files::FileKeys;
 use crate::persons::Losses;
 use crate::{Entry, JobRecord, MetaState, dataset_names};
 use sluice_protocol::{
-    BadFiles, DataFile, Input, JobId, JobSpec, Lanes, NamedBy, Since, name_hash,
+    BadFiles, DataFile, Input, JobId, JobSpec, Labelling, Lanes, NamedBy, Since, name_hash,
 };
 use std::cell::LazyCell;
 use std::collections::BTreeSet;
@@ -68,6 +68,18 @@ impl MetaState {
         let last = outputs.peek();
         last.is_some_and(|last| !last.has_names() && last.has_lost_a_file(files))
             || outputs.any(|output| output.has_counted(&files.0[place]))
+    }
+
+    /// Whether a job whose files have given these labels lacks a file of some sample of the user's last output of the same
+    /// cohort. Nothing tells whose a bad file is that was given by its path, so it may have been meant to replace that.
+    pub fn has_sample_lost_a_path(
+        &self,
+        spec: &JobSpec,
+        files: &FileKeys,
+        labellings: &[Labelling],
+    ) -> bool {
+        let last = self.outputs_like(spec).find(|output| output.overlaps(files, labellings));
+        last.is_some_and(|last| last.has_more_files_of_a_label(files, labellings))
     }
 
     /// The job that an unfinished one's changes count from, if it has counted another data set, such as an earlier one of

@@ -492,7 +492,7 @@ fn uses(facts: &Facts, request: &Request) -> Result<Vec<Use>, Refusal> {
         Request::Settle(Settlement::NoLinks(name)) => {
             vec![of_edit(name, "confirmation of its links".into(), &[])]
         }
-        Request::Settle(Settlement::Archived(name)) => {
+        Request::Settle(Settlement::Archived(name) | Settlement::AllArchived(name)) => {
             vec![of_edit(name, "confirmation that its objects are archived".into(), &[])]
         }
         Request::Settle(Settlement::CountedContent(chosen)) => {

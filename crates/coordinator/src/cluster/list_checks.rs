@@ -32,7 +32,7 @@ pub(crate) struct ListCheck {
 /// How such a check has ended.
 pub(crate) enum ListChecked {
     /// As in [`StampsChecked::Looked`].
-    Looked { suspects: Vec<(String, Verdict)>, has_blind_spots: bool },
+    Looked { suspects: Vec<(String, Verdict)>, has_blind_spots: bool, shows_objects: bool },
     /// The worker has left, and may come back.
     Interrupted,
     /// It has long said nothing, and may answer yet.
@@ -76,8 +76,8 @@ impl ListCheck {
         };
         let Some(Finding::StampCheck(checked)) = finding else { return Some(ListChecked::Failed) };
         match checked {
-            StampsChecked::Looked { suspects, has_blind_spots } => {
-                return Some(ListChecked::Looked { suspects, has_blind_spots });
+            StampsChecked::Looked { suspects, has_blind_spots, shows_objects } => {
+                return Some(ListChecked::Looked { suspects, has_blind_spots, shows_objects });
             }
             StampsChecked::OtherList(_) if !self.unsent.is_empty() => {
                 self.send(cluster, ListUpdate::default());

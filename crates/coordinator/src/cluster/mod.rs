@@ -384,6 +384,14 @@ impl Cluster {
         self.now - self.term.began() < 2 * SESSION_TIMEOUT
     }
 
+    /// Whether some worker on the roster is such, or has yet to rejoin a leader that has stood still.
+    pub fn awaits_inventories(&self) -> bool {
+        let is_unheard = |name: &String| {
+            self.workers.find(name).is_none_or(|worker| self.workers[worker].since.is_none())
+        };
+        self.awaits_returns() && self.meta.workers.iter().any(is_unheard) || self.awaits_rejoins()
+    }
+
     /// What a job will make of its input: as the last of its kind did, or else as it says itself.
     pub fn selectivity_of(&self, spec: &JobSpec) -> Selectivity {
         self.selectivity_by(spec, |_| true)

@@ -113,7 +113,7 @@ impl VouchedLists {
                 }
                 Some(checked) => {
                     list.check = None;
-                    matches!(checked, ListChecked::Looked { suspects, has_blind_spots }
+                    matches!(checked, ListChecked::Looked { suspects, has_blind_spots, .. }
                         if suspects.is_empty() && !has_blind_spots)
                 }
             };

@@ -5,6 +5,7 @@ use super::{
     Adoption, Download, Import, Repeat, RunningExport, Sightings, UndeclaredSearch, Upload,
 };
 use crate::cluster::{Cluster, RequestId};
+use crate::job::Archival;
 use crate::transfers::switch_probe::Probe;
 use crate::tuning::*;
 use sluice_catalog::{Absences, Change, DatasetEdit, Entry};
@@ -22,6 +23,7 @@ pub(crate) enum Operation {
     Probe(Probe),
     Sightings(Sightings),
     Undeclared(UndeclaredSearch),
+    Archival(Archival),
 }
 
 /// How an operation ends, unless it is refused.
@@ -47,6 +49,7 @@ impl Operation {
             Operation::Adoption(adoption) => adoption.advance(cluster, request_id),
             Operation::Sightings(sightings) => sightings.advance(cluster),
             Operation::Undeclared(search) => search.advance(cluster),
+            Operation::Archival(archival) => archival.advance(cluster),
             Operation::Probe(probe) => Some(
                 probe
                     .advance(cluster, request_id)

@@ -7,7 +7,7 @@
 //! *respite*, after which the clocks begin again.
 
 use crate::tuning::*;
-use sluice_protocol::{Partition, Time};
+use sluice_protocol::{Lack, Partition, Time};
 use sluice_slots::NodeId;
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
@@ -33,6 +33,17 @@ pub(super) enum Need {
 }
 
 impl Need {
+    /// What the account of a job's time calls a wait for it.
+    fn lack(self) -> Lack {
+        match self {
+            Need::Worker => Lack::Worker,
+            Need::Attachment => Lack::Attachments,
+            Need::Range | Need::Input => Lack::Holder,
+            Need::Room => Lack::Room,
+            Need::Map | Need::Flush | Need::Partition(_) | Need::Copy => Lack::Success,
+        }
+    }
+
     /// Whether it is known only from the failures of tasks and transfers.
     fn is_of_tasks(self) -> bool {
         matches!(self, Need::Attachment | Need::Map | Need::Flush | Need::Partition(_) | Need::Copy)
@@ -148,12 +159,12 @@ impl Waits {
     }
 
     /// What the job waits for now.
-    pub fn reason(&self, now: Time, busy: &BTreeSet<NodeId>) -> Option<&String> {
+    pub fn reason(&self, now: Time, busy: &BTreeSet<NodeId>) -> Option<(Lack, &String)> {
         let holds = |(need, wait): &(&Need, &Wait)| {
             let is_stale = **need == Need::Attachment && now - wait.reported >= WAIT_LAPSES;
             !is_stale && !wait.is_worked_around(**need, busy)
         };
-        self.all.iter().find(holds).map(|(_, wait)| &wait.reason)
+        self.all.iter().find(holds).map(|(need, wait)| (need.lack(), &wait.reason))
     }
 }
 

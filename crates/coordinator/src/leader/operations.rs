@@ -100,7 +100,10 @@ impl Leader {
     pub(super) fn advance_examinations(&mut self) {
         self.jobs.note_examined();
         let examining = self.operations.iter().filter(|(_, operation)| {
-            matches!(operation, Operation::Sightings(_) | Operation::Undeclared(_))
+            matches!(
+                operation,
+                Operation::Sightings(_) | Operation::Undeclared(_) | Operation::Archival(_)
+            )
         });
         for request_id in Vec::from_iter(examining.map(|(request_id, _)| *request_id)) {
             self.advance_operation(request_id);

@@ -322,6 +322,10 @@ impl Leader {
                 self.cluster.check_shares(request_id.0, &sharing)?;
                 return self.change(request_id, Change::Share(sharing));
             }
+            Request::Settle(Settlement::Archived(name) | Settlement::AllArchived(name)) => {
+                let archival = crate::job::Archival::new(meta.entry(&name)?);
+                return self.start_operation(request_id, &user, Operation::Archival(archival));
+            }
             Request::Settle(settlement) => {
                 return self.change(request_id, Change::Settle(settlement));
             }
@@ -749,6 +753,7 @@ impl Leader {
             stand_ins: one_by_one.iter().filter(has_stand_in).count() as u64,
             on_shared_storage,
             exports: Vec::new(),
+            awaits_workers: self.cluster.awaits_inventories(),
             id: entry.id(),
         }
     }

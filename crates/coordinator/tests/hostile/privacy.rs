@@ -254,6 +254,7 @@ fn no_file_is_named_with_a_share_of(resource: Resource) {
     scenario.ok(OPERATOR, Request::Share(sharing(resource, "bob")));
     let name = || String::from("Garcia.bam");
     let part = TimePart {
+        lack: None,
         step: Step::default(),
         cause: Cause::Straggler,
         seconds: 1.0,

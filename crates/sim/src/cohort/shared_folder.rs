@@ -184,7 +184,10 @@ impl World {
         let rewritten = names.filter(|name| shows && name.starts_with(FIRST_FILE));
         let suspects =
             rewritten.map(|name| (name.clone(), folder.verdict_on_rewritten())).collect();
-        (list.entries().len(), StampsChecked::Looked { suspects, has_blind_spots })
+        (
+            list.entries().len(),
+            StampsChecked::Looked { suspects, has_blind_spots, shows_objects: false },
+        )
     }
 
     /// What a worker finds that is asked about this one file.

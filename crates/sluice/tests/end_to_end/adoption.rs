@@ -730,9 +730,17 @@ fn an_outdated_copy_is_a_lost_one() {
     lay(&sandbox, &[1, 2, 3], "text", &text);
     sandbox.ok("data adopt reads reads");
     lay(&sandbox, &[1], "text", &text[..1000]);
-    lay(&sandbox, &[2], "text", text.replace('a', "b"));
-    sandbox.ok(&format!("{COUNT} --split-size 100kB"));
+    lay(&sandbox, &[2], "text", &text[..700_001]);
+    let job = sandbox.ok(&format!("{COUNT} --split-size 100kB"));
     assert_eq!(sandbox.parts("out"), b"aaa\t300000\n");
+    assert!(job["report"]["warnings"].to_string().contains("has only its beginning"), "{job}");
+
+    // Other bytes may just as well be a correction.
+    let other = text.replace('a', "b");
+    for content in [&other[..], &other[..1000]] {
+        lay(&sandbox, &[2], "text", content);
+        sandbox.fails(&format!("{COUNT} --split-size 100kB"), "text has changed on worker-2");
+    }
 }
 
 #[test]

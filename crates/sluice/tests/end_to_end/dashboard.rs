@@ -1,6 +1,7 @@
 //! The dashboard and the report in headless Chromium, on a real cluster.
 
 mod agreement;
+mod causes;
 mod problems;
 mod web_port;
 

@@ -7,7 +7,6 @@ use crate::kept::write_reads;
 use crate::sandbox::{Sandbox, VARIANTS, has_tool, until};
 use sluice::local_cluster::Signal;
 use std::process::Command;
-use std::time::{Duration, Instant};
 
 fn night() -> String {
     format!("{VARIANTS} --deliver changes --since none data:reads")
@@ -186,12 +185,13 @@ fn another_copy_excuses_no_error_of_a_sound_disk() {
 }
 
 #[test]
-fn a_disk_that_gives_errors_is_asked_again_before_another_copy_excuses_it() {
+fn another_copy_excuses_no_disk_that_gives_errors() {
     // Tracing a process that is no child needs root on many systems.
     if !has_tool("strace -o /dev/null true") || !rustix::process::geteuid().is_root() {
         return;
     }
     let sandbox = with_two_copies();
+    shorten_the_input_timeout(&sandbox);
     let run = format!("run {}", night());
     sandbox.ok(&run);
     let pid =
@@ -206,19 +206,42 @@ fn a_disk_that_gives_errors_is_asked_again_before_another_copy_excuses_it() {
         .unwrap();
     until("it is traced", || sandbox.shell("cat traced").contains("attached"));
 
-    let began = Instant::now();
-    sandbox.ok(&run);
-    let took = began.elapsed();
+    write_sample(&sandbox, "root-1/reads/ann", "ann", 2000);
+    let said = sandbox.shell(&format!("sluice {run} 2>&1 || true"));
     tracer.kill().and_then(|()| tracer.wait()).unwrap();
-    assert!(took >= Duration::from_secs(6), "the disk counted as dead after {took:?}");
+    assert!(said.contains("worker-1 could not tell within --input-timeout whether"), "{said}");
 }
 
 #[test]
-#[should_panic(expected = "the old content is counted")]
 fn a_job_without_a_store_fails_if_one_of_two_copies_has_new_content() {
     let sandbox = with_two_copies();
-    sandbox.shell("tail -n 1 root-1/reads/ann/ann.sam | sed 's/^/x/' >> root-1/reads/ann/ann.sam");
-    let run = format!("sluice run {VARIANTS} --regions c data:reads");
-    let said = sandbox.shell(&format!("{run} 2>&1 && echo committed || true"));
-    assert!(!said.ends_with("committed\n"), "the old content is counted: {said}");
+    let runs = [
+        format!("run {VARIANTS} --regions c data:reads"),
+        format!("run {VARIANTS} --regions c --set-aside-bad-files data:reads"),
+        "run wordcount data:reads".into(),
+    ];
+    sandbox.shell("chmod 600 root-1/reads/ann/ann.sam && cp root-1/reads/ann/ann.sam old");
+    runs.iter().for_each(|run| _ = sandbox.ok(run));
+    for worker in [1, 2] {
+        let copy = format!("root-{worker}/reads/ann/ann.sam");
+        let changed = format!("ann.sam has changed on worker-{worker}");
+        write_sample(&sandbox, &format!("root-{worker}/reads/ann"), "ann", 2000);
+        runs.iter().for_each(|run| _ = sandbox.fails(run, &changed));
+        sandbox.shell(&format!("tail -n 1 old | sed 's/^/x/' | cat old - > {copy}"));
+        sandbox.fails(&runs[0], &changed);
+        sandbox.shell(&format!("cp old {copy}"));
+    }
+    sandbox.shell("rm root-1/reads/ann/ann.sam");
+    assert_eq!(sandbox.ok(&runs[2])["report"]["warnings"], serde_json::json!([]));
+}
+
+#[test]
+fn a_job_without_a_store_goes_round_a_copy_that_cannot_be_looked_at_and_says_so() {
+    let sandbox = with_two_copies();
+    sandbox.shell("mv root-1/reads/ann away && ln -s ann root-1/reads/ann");
+    let warnings = sandbox.ok("run wordcount data:reads")["report"]["warnings"].to_string();
+    assert!(
+        warnings.contains("worker-1 could not tell whether its copy has changed"),
+        "{warnings}"
+    );
 }

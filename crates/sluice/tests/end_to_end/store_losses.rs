@@ -102,6 +102,28 @@ fn a_night_reads_the_files_again_whose_batches_are_on_workers_that_stay_down() {
     night(&sandbox).reads_back(&sandbox);
 }
 
+#[test]
+fn a_lost_range_costs_an_archived_file_none_of_its_other_ranges() {
+    let sandbox = Sandbox::with_cluster("--workers 6 --threads 1 --schedulers 1");
+    adopt(&sandbox, &["Ada", "Bea"]);
+    let before = stored_night(&sandbox);
+    until_at_rest(&sandbox, 3);
+    sandbox.shell("sluice data rm job-1 && rm cohort/Ada.sam");
+    let homes = sandbox.shell(
+        "blob=$(basename $(ls -S cluster/worker-?/blobs/* | head -n1)); ls cluster/worker-?/blobs/$blob | cut -d/ -f2",
+    );
+    homes.lines().for_each(|home| sandbox.signal(home, Signal::KILL));
+    until("they have left", || sandbox.workers_up() == 6 - homes.lines().count());
+    homes.lines().for_each(|home| _ = sandbox.ok(&format!("admin forget {home}")));
+    until("the store misses its files", || store(&sandbox).lacking_files == 2);
+    sandbox.fails(&format!("run {VARIANTS} --deliver changes data:cohort"), "Ada.sam is gone");
+
+    // They bring back only their own ranges.
+    sandbox.restart();
+    until("it has them again", || store(&sandbox).lacking_files == 0);
+    assert!(stored_night(&sandbox) == before);
+}
+
 #[track_caller]
 fn until_only_current_files_are_held(sandbox: &Sandbox) {
     until("the others have left the store", || {

@@ -53,11 +53,19 @@ impl Object {
             }
             // A read needs that right only to be told that there is no object.
             Err(error) if error.to_string().contains("s3:ListBucket") => Ok(Presence::Absent),
-            Err(error) => self.presence_in_listing(self.failure(error)),
+            Err(error) => {
+                let may_not_read = error.to_string().contains("s3:GetObject");
+                let refusal = self.failure(error);
+                match self.presence_in_listing(&refusal)? {
+                    // It would be refused whatever lay there.
+                    Presence::Hidden(_) if may_not_read => Err(refusal),
+                    presence => Ok(presence),
+                }
+            }
         }
     }
 
-    fn presence_in_listing(&self, refusal: Failure) -> Result<Presence> {
+    fn presence_in_listing(&self, refusal: &Failure) -> Result<Presence> {
         let bucket = Object { key: Key::default(), is_input: false, ..self.clone() };
         let hidden = Presence::Hidden(refusal.to_string());
         let answer = match bucket.ask(&[("list-type", "2"), ("prefix", self.key.as_ref())], None) {

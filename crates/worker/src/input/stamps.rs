@@ -68,12 +68,12 @@ pub fn check(
     if look_for == LookFor::Doubt {
         let copies = entries.iter().map(|entry| &entry.listed.copy);
         let has_blind_spots = !super::look::are_all_sound(worker, copies, beat);
-        return StampsChecked::Looked { suspects, has_blind_spots };
+        return StampsChecked::Looked { suspects, has_blind_spots, shows_objects: false };
     }
     let seeks_deleted = look_for == LookFor::Deletion;
     let search = seeks_deleted.then(|| Search::begin(list));
     if let Some(None) = search {
-        return StampsChecked::Looked { suspects, has_blind_spots: true };
+        return StampsChecked::Looked { suspects, has_blind_spots: true, shows_objects: false };
     }
     let (on_s3, files): (Vec<&Arc<KeptCopy>>, Vec<_>) =
         entries.iter().partition(|entry| is_s3(&entry.listed.copy.listed.path));
@@ -81,6 +81,7 @@ pub fn check(
     let on_s3 = if seeks_deleted { Vec::new() } else { on_s3 };
     let copies = on_s3.iter().map(|entry| &entry.listed.copy);
     let presences = objects::presences(worker, copies.collect(), beat);
+    let shows_objects = presences.iter().any(|presence| matches!(presence, Ok(Presence::There(_))));
     let objects = on_s3.into_iter().zip(presences.into_iter().map(Some));
 
     let mut has_blind_spots = false;
@@ -110,7 +111,7 @@ pub fn check(
             break;
         }
     }
-    StampsChecked::Looked { suspects, has_blind_spots }
+    StampsChecked::Looked { suspects, has_blind_spots, shows_objects }
 }
 
 fn find(number: u64) -> SharedList {

@@ -2,7 +2,6 @@
 
 use crate::cluster::Cluster;
 use sluice_protocol::{JobSpec, Reuse, SESSION_TIMEOUT, Time};
-use std::time::Duration;
 
 /// After which faults a holder gets the time to rejoin.
 #[derive(Clone, Copy, PartialEq)]
@@ -16,14 +15,6 @@ pub(super) enum Grace {
 impl Grace {
     pub fn on_store(spec: &JobSpec) -> Grace {
         if spec.reuse == Reuse::None { Grace::AfterFailover } else { Grace::AfterAnyFault }
-    }
-
-    /// For how long a disk's error is asked about again, before the disk may count as dead.
-    pub fn for_disks(self) -> Duration {
-        match self {
-            Grace::AfterFailover => Duration::ZERO,
-            Grace::AfterAnyFault => 2 * SESSION_TIMEOUT,
-        }
     }
 
     /// Whether this worker is down, and has not yet had that time.

@@ -100,6 +100,11 @@ impl Inquiry {
         !self.queues.is_empty()
     }
 
+    /// One of those.
+    pub fn awaited(&self) -> Option<NodeId> {
+        self.queues.keys().next().copied()
+    }
+
     /// The looks for which nobody is up.
     pub fn unanswered(&self) -> impl Iterator<Item = &Look> {
         self.parked.iter().map(|at| &self.looks[*at]).filter(|look| look.answer.is_none())

@@ -12,6 +12,9 @@
 //! | [`stamps`] | which of the files that it does not read have been touched |
 //! | [`deletions`] | which files have been deleted from shared storage |
 //! | [`rewritten`] | whether the files that it does not read are still those that the store has |
+//! | [`other_copies`] | the same of the copies that a job without a store does not read |
+//! | [`beginnings`] | which of those are merely unfinished |
+//! | [`archival`] | which hidden objects an owner has called archived |
 //! | [`inquiry`] | who is asked about each of those, and when |
 //! | [`grace`] | how long a holder is awaited that is down |
 //! | [`verdicts`] | what their answers mean |
@@ -32,6 +35,8 @@
 //! Only one job appends to a store at a time, so that no file is shuffled twice.
 
 mod ahead;
+mod archival;
+mod beginnings;
 pub(super) mod choice;
 mod deletions;
 mod grace;
@@ -39,6 +44,7 @@ mod indexing;
 mod inquiry;
 mod night;
 mod old_versions;
+mod other_copies;
 mod rewritten;
 mod set_aside;
 mod stacking;
@@ -49,9 +55,11 @@ mod thin;
 mod upkeep;
 mod verdicts;
 
+pub(crate) use archival::Archival;
 pub(super) use deletions::Deletions;
 pub(super) use night::complete_report;
 pub(crate) use old_versions::files_to_keep;
+pub(super) use other_copies::OtherCopies;
 pub(super) use rewritten::has_files_to_check;
 pub(super) use steps::suppose;
 pub(super) use upkeep::is_merge_due;
@@ -63,7 +71,8 @@ use crate::cluster::Cluster;
 use night::{Next, Night};
 use sluice_catalog::cohort::{StoreChange, StoreId};
 use sluice_catalog::{Change, JobRecord};
-use sluice_protocol::{JobId, JobReport, Refusal, Review, Time};
+use sluice_plan::Ledger;
+use sluice_protocol::{JobId, JobReport, JobTrace, Refusal, Review, Time};
 use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
@@ -85,8 +94,8 @@ pub(super) struct Cohorts {
     pub is_due: bool,
     /// When to look next for steps that no longer fit their stores.
     review_at: Time,
-    /// The jobs that are to go on without a store, and why.
-    pub turned_away: Vec<(JobId, String)>,
+    /// The jobs that are to go on without a store, each with why and with the account of its time.
+    pub turned_away: Vec<(JobId, String, Ledger)>,
 }
 
 impl Cohorts {
@@ -116,6 +125,11 @@ impl Cohorts {
         job: JobId,
     ) -> Option<(Option<String>, JobReport)> {
         Some(self.nights.get(&job)?.progress(cluster, step_of(running, job)))
+    }
+
+    /// The history of a night that is between two steps.
+    pub fn charts(&self, job: JobId) -> Option<Arc<JobTrace>> {
+        self.nights.get(&job)?.charts()
     }
 
     /// Commits the steps that are done, and begins those that are due. Says whether it has begun any.
@@ -158,7 +172,7 @@ impl Cohorts {
         night.check_stamps(cluster);
         while step_of(running, job).is_none() {
             match night.advance(cluster, running) {
-                Next::Wait => return,
+                Next::Wait => return night.note_wait(cluster),
                 Next::Run(step) => _ = running.insert(step.core.id, *step),
                 Next::TakeOver(id, files) => {
                     let step = running.get_mut(&id).expect("the night has just found it");
@@ -168,8 +182,8 @@ impl Cohorts {
                     running.remove(&id).into_iter().for_each(|fill| fill.close(cluster))
                 }
                 Next::DoWithout(why) => {
-                    self.nights.remove(&job);
-                    return self.turned_away.push((job, why));
+                    let ledger = self.nights.remove(&job).map(Night::into_ledger);
+                    return self.turned_away.extend(ledger.map(|ledger| (job, why, ledger)));
                 }
             }
         }

@@ -31,9 +31,11 @@ use sluice_catalog::cohort::{
 use sluice_catalog::duplicates::describe;
 use sluice_catalog::limits::needs_store;
 use sluice_catalog::{Change, Ending, JobRecord};
+use sluice_plan::Ledger;
 use sluice_protocol::{
-    BaseReport, DataFile, JobId, JobReport, JobSpec, MAX_HEADER_BYTES, MemberId, Members, Refusal,
-    Reread, Reuse, Review, StoreReport, TaskWarnings, Time, equal_inputs,
+    BaseReport, Cause, DataFile, JobId, JobReport, JobSpec, JobTrace, Lack, MAX_HEADER_BYTES,
+    MemberId, Members, Refusal, Reread, Reuse, Review, StoreReport, TaskWarnings, Time,
+    equal_inputs,
 };
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -76,12 +78,15 @@ pub(super) struct Night {
     setbacks: u32,
     /// Why the last step that has failed did so.
     failure: Option<String>,
-    /// What its steps have reported, and how many files they have read.
+    /// What its steps have reported, and how much they have read.
     so_far: JobReport,
     read_files: u32,
+    read_bytes: u64,
     warnings: TaskWarnings,
     /// Its history, which each step takes along.
     trace: Trace,
+    /// The same as its last step has left it, for the time in which it has none.
+    charts: Option<Arc<JobTrace>>,
 }
 
 /// What it does between two steps.
@@ -143,8 +148,10 @@ impl Night {
             failure: None,
             so_far: JobReport::default(),
             read_files: 0,
+            read_bytes: 0,
             warnings: TaskWarnings::default(),
             trace: Trace::new(is_inherited),
+            charts: None,
         }
     }
 
@@ -190,6 +197,7 @@ impl Night {
         let stamps = self.stamps.as_ref().expect("they begin before any step");
         let stored = &cluster.meta().stores[&store];
         stamps.refuse_rewritten(cluster, self.job, stored, members)?;
+        stamps.refuse_all_hidden(cluster)?;
         // It must then know whether every file is there.
         let may_read_all = self.is_optional && !stored.to_renew.is_empty();
         let is_narrow = stamps.is_conclusive() && !may_read_all;
@@ -679,6 +687,36 @@ impl Night {
 
     // What it says of itself.
 
+    pub fn charts(&self) -> Option<Arc<JobTrace>> {
+        self.charts.clone()
+    }
+
+    /// The account of its time, for the ordinary job that takes its place.
+    pub fn into_ledger(self) -> Ledger {
+        self.trace.ledger
+    }
+
+    /// Has the time from now on, in which it has no step, charged to what it waits for.
+    pub fn note_wait(&mut self, cluster: &Cluster) {
+        let is_asking = self.stamps.as_ref().is_some_and(|stamps| !stamps.has_all_answers());
+        let blame = match self.state {
+            State::Recovering => Cause::LeaderChange.into(),
+            State::Behind(_) => Cause::OtherJobs.into(),
+            State::AwaitingDisks => Lack::Holder.into(),
+            State::Searching(..) | State::Leaving(_) => Lack::FileChecks.into(),
+            State::Ready if is_asking || self.rewritten.is_waiting() => Lack::FileChecks.into(),
+            State::Ready | State::Ending => return,
+        };
+        let (now_s, shares) = (self.elapsed(cluster).as_secs_f64(), vec![(blame, 1.0)]);
+        self.trace.ledger.observe(
+            now_s,
+            sluice_protocol::Step::Start,
+            Default::default(),
+            shares,
+            None,
+        );
+    }
+
     fn elapsed(&self, cluster: &Cluster) -> Duration {
         cluster.now() - self.started + self.queued_for
     }
@@ -686,12 +724,11 @@ impl Night {
     /// Counts all that the store has as mapped, and as reused unless this job has read it.
     fn count(&mut self, coverage: &Coverage) {
         let report = &mut self.so_far;
-        let read_bytes = report.mapped_bytes.saturating_sub(report.reused_bytes);
         let (files, lacking_files) = (coverage.files as u32, coverage.lacking.len() as u32);
         report.input_bytes = coverage.input_bytes;
         report.mapped_bytes =
             coverage.input_bytes.saturating_sub(choice::bytes_of(&coverage.lacking));
-        report.reused_bytes = report.mapped_bytes.saturating_sub(read_bytes);
+        report.reused_bytes = report.mapped_bytes.saturating_sub(self.read_bytes);
         report.reused_files = (files - lacking_files).saturating_sub(self.read_files);
         let new_files = match report.store {
             Some(StoreReport::Used { new_files, lacking_files: before }) => {
@@ -714,7 +751,12 @@ impl Night {
         self.take_leave_of(cluster, &step);
         self.remade = Members::default();
         self.so_far = report::report(&step, cluster);
-        self.read_files += step.view(cluster).input.file_count() as u32 - step.reused(cluster).0;
+        let (input, (reused_files, reused_bytes)) =
+            (step.view(cluster).input, step.reused(cluster));
+        let sound_files = input.file_count() - step.stages.map.bad_files().0.len();
+        self.read_files += (sound_files as u32).saturating_sub(reused_files);
+        self.read_bytes += input.mapped_bytes().saturating_sub(reused_bytes);
+        self.charts = Some(Arc::new(report::history(&step, cluster)));
         step.close(cluster);
         let mut trace = step.core.trace;
         let is_own = |other: &&mut RunningJob| other.core.goal.night() == Some(self.job);
@@ -755,6 +797,9 @@ impl Night {
             ),
         };
         report.bad_files.absorb(&self.set_aside.files);
+        // A step that takes up the runs of an earlier one has saved the night nothing.
+        report.reused_bytes =
+            report.reused_bytes.min(report.mapped_bytes.saturating_sub(self.read_bytes));
         let in_this_round = step.map(|step| step.view(cluster).input.file_count() as u32);
         let filling = match (&report.store, &self.state) {
             (_, State::AwaitingDisks) => {

@@ -15,7 +15,7 @@
 use super::grace::Grace;
 use super::inquiry::{Inquiry, Look};
 use super::stamps::{StampChecks, Suspects};
-use super::verdicts::{self, Answer, Aspect, Circumstances, DiskErrors, FileVerdict, Origin};
+use super::verdicts::{self, Answer, Aspect, Circumstances, FileVerdict, Origin};
 use crate::cluster::Cluster;
 use crate::tuning::MAX_PATIENCE;
 use sluice_catalog::access::Caller;
@@ -170,6 +170,11 @@ impl RewriteCheck {
         if listed != record.unchecked_files {
             cluster.propose(Change::Unchecked(job, listed), None);
         }
+    }
+
+    pub fn is_waiting(&self) -> bool {
+        let progress = self.table.as_ref().map(|table| &table.progress);
+        matches!(progress, Some(Progress::Asking | Progress::HeldUp(_)))
     }
 
     pub fn waiting_for(&self) -> Option<String> {
@@ -404,18 +409,12 @@ impl Table {
     /// Gives each file its verdict. Fails if one has changed, and returns the first that is in doubt.
     fn judge_files(&mut self, cluster: &Cluster, job: JobId) -> Result<Option<Obstacle>, Refusal> {
         let mut first_doubt = None;
-        let patience = self.grace.for_disks().min(cluster.settings().input_timeout);
-        let disk_errors = match cluster.now() - self.began < patience {
-            true => DiskErrors::MayPass,
-            false => DiskErrors::Lasting,
-        };
         for file in &mut self.files {
             let looks = &self.inquiry.looks[file.looks.clone()];
             let circumstances = Circumstances {
                 origin: self.origin,
                 has_stand_in: !cluster.stand_in_holders(&file.data).is_empty(),
                 is_shared: file.data.on_shared_storage,
-                disk_errors,
             };
             let answers = looks.iter().map(|look| (look.aspect, &look.answer));
             let verdict = verdicts::judge(answers, circumstances);
@@ -479,7 +478,9 @@ impl Obstacle {
                 "if it is archived, let the workers' key list its prefix, or run `sluice data confirm-archived {}`",
                 dataset_of(cluster.meta(), job, file).map_or("NAME", |entry| &entry.dataset.name)
             ),
-            Verdict::Faulty(_) => "mend or unmount that disk, and submit the job again".into(),
+            Verdict::Faulty(_) => {
+                "mend or unmount that disk or stop its worker, and submit the job again".into()
+            }
             _ => "let the worker read it or delete that copy, and submit the job again".into(),
         };
         Obstacle {

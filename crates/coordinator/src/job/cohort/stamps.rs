@@ -28,10 +28,33 @@ pub(super) struct StampChecks {
     suspects: Suspects,
     /// Whether there may be more than those.
     is_inconclusive: bool,
+    has_all_answers: bool,
+    /// Whether S3 has hidden any object, and whether it has shown any.
+    hides_objects: bool,
+    shows_objects: bool,
     look_for: LookFor,
+    scope: Scope,
     /// See [`sluice_protocol::Examination::folders`].
     folders: Option<Vec<String>>,
     grace: Grace,
+}
+
+/// The lists that are looked at.
+#[derive(Clone, Copy)]
+enum Scope {
+    All,
+    Shared,
+    OwnCopies,
+}
+
+impl Scope {
+    fn has(self, list: &ListName) -> bool {
+        match self {
+            Scope::All => true,
+            Scope::Shared => list.is_shared,
+            Scope::OwnCopies => !list.is_shared,
+        }
+    }
 }
 
 #[derive(Default)]
@@ -50,7 +73,11 @@ impl StampChecks {
             mounted: BTreeSet::new(),
             suspects: Suspects::new(),
             is_inconclusive: false,
+            has_all_answers: false,
+            hides_objects: false,
+            shows_objects: false,
             look_for: LookFor::Rewriting,
+            scope: Scope::All,
             folders,
             grace,
         }
@@ -60,8 +87,22 @@ impl StampChecks {
     pub fn for_deleted(entry: &Entry) -> StampChecks {
         StampChecks {
             look_for: LookFor::Deletion,
+            scope: Scope::Shared,
             ..StampChecks::new(entry, None, Grace::AfterFailover)
         }
+    }
+
+    /// Checks of just the copies on the workers' own disks.
+    pub fn of_own_copies(entry: &Entry, folders: Option<Vec<String>>) -> StampChecks {
+        StampChecks {
+            scope: Scope::OwnCopies,
+            ..StampChecks::new(entry, folders, Grace::AfterFailover)
+        }
+    }
+
+    /// Checks of just the files on shared storage, among which are all objects.
+    pub fn of_objects(entry: &Entry) -> StampChecks {
+        StampChecks { scope: Scope::Shared, ..StampChecks::new(entry, None, Grace::AfterFailover) }
     }
 
     /// Takes the answers in, and asks whoever is next. Says whether no answer is awaited.
@@ -70,8 +111,7 @@ impl StampChecks {
         for name in
             cluster.meta().datasets.get(&self.dataset).iter().flat_map(|entry| entry.list_names())
         {
-            if !lists.contains_key(name) && (name.is_shared || self.look_for == LookFor::Rewriting)
-            {
+            if !lists.contains_key(name) && self.scope.has(name) {
                 lists.insert(name.clone(), Progress::default());
             }
         }
@@ -94,8 +134,13 @@ impl StampChecks {
             }
         }
         self.lists = lists;
-        self.lists.values().all(|progress| progress.asking.is_none())
-            && !self.awaits_holder(cluster)
+        self.has_all_answers = self.awaited().is_none() && !self.awaits_holder(cluster);
+        self.has_all_answers
+    }
+
+    /// What [`StampChecks::advance`] has last said.
+    pub fn has_all_answers(&self) -> bool {
+        self.has_all_answers
     }
 
     /// Whether a list lacks an answer that a worker may give once it has rejoined.
@@ -111,6 +156,29 @@ impl StampChecks {
         self.look_for == LookFor::Rewriting
             && (unanswered.clone().any(|name| self.grace.awaits(cluster, &name.worker))
                 || unanswered.any(|name| name.is_shared) && may_any_rejoin())
+    }
+
+    /// A worker that has yet to answer.
+    pub fn awaited(&self) -> Option<NodeId> {
+        self.lists.values().find_map(|progress| Some(progress.asking.as_ref()?.worker))
+    }
+
+    /// Whether S3 has hidden some object and shown none.
+    pub fn finds_all_hidden(&self) -> bool {
+        self.hides_objects && !self.shows_objects
+    }
+
+    /// Fails if objects would pass for archived that S3 may just as well deny the workers.
+    pub fn refuse_all_hidden(&self, cluster: &Cluster) -> Result<(), Refusal> {
+        let (entry, name) = (cluster.meta().entry(&self.dataset)?, &self.dataset);
+        let is_unconfirmed = entry.has_archived_objects() && !entry.may_have_all_objects_archived();
+        match is_unconfirmed && self.finds_all_hidden() {
+            false => Ok(()),
+            true => Err(Refusal::failed(format!(
+                "S3 shows the workers no object of {name}, so they cannot tell whether any has changed; mend the \
+                 bucket's policy, or if all are archived now, run `sluice data confirm-archived {name}` again"
+            ))),
+        }
     }
 
     /// The files that need a closer look.
@@ -158,10 +226,14 @@ impl StampChecks {
             ListChecked::Interrupted => return,
             ListChecked::Stuck => {}
             ListChecked::OutOfDate | ListChecked::Failed => self.is_inconclusive = true,
-            ListChecked::Looked { mut suspects, has_blind_spots } => {
+            ListChecked::Looked { mut suspects, has_blind_spots, shows_objects } => {
+                let is_hidden =
+                    |(_, verdict): &(String, Verdict)| matches!(verdict, Verdict::Hidden(_));
+                self.hides_objects |= suspects.iter().any(is_hidden);
+                self.shows_objects |= shows_objects;
                 let entry = cluster.meta().datasets.get(&self.dataset);
                 if entry.is_some_and(Entry::has_archived_objects) {
-                    suspects.retain(|(_, verdict)| !matches!(verdict, Verdict::Hidden(_)));
+                    suspects.retain(|suspect| !is_hidden(suspect));
                 }
                 // Where a whole disk is away, its files are not asked about one by one.
                 let away = suspects.iter().filter(|(_, verdict)| *verdict == Verdict::Away).count();

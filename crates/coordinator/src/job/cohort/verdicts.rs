@@ -2,10 +2,9 @@
 //!
 //! | some holder says | the file is |
 //! |---|---|
-//! | other content lies there, or behind its link | changed. A job that reads the file may take another copy, but no other link. |
+//! | other content lies there, or behind its link | changed. A job that reads the file leaves [that](super::other_copies) for later if it has another copy, but takes no other link. |
 //! | it is cut short | changed, unless some other copy or a stand-in may be sound |
-//! | it may not look | in doubt |
-//! | its disk gives an error | in doubt. If that lasts and another copy or a stand-in serves, the disk counts as dead. |
+//! | it may not look, or its disk gives an error | in doubt. Only a job that reads the file may take another copy. |
 //! | it is unchanged, or gone | settled |
 //! | nothing, since all are dead, hang or lack their disks | unchecked |
 
@@ -33,14 +32,6 @@ pub(super) struct Circumstances {
     pub origin: Origin,
     pub has_stand_in: bool,
     pub is_shared: bool,
-    pub disk_errors: DiskErrors,
-}
-
-/// Whether a disk that gives errors has had the time to recover.
-#[derive(Clone, Copy, PartialEq)]
-pub(super) enum DiskErrors {
-    MayPass,
-    Lasting,
 }
 
 /// What a worker has said of one copy, if any has.
@@ -68,7 +59,7 @@ pub(super) fn is_found<'a>(mut answers: impl Iterator<Item = (Aspect, &'a Answer
 /// The verdict on a file, once no more answers are awaited.
 pub(super) fn judge<'a>(
     answers: impl Iterator<Item = (Aspect, &'a Answer)> + Clone,
-    Circumstances { origin, has_stand_in, is_shared, disk_errors }: Circumstances,
+    Circumstances { origin, has_stand_in, is_shared }: Circumstances,
 ) -> FileVerdict<'a> {
     let is_found = is_found(answers.clone());
     let asks_content = answers.clone().any(|(aspect, _)| aspect == Aspect::Content);
@@ -93,7 +84,7 @@ pub(super) fn judge<'a>(
             _ if takes_other_copy => {}
             Verdict::Rewritten => return FileVerdict::Changed(*worker),
             Verdict::CutShort if !may_have_sound_copy => return FileVerdict::Changed(*worker),
-            Verdict::Faulty(_) if has_other_source && disk_errors == DiskErrors::Lasting => {}
+            Verdict::Faulty(_) if origin == Origin::Copies && has_other_source => {}
             _ if verdict.error().is_some() => doubt = Some(FileVerdict::InDoubt(*worker, verdict)),
             _ => {}
         }
@@ -125,12 +116,7 @@ mod tests {
             let answers = pair.clone().map(|verdict| verdict.map(|verdict| (verdict, NodeId(0))));
             let verdict = judge(
                 answers.iter().map(|answer| (Aspect::Content, answer)),
-                Circumstances {
-                    origin: Origin::Store,
-                    has_stand_in,
-                    is_shared: false,
-                    disk_errors: DiskErrors::Lasting,
-                },
+                Circumstances { origin: Origin::Store, has_stand_in, is_shared: false },
             );
             let has = |sought: Verdict| pair.contains(&Some(sought));
             let is_changed = matches!(verdict, FileVerdict::Changed(_));
@@ -141,10 +127,8 @@ mod tests {
             };
             if has(Verdict::Rewritten) {
                 assert!(is_changed, "{pair:?}");
-            } else if has(Verdict::Refused("why".into())) || has(Verdict::Hidden("why".into())) {
+            } else if pair.iter().flatten().any(|said| said.error().is_some()) {
                 assert!(!goes_on, "{pair:?}");
-            } else if has(Verdict::Faulty("why".into())) {
-                assert_eq!(goes_on, has_stand_in || has(Verdict::Unchanged), "{pair:?}");
             } else if pair.iter().all(is_dead) {
                 assert_eq!(verdict, FileVerdict::Unchecked);
             } else if pair.iter().all(|said| is_dead(said) || is_fine(said)) {

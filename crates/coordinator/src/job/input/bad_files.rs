@@ -3,7 +3,11 @@
 //! Most jobs fail at once. One whose runs are kept loses little by reading on, and so finds all of its [`BadFiles`]. A bad file
 //! counts as mapped from then on, and takes no further split. If the job is to commit without it, all that it has given is
 //! undone first. Nothing of this is replicated: a new leader finds the same files bad.
+//!
+//! What an unproved copy shows is no verdict on its file. So the commit awaits the proof of one of the bad copies, as it
+//! does [a split's](super::unproved_splits). If none will come, the file is read again from the other copies.
 
+use super::locality::Proof;
 use super::*;
 use crate::job::goal::Goal;
 
@@ -14,11 +18,24 @@ pub(super) struct Condemned {
     is_fatal: bool,
     /// Why a job that was to set them aside cannot.
     obstacle: Option<String>,
+    /// The contents that were found bad of each file that is set aside, while none of them is known to be the file's.
+    unproved: BTreeMap<u32, Vec<ContentId>>,
 }
 
 impl Condemned {
     pub fn is_fatal(&self) -> bool {
         self.is_fatal
+    }
+
+    /// The files whose bad copies are all unproved, each with the best that is known of those.
+    pub fn open_proofs<'a>(
+        &'a self,
+        locality: &'a InputLocality,
+    ) -> impl Iterator<Item = (u32, Proof)> + 'a {
+        let best = self.unproved.iter().filter_map(|(file, contents)| {
+            Some((*file, contents.iter().map(|content| locality.proof_of(*file, *content)).min()?))
+        });
+        best.filter(|(_, proof)| *proof != Proof::Given)
     }
 }
 
@@ -40,7 +57,14 @@ impl MapStage {
         paths.chain([&file.name]).any(|name| BadFiles::is_fault_of(name, reason))
     }
 
-    pub(super) fn condemn(&mut self, cx: &mut Context, file: u32, reason: &str) {
+    /// No copy of a file will do. A worker may have been `sent` the last of them by another.
+    pub(super) fn condemn(
+        &mut self,
+        cx: &mut Context,
+        file: u32,
+        sent: Option<ContentId>,
+        reason: &str,
+    ) {
         let (spec, name) = (cx.job.spec.clone(), &self.locality.file(file).name);
         let (reads_on, may_commit) = match &cx.job.goal {
             Goal::Output(_) => (
@@ -62,10 +86,14 @@ impl MapStage {
         match self.condemned.is_fatal {
             true => self
                 .abandon_where(cx, |attempt| attempt.split.file == file && attempt.holds_thread()),
-            false => self.undo(cx, file),
+            false => {
+                let contents = self.locality.bad_contents(file).chain(sent).collect();
+                self.condemned.unproved.insert(file, contents);
+                self.undo(cx, file);
+            }
         }
         self.input.set_aside(file);
-        self.order.set_aside(file);
+        self.order.set_aside(file, true);
         self.locality.excuse_readers_of(file);
         // Its pilots will not come.
         self.strata = Strata::default();
@@ -79,6 +107,51 @@ impl MapStage {
         cx.reconcile_in(std::time::Duration::ZERO);
     }
 
+    /// Has those files read again whose bad copies will not be proved.
+    pub fn review_unproved_verdicts(&mut self, cx: &mut Context) {
+        if self.condemned.is_fatal {
+            return;
+        }
+        for (file, contents) in std::mem::take(&mut self.condemned.unproved) {
+            let proofs = contents.iter().map(|content| self.locality.proof_of(file, *content));
+            let proofs = Vec::from_iter(proofs);
+            if proofs.is_empty() || proofs.contains(&Proof::Given) {
+                continue;
+            }
+            match proofs.iter().all(|proof| self.is_in_vain(cx, file, *proof)) {
+                true => self.take_back(cx, file, &contents),
+                false => _ = self.condemned.unproved.insert(file, contents),
+            }
+        }
+    }
+
+    fn take_back(&mut self, cx: &mut Context, file: u32, bad_contents: &[ContentId]) {
+        let name = &self.locality.file(file).name;
+        tracing::info!(name, "reading a file again whose bad copy cannot be proved");
+        self.condemned.files.0.remove(name);
+        self.locality.distrust_only(file, bad_contents);
+        self.input.take_back(file);
+        self.order.set_aside(file, false);
+        self.comparison.begin_afresh();
+        self.same_reads.begin_afresh();
+        self.shares.invalidate();
+        cx.reconcile_in(std::time::Duration::ZERO);
+    }
+
+    /// Refuses the commit if a bad file that was given by its path may replace one that the user's last output has counted.
+    pub fn check_bad_paths(&self, job: &JobCore, cluster: &Cluster) -> Result<(), String> {
+        let is_bad_path =
+            |input: &&Input| matches!(input, Input::File(file) if self.bad_files().has(&file.name));
+        let Some(Input::File(file)) = job.spec.inputs.iter().find(is_bad_path) else {
+            return Ok(());
+        };
+        let keys = self.file_keys(cluster, &job.spec);
+        match cluster.meta().has_sample_lost_a_path(&job.spec, &keys, &self.labellings()) {
+            true => Err(self.bad_files().refusal_since(&BadFiles::may_be_a_successor(&file.name))),
+            false => Ok(()),
+        }
+    }
+
     fn is_indispensable(&self, cx: &Context, name: &str) -> bool {
         let (meta, spec) = (cx.cluster.meta(), &cx.job.spec);
         let keys = || self.file_keys(cx.cluster, spec);
@@ -87,7 +160,7 @@ impl MapStage {
 
     /// Fails the job if it has bad files that it cannot do without, once it has found them all.
     pub fn fail_for_bad_files(&mut self, cx: &mut Context) {
-        let Condemned { files, is_fatal, obstacle } = &self.condemned;
+        let Condemned { files, is_fatal, obstacle, .. } = &self.condemned;
         if !files.are_too_many() && !self.has_found_all_bad_files() {
             return;
         }

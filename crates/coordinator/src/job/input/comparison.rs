@@ -8,6 +8,7 @@
 use super::locality::Proof;
 use super::*;
 use crate::cluster::examinations::Examined;
+use crate::job::cohort::OtherCopies;
 use sluice_catalog::{LazyAdoption, dataset_names};
 use sluice_protocol::CopyToHash;
 
@@ -27,6 +28,7 @@ pub(super) struct Comparison {
     /// Since when it has waited only for a file that no holder gets on with hashing.
     unhashed_since: Option<Time>,
     pub trusted: super::trusted::TrustedCopies,
+    other_copies: OtherCopies,
 }
 
 impl Comparison {
@@ -110,6 +112,45 @@ impl MapStage {
         self.comparison.provers.remove(&worker);
     }
 
+    /// Has the holders say whether any of the input's [other copies](OtherCopies) has been rewritten.
+    pub fn begin_checking_other_copies(&mut self, cx: &mut Context) {
+        self.comparison.other_copies = OtherCopies::new(cx.cluster, cx.job.id);
+        self.check_other_copies(cx);
+    }
+
+    /// Takes their answers in, while any is awaited.
+    pub fn check_other_copies(&mut self, cx: &mut Context) {
+        let other_copies = &mut self.comparison.other_copies;
+        if other_copies.has_all_answers() {
+            return;
+        }
+        match other_copies.advance(cx) {
+            Err(refusal) => cx.job.fail(refusal.reason),
+            Ok(()) if other_copies.has_all_answers() => self.comparison.look_at = cx.now(),
+            Ok(()) => {}
+        }
+    }
+
+    /// Whether the commit need wait for no such answer. A holder may have come since the last.
+    pub fn clear_other_copies(&mut self, cx: &mut Context) -> bool {
+        let other_copies = &mut self.comparison.other_copies;
+        if let Err(refusal) = other_copies.advance(cx) {
+            cx.job.fail(refusal.reason);
+            return false;
+        }
+        other_copies.has_all_answers()
+    }
+
+    /// Refuses a commit that counts a rewritten file, and otherwise warns of a copy that could not be looked at.
+    pub fn judge_other_copies(
+        &self,
+        job: JobId,
+        cluster: &Cluster,
+    ) -> Result<Option<String>, String> {
+        let judged = self.comparison.other_copies.judge(cluster, job, self.bad_files());
+        judged.map_err(|refusal| refusal.reason)
+    }
+
     /// Like [`MapStage::compare_copies`], but only now and then, and only once the input is mapped.
     pub fn compare_copies_if_due(&mut self, cx: &mut Context) -> bool {
         cx.now() >= self.comparison.look_at && self.input.is_verified() && self.compare_copies(cx)
@@ -190,7 +231,9 @@ impl MapStage {
 
     /// A worker whose copies the job is waiting to compare.
     pub fn awaited_holder(&self) -> Option<NodeId> {
-        self.comparison.awaited.or(self.duplicates.examiner().filter(|_| self.is_complete()))
+        let examiner =
+            self.duplicates.examiner().or_else(|| self.comparison.other_copies.awaited());
+        self.comparison.awaited.or(examiner.filter(|_| self.is_complete()))
     }
 
     /// Describes the first few copies that were taken on trust, and that the job could not use. The catalog

@@ -184,6 +184,14 @@ impl InputCoverage {
         self.bytes = self.bytes.saturating_sub(file.claims.uncovered().min(file.bytes));
     }
 
+    /// Waits again for a file that was set aside, and of which nothing is claimed.
+    pub fn take_back(&mut self, file: u32) {
+        let file = &mut self.files[file as usize];
+        file.is_set_aside = false;
+        self.unverified_files += usize::from(std::mem::take(&mut file.is_verified));
+        self.bytes = self.bytes.saturating_add(file.bytes);
+    }
+
     pub fn is_set_aside(&self, file: u32) -> bool {
         self.files[file as usize].is_set_aside
     }

@@ -140,8 +140,9 @@ impl MapStage {
             Failure::Input(reason) | Failure::UncertainBoundary(reason)
                 if attempt.sent_content.is_some() && !self.input.is_set_aside(split.file) =>
             {
+                let sent = attempt.sent_content;
                 self.abandon(cx, id);
-                self.condemn(cx, split.file, &reason);
+                self.condemn(cx, split.file, sent, &reason);
             }
             Failure::Input(reason) | Failure::UncertainBoundary(reason) => {
                 self.abandon(cx, id);
@@ -276,7 +277,7 @@ impl MapStage {
             || self.is_confirmed(cx, file, reason)
         {
             for (file, reason) in self.complaints_to_uphold(file, worker, reason) {
-                self.condemn(cx, file, &reason);
+                self.condemn(cx, file, None, &reason);
             }
             return;
         }
@@ -306,7 +307,9 @@ impl MapStage {
                 && self.input.unfinished_files().any(|other| other == file)
             {
                 let upheld = self.complaints_to_uphold(file, worker, &reason);
-                return upheld.into_iter().for_each(|(file, why)| self.condemn(cx, file, &why));
+                return upheld
+                    .into_iter()
+                    .for_each(|(file, why)| self.condemn(cx, file, None, &why));
             }
         }
     }

@@ -126,8 +126,8 @@ impl InputOrder {
         self.update_front(split);
     }
 
-    pub fn set_aside(&mut self, file: u32) {
-        self.files[file as usize].is_set_aside = true;
+    pub fn set_aside(&mut self, file: u32, is_set_aside: bool) {
+        self.files[file as usize].is_set_aside = is_set_aside;
         self.update_front(&Split { file, range: 0..0 });
     }
 

@@ -33,9 +33,10 @@ impl Lineage {
 }
 
 impl MapStage {
-    /// A file of which some map output has a split whose copy is not proved, and what is known of that copy.
+    /// A file that is counted or set aside on the word of a copy which is not proved, and what is known of that copy.
     pub(super) fn first_open_proof(&self) -> Option<(u32, Proof)> {
-        self.outputs.values().find_map(|output| output.open_proofs(&self.locality).next())
+        let of_splits = self.outputs.values().flat_map(|output| output.open_proofs(&self.locality));
+        of_splits.chain(self.condemned.open_proofs(&self.locality)).next()
     }
 
     /// Has those splits mapped again whose proofs will not come.
@@ -51,9 +52,7 @@ impl MapStage {
         for (id, output) in self.outputs.iter() {
             splits += output.read_unproved.len() as u32;
             for (file, proof) in output.open_proofs(&self.locality) {
-                if !self.may_be_given(cx, proof)
-                    && (proof == Proof::Impossible || self.has_provable_copy(cx, file))
-                {
+                if self.is_in_vain(cx, file, proof) {
                     outputs.insert(*id);
                     copies.insert((file, proof));
                 }
@@ -86,6 +85,12 @@ impl MapStage {
     /// What is known of the content that a holder reads.
     fn proof_on(&self, file: u32, holder: NodeId) -> Proof {
         self.locality.proof_of(file, self.locality.content_for(file, holder).id())
+    }
+
+    /// Whether a file had better be read again than wait for this proof.
+    pub(super) fn is_in_vain(&self, cx: &Context, file: u32, proof: Proof) -> bool {
+        !self.may_be_given(cx, proof)
+            && (proof == Proof::Impossible || self.has_provable_copy(cx, file))
     }
 
     /// Whether a proof is there, or is worth waiting for.

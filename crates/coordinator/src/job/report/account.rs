@@ -151,7 +151,13 @@ fn holdout_of_maps(job: &RunningJob, view: &MapView) -> Blame {
     let has_been_here = |id| view.cluster.workers()[NodeId(id)].since.is_some();
     if is_stalled && (blame.cause != Cause::LateWorkers || blame.worker.is_some_and(has_been_here))
     {
-        return Blame { cause: Cause::Stall, ..blame };
+        return match super::obstacle(job, view.cluster) {
+            Some((lack, _)) => Blame { file: blame.file, ..lack.into() },
+            None => {
+                let worker = job.stages.map.awaited_holder().map(|holder| holder.0);
+                Blame { worker, ..Cause::Stall.into() }
+            }
+        };
     }
     blame
 }
@@ -182,7 +188,7 @@ fn holdout(view: &MapView, split: &Split, mapper: Option<NodeId>, ordinary: Caus
         _ => ordinary,
     };
     let worker = if cause == Cause::LostWork { lost.copied() } else { worker };
-    Blame { cause, worker: worker.map(|it| it.0), file: Some(file), partition: None }
+    Blame { worker: worker.map(|it| it.0), file: Some(file), ..cause.into() }
 }
 
 fn has_left(view: &MapView, id: NodeId) -> bool {
@@ -221,14 +227,14 @@ fn holdout_after_maps(job: &RunningJob, view: &MapView, step: Step, wave: Wave) 
     let is_output_made = step == Step::Copy && partition.is_none();
     let comparing = job.stages.map.awaited_holder().filter(|_| is_output_made);
     let (cause, worker, partition) = match sick {
-        _ if super::obstacle(job, cluster).is_some() => (Cause::Stall, None, None),
+        _ if let Some((lack, _)) = super::obstacle(job, cluster) => return lack.into(),
         _ if let Some(holder) = comparing => (Cause::Stall, Some(holder), None),
         Some(sick) => (Cause::SickWorker, Some(sick), None),
         None if is_large == Some(true) => (Cause::LargePartition, worker, partition),
         None if step == Step::Flush => (Cause::Mapping, worker, None),
         None => (Cause::Finishing, worker, None),
     };
-    Blame { cause, worker: worker.map(|it| it.0), file: None, partition }
+    Blame { worker: worker.map(|it| it.0), partition, ..cause.into() }
 }
 
 /// The largest of a wave's partitions that have yet to pass one of the last steps, and whether it is
@@ -270,6 +276,7 @@ pub(super) fn account(
     let part = |(step, Charge { seconds, blame, .. })| TimePart {
         step,
         cause: blame.cause,
+        lack: blame.lack,
         seconds,
         worker: blame.worker.map(|it| cluster.workers()[NodeId(it)].name.clone()),
         file: blame.file.map(|it| file_name(&view, it)),

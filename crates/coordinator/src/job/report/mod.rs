@@ -28,51 +28,54 @@ const MAX_SICK_WORKERS: usize = 8;
 /// part of its age, up to so many seconds.
 const LOOK_PAUSE_PART: f64 = 0.01;
 const MAX_LOOK_PAUSE_S: f64 = 0.25;
+/// An estimate of a few seconds may be wrong by so many, and is still given.
+const FORECAST_SLACK_S: f64 = 10.0;
 
 /// What holds a job up, if anything plain does.
 pub(super) fn waiting_for(job: &RunningJob, cluster: &Cluster) -> Option<String> {
-    obstacle(job, cluster).or_else(|| {
+    obstacle(job, cluster).map(|(_, what)| what).or_else(|| {
         let holder = &cluster.workers()[job.stages.map.awaited_holder()?].name;
         Some(format!("waiting to compare the input's copies on {holder}"))
     })
 }
 
 /// The same, but for the comparison of copies, which goes on beside the job's steps.
-fn obstacle(job: &RunningJob, cluster: &Cluster) -> Option<String> {
+fn obstacle(job: &RunningJob, cluster: &Cluster) -> Option<(Lack, String)> {
     if let Some(cut) = cut_in_the_way(job, cluster) {
-        return Some(format!("waiting for the network, since {cut}"));
+        return Some((Lack::Network, format!("waiting for the network, since {cut}")));
     }
     let schedulable = cluster.workers().schedulable(cluster.now()).map(|(id, _)| id);
     let waits = Some(&job.core.waits).filter(|it| !it.is_empty());
     let reason = waits.and_then(|it| it.reason(cluster.now(), &job.stages.busy_workers()));
     let spread = cluster.spread(schedulable);
+    let no_worker = |what: &str| Some((Lack::Worker, what.into()));
     match (reason, spread.machines()) {
-        (Some(reason), _) => Some(reason.clone()),
-        (_, 0) => Some("waiting for a worker".into()),
+        (Some((lack, reason)), _) => Some((lack, reason.clone())),
+        (_, 0) => no_worker("waiting for a worker"),
         _ if job.stages.map.is_complete()
             && spread.copies() == 1
             && cluster.topology().has_several_racks() =>
         {
-            Some(
+            no_worker(
                 "waiting for a second rack, to hold a copy of the output; start its workers, or \
-                 drain them if they are gone for good"
-                    .into(),
+                 drain them if they are gone for good",
             )
         }
         (_, 1) if job.stages.map.is_complete() => {
-            Some("waiting for a second machine, to hold a copy of the output".into())
+            no_worker("waiting for a second machine, to hold a copy of the output")
         }
         (_, 2) if job.stages.map.is_complete() && job.core.spec.copies.confirmed_at() > 2 => {
-            Some("waiting for a third machine, to hold a copy of the output".into())
+            no_worker("waiting for a third machine, to hold a copy of the output")
         }
         _ if job.stages.map.is_complete() && !cluster.are_attachments_durable(&job.core.spec) => {
-            Some("waiting for a further copy of the job's attachments".into())
+            Some((Lack::Attachments, "waiting for a further copy of the job's attachments".into()))
         }
         _ if let Some(worker) = job.stages.map.awaited_reader_of_s3(cluster.now()) => {
-            Some(format!(
-                "waiting for splits from S3 that are slow to be read or mapped, as on {}",
-                cluster.workers()[worker].name
-            ))
+            let worker = &cluster.workers()[worker].name;
+            let what = format!(
+                "waiting for splits from S3 that are slow to be read or mapped, as on {worker}"
+            );
+            Some((Lack::Storage, what))
         }
         _ => None,
     }
@@ -224,7 +227,21 @@ pub(super) fn report(job: &RunningJob, cluster: &Cluster) -> JobReport {
             Goal::Store(_) => None,
         },
     };
-    super::cohort::complete_report(job, report)
+    let mut report = super::cohort::complete_report(job, report);
+    report.remaining_s.take_if(|left_s| has_proved_wrong(&trace.progress, elapsed_s, *left_s));
+    report
+}
+
+/// Whether about this estimate has been given for so long that the job should have ended twice over.
+fn has_proved_wrong(earlier: &[ProgressSample], now_s: f64, left_s: f64) -> bool {
+    let left_s = left_s.max(1.0);
+    let is_alike = |sample: &&ProgressSample| {
+        sample
+            .remaining_s
+            .is_some_and(|then_s| (left_s / 2.0..=2.0 * left_s).contains(&then_s.max(1.0)))
+    };
+    let first = earlier.iter().rev().take_while(is_alike).last();
+    first.is_some_and(|first| now_s - first.at_s > 4.0 * left_s + FORECAST_SLACK_S)
 }
 
 /// The lower bound, and what it rests on.
@@ -500,4 +517,26 @@ fn the_end_of_a_job_that_is_held_up_is_not_always_a_second_away() {
     };
     assert_eq!(further_delay_s(&[done, shuffled], 50.0, 30.0), 12.0);
     assert_eq!(further_delay_s(&[done, shuffled], 50.0, -5.0), 0.0);
+}
+
+#[cfg(test)]
+#[test]
+fn an_estimate_is_no_longer_given_once_it_has_proved_wrong() {
+    let samples = |left_s: &dyn Fn(f64) -> f64| {
+        let sample = |at_s| ProgressSample {
+            at_s,
+            remaining_s: Some(left_s(at_s)),
+            mapped_bytes: 0,
+            delivered_bytes: 0,
+            copied: 0,
+            busy_slots: 0.0,
+        };
+        Vec::from_iter((0..100).map(f64::from).map(sample))
+    };
+    let stuck = samples(&|at_s| (30.0 - at_s).max(0.5));
+    assert!(!has_proved_wrong(&stuck[..35], 35.0, 0.5));
+    assert!(has_proved_wrong(&stuck, 100.0, 0.5));
+    // A fault has put this one off once.
+    let delayed = samples(&|at_s| if at_s < 9.0 { 10.0 - at_s } else { 102.0 - at_s });
+    assert!(!has_proved_wrong(&delayed, 100.0, 2.0));
 }

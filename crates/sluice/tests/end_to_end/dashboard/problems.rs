@@ -151,7 +151,13 @@ fn a_report_has_a_table_of_samples_that_can_be_searched() {
     let table = "SAMPLE\tDEPTH\tFOREIGN_READS\tHETEROZYGOUS\tX_DEPTH\tFLAGS\tFINDINGS\n\
                  Ada\t30\t0\t0.1\t1\t.\t.\n<b>Empty\t0\t.\t.\t.\tthin\tlittle\n";
     browser.evaluate(&format!("showSamples({}, [])", json!(table)));
-    browser.until_it_shows("1 sample with too few reads only in the table");
+    browser.until_it_shows("1 sample only in the table, with no figure under Foreign reads");
+    let without_x = table.replace("0.1\t1\t", "0.1\t.\t");
+    browser.evaluate(&format!("showSamples({}, [])", json!(without_x)));
+    browser.until_it_shows(
+        "2 samples only in the table, with no figure under Heterozygous or X depth",
+    );
+    assert!(!browser.text().contains("too few reads"));
     browser.evaluate("($('sample-search').value = 'empty') && $('sample-search').oninput()");
     let names = "[...$('sample-table').rows].slice(1).map((row) => row.cells[0].innerText)";
     assert_eq!(browser.evaluate(names), json!(["<b>Empty"]));

@@ -8,6 +8,7 @@ from urllib.parse import parse_qsl, unquote, urlsplit
 BUCKET = Path("bucket")
 TO_ALL = {
     "denied": (403, "AccessDenied"),
+    "names-the-denial": (403, "AccessDenied", "not authorized to perform: s3:GetObject"),
     "expired": (403, "InvalidAccessKeyId"),
     "overloaded": (503, "SlowDown"),
 }

@@ -83,13 +83,48 @@ fn an_archived_object_stops_no_night_and_its_owner_is_asked_only_if_s3_will_not_
 }
 
 #[test]
-#[should_panic(expected = "the old content is counted")]
 fn a_policy_that_denies_all_hides_no_replaced_object_after_others_were_declared_archived() {
     let (sandbox, _server) = with_objects();
-    shorten_the_input_timeout(&sandbox);
-    sandbox.ok(&format!("run {}", night()));
+    let run = format!("run {}", night());
+    sandbox.ok(&run);
+    sandbox.write("mode", "hides");
     sandbox.shell("rm bucket/reads/ann.sam && sluice data confirm-archived reads");
+    sandbox.ok(&run);
     write_sample(&sandbox, "bucket/reads", "bob", 4000);
+    sandbox.write("mode", "denied");
+    sandbox.fails(&run, "S3 shows the workers no object of reads");
+}
+
+/// A cluster whose owner has said that all objects are archived, and whose next night has believed it.
+fn with_all_archived() -> (Sandbox, Server) {
+    let (sandbox, server) = with_objects();
+    sandbox.ok(&format!("run {}", night()));
+    sandbox.write("mode", "hides");
+    sandbox.shell("rm bucket/reads/*.sam && sluice data confirm-archived reads");
+    sandbox.ok(&format!("run {}", night()));
+    write_sample(&sandbox, "bucket/reads", "cy", 5000);
+    sandbox.ok("data add reads --adopt s3://lab/reads cy.sam");
+    sandbox.ok(&format!("run {}", night()));
+    (sandbox, server)
+}
+
+#[test]
+fn an_owner_who_archives_all_objects_says_so_once_and_that_excuses_no_named_denial() {
+    let (sandbox, _server) = with_all_archived();
+    shorten_the_input_timeout(&sandbox);
+    let run = format!("run {}", night());
+    sandbox.shell("rm bucket/reads/cy.sam");
+    sandbox.ok(&run);
+    sandbox.write("mode", "names-the-denial");
+    sandbox.fails(&run, "could not tell within --input-timeout whether");
+}
+
+/// This is expected to fail: see the known issues.
+#[test]
+#[should_panic(expected = "the old content is counted")]
+fn a_policy_that_denies_all_without_a_reason_hides_no_replaced_object_after_all_were_archived() {
+    let (sandbox, _server) = with_all_archived();
+    write_sample(&sandbox, "bucket/reads", "cy", 4000);
     sandbox.write("mode", "denied");
     let said = sandbox.shell(&format!("sluice run {} 2>&1 && echo committed || true", night()));
     assert!(!said.ends_with("committed\n"), "the old content is counted: {said}");

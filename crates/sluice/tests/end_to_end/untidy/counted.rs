@@ -262,14 +262,35 @@ fn a_bad_successor_in_another_data_set_of_the_job_is_not_set_aside() {
         .fails(&run("data:later"), "bea-redone.sam, or a file that it replaces, has been counted");
 }
 
+#[test]
+fn a_bad_successor_that_is_given_by_its_path_is_not_set_aside() {
+    let sandbox = with_a_damaged_file();
+    let run = |names: &str| {
+        let paths = String::from_iter(names.split(' ').map(|name| format!(" reads/{name}.sam")));
+        format!("run variants {REFERENCE} --set-aside-bad-files{paths}")
+    };
+    write_sound(&sandbox, "bea-2", "Bea", 220);
+    write_sound(&sandbox, "ann-redone", "Ann", 150);
+    write_sound(&sandbox, "cleo", "Cleo", 400);
+    write_bad(&sandbox, "bea-redone", "Bea", 250);
+    sandbox.ok(&run("ann bea bea-2"));
+    // Another cohort has nothing to lose.
+    assert_eq!(columns(&sandbox, &sandbox.ok(&run("cleo xena"))), "Cleo");
+    for names in ["ann bea-redone", "ann bea-redone bea-2", "ann-redone bea-redone"] {
+        sandbox.fails(&run(names), "bea-redone.sam may be meant to replace one");
+    }
+    // Nor has a sample whose file has a sound successor.
+    assert_eq!(columns(&sandbox, &sandbox.ok(&run("ann-redone bea bea-2 xena"))), "Ann Bea");
+}
+
 /// This is expected to fail: see the known issues.
 #[test]
 #[should_panic = "Bea has lost her counts"]
-fn a_bad_successor_that_is_given_by_its_path_is_not_set_aside() {
+fn nor_if_the_job_has_nothing_else_in_common_with_the_last() {
     let sandbox = with_a_damaged_file();
     write_bad(&sandbox, "bea-redone", "Bea", 250);
-    let run = format!("sluice run variants {REFERENCE} --set-aside-bad-files reads/ann.sam");
+    let run = format!("sluice run variants {REFERENCE} --set-aside-bad-files");
     sandbox.shell(&format!("{run} reads/bea.sam -o monday"));
-    sandbox.shell(&format!("{run} reads/bea-redone.sam -o tuesday || true"));
+    sandbox.shell(&format!("{run} reads/ann.sam reads/bea-redone.sam -o tuesday || true"));
     assert!(!sandbox.path("tuesday").exists(), "Bea has lost her counts");
 }

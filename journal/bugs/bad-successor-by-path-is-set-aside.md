@@ -1,0 +1,15 @@
+# A bad successor that was given by its path was set aside
+
+An independent test of `--set-aside-bad-files` found it.
+
+Monday's job over paths counted `bea.sam`. Tuesday's had a damaged `bea-redone.sam` in its place, and committed without Bea.
+
+A path has no lanes, and the catalog does not have its header. So only a bad file at a path that had been counted was refused.
+
+Before such a job commits without a file, it is now compared with its user's last output over paths that shares a file or a sample with it. It fails if some sample has lost more files than it has gained.
+Refusing for any lost file was rejected by argument: a user's unrelated cohorts would refuse each other, and so would a folder that was moved.
+
+The bad file may be somebody else's, and the job is then refused needlessly until that file is taken out. A job that shares nothing with an output which is still kept has nothing to be compared with.
+The bad file's header would tell in some of those cases, but no message carries it.
+
+`a_bad_successor_that_is_given_by_its_path_is_not_set_aside` shows it.
