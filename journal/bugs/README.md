@@ -479,6 +479,7 @@ Each page is as it was written. [Rules](../README.md#all-entries) have since rep
 - [A withdrawal took a relative's expired output out of the trash](withdrawal-took-a-relatives-expired-output.md)
 - [A withdrawal took another's pooled reads without asking](pooled-reads-were-erased-without-asking.md)
 - [A withdrawal waits for an output that no worker has](withdrawal-waits-for-a-lost-output.md)
+- [A withdrawal was lost if an operator made the data set again](operator-makes-a-data-set-again-without-its-withdrawals.md)
 - [A withdrawal while the disks were late cost a relative's counts](late-disks-cost-a-relatives-counts.md)
 - [A withdrawn file's blocks stay if it is uploaded under another file's name](withdrawn-upload-stays-under-anothers-name.md)
 - [A withdrawn person's later lane was counted under another of her names](withdrawn-person-returned-under-another-name.md)

@@ -9,3 +9,5 @@
 **Fix.** It looks in all shares, so an array is judged as one `add` is.
 
 **Test.** `an_array_counts_new_files_beside_those_that_a_gained_contig_has_outgrown`.
+
+**Cost.** If one task fails on an outgrown file, the others have counted their new files. Those must be dropped before the cohort can go back to its earlier reference, as the refusal now says.

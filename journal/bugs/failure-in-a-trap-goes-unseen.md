@@ -18,3 +18,6 @@ A trap's `kill` now dismisses just the jobs that it names. HUP, INT and TERM dis
 **Cost.** A sound trap is refused if one of its tests says no while an untested program could have given that status, as in `if cat absent; then :; fi; cd dir && tool`. The message names `--lenient-shell`.
 
 **Test.** `stream_traps.rs`.
+
+**A review of the fix** found that a function which ends with `trap` was taken for the script's end, so that every later failure was judged by the trap's text. A trap is now known to have ended once `BASH_COMMAND` moves.
+It also found ordinary clean-ups that were refused: `&&` inside `[[ ]]`, `cd dir && rm` beside a test, `xargs kill`, and `sleep` beside a `kill` that says no. Those pass now. A `set +e` anywhere in a trap still excuses all of it.

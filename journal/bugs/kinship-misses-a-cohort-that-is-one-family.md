@@ -11,3 +11,5 @@
 **Left.** Strangers of several distant populations still raise the least kinship that is listed, to 0.10 in that test. The warning gives that bound.
 
 **Test.** `a_cohort_that_is_one_family_shows_its_parents`.
+
+**A review of the fix** found that false heterozygous calls raise the median too: 24 contaminated strangers got 163 rows in place of 17. The measure is now dropped only if a fiftieth of the pairs also share an allele everywhere, as parents and children do.

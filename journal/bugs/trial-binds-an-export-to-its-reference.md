@@ -13,3 +13,6 @@ A folder that has counts of its own on the new contigs keeps its reference, as b
 **Cost.** The members that differ between the two references are sent again.
 
 **Test.** `a_nightly_export_goes_back_with_its_data_set_after_a_trial_with_a_longer_reference`.
+
+**A review of the fix** found that it worked only if most files had reads on the added contig. Otherwise the next version was built on the trial's sums, which the shorter reference cannot decode, and so was a trial's version once it had done without its sums.
+Those versions now get a key that no job has, so that their sums are neither built on nor given up. One that had given them up before is refused with that reason. The test is `an_export_goes_back_though_few_files_have_reads_on_the_trials_contig`.

@@ -15,6 +15,10 @@ use sluice_mapreduce::{Description, Failure, Host, Job, LabelRules, Result};
 use sluice_protocol::{LEDGER, MemberId, Members, name_hash};
 use std::collections::BTreeMap;
 
+/// The summary key of the versions that an export made before it went back. No job has it, so their sums are neither
+/// built on nor given up.
+pub(crate) const OF_A_LONGER_REFERENCE: u64 = 0;
+
 impl Snapshot<'_> {
     fn unsuited_to(&self, job: &dyn Job, members: &Members) -> Result<Members> {
         if members.is_empty() {
@@ -119,12 +123,22 @@ impl Cohort {
             || !longer.is_empty() && !is_stranded
         {
             return Err(Failure::Input(format!(
-                "{} has counted {} files with its longer reference, and so cannot go back; name a new folder",
+                "{} has counted {} files with its longer reference, and so cannot go back; name a new folder, or if \
+                 no version has them yet, first drop the files that have come since",
                 self.url,
                 longer.len()
             )));
         }
 
+        let mut first_longer = None;
+        for (id, version) in manifest.versions.iter().filter(|(_, it)| !manifest.is_barred(it)) {
+            if replaceable.is_some()
+                && !snapshot.unsuited_to(&*earlier_job, &version.members)?.is_empty()
+            {
+                first_longer = Some(*id);
+                break;
+            }
+        }
         let Some(ticket) = self.ticket(snapshot, |_| true)? else { return Ok(None) };
         let former_keys = present.former_keys[place + 1..].to_vec();
         let earlier = Settings { bounds: present.bounds, former_keys, ..wanted.clone() };
@@ -138,8 +152,11 @@ impl Cohort {
         };
         let replace = |next: &mut Manifest| {
             next.outgrown = Members::default();
+            let is_unchanged = next.head() == manifest.head();
+            let longer = first_longer.map(|first| next.versions.range_mut(first..));
+            longer.into_iter().flatten().for_each(|(_, it)| it.summary_key = OF_A_LONGER_REFERENCE);
             std::mem::replace(&mut next.settings, layers.clone()) == manifest.settings
-                && next.head() == manifest.head()
+                && is_unchanged
         };
         Ok(self.commit_edit(ticket, &Scope::whole(), None, edit, replace)?.then_some(true))
     }

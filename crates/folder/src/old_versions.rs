@@ -91,7 +91,13 @@ impl<'a> Remaker<'a> {
         let Snapshot { manifest, reader } = snapshot;
         let job =
             cohort.open_job(snapshot, settings, LabelRules::default(), Description::default())?;
-        if spec_of(&*job)?.summary_key.id().0 != version.summary_key {
+        if version.summary_key == crate::growth::OF_A_LONGER_REFERENCE {
+            return Err(Failure::Input(
+                "that version has a longer reference than the cohort has now, and has not kept its sums; \
+                 import the cohort, and run a job with that reference"
+                    .into(),
+            ));
+        } else if spec_of(&*job)?.summary_key.id().0 != version.summary_key {
             return Err(Failure::Fatal(
                 "this release sums otherwise than the one that made that version; use that one"
                     .into(),

@@ -19,6 +19,8 @@ g() { cat absent && echo more; echo end; }; h() { g; }; trap h EXIT; echo a
 g() { cat absent && echo more; }; trap g EXIT
 (trap 'cat absent && echo more; echo b' EXIT; echo a); echo end
 trap 'cat absent && echo more' USR1; kill -USR1 $$; echo end
+g() { trap 'rm -f g' EXIT; }; g; cat absent; echo end
+trap 'rm -f g' EXIT; trap 'rm -f g' EXIT; cat absent && echo more; echo end
 trap 'cat absent | sort' USR1; kill -USR1 $$; echo end"#;
     check(careless, &WAYS, has_failed);
 }
@@ -47,11 +49,16 @@ mkfifo p; perl -e '$SIG{TERM} = sub { exit 1 }; open P, ">p"; close P; sleep 60'
 true & p=$!; wait; trap 'kill $p 2>/dev/null; rm f' EXIT; echo a
 trap '' INT; trap '' EXIT; trap 'echo caught $?' USR1; kill -USR1 $$; echo end
 trap 'wc -l f' USR1; kill -USR1 $$; [ -e absent ] && echo no; cd . && wc -l f; echo end
+g() { trap 'cd . && wc -l f' EXIT; }; g; echo a
+sleep 60 >/dev/null & trap 'jobs -p | xargs -r kill' EXIT; echo a
+trap 'if [ -n "$KEEP" ]; then exit; fi; cd . && rm f' EXIT; echo a
+true & p=$!; wait; trap 'kill $p 2>/dev/null; sleep 0.1; /bin/rm -f f' EXIT; echo a
 trap 'trap - EXIT; echo a; exit' EXIT; echo b
 trap 'sort f | head -n 1' EXIT; echo a
 set -eu; mkdir d; trap 'cd . && rm -r d' EXIT; echo a
 trap 'case $? in 0) echo ok ;; *) cat f ;; esac; for n in 1 2; do [ $n = 1 ] && continue; wc -l f; done' EXIT; echo a"#;
     check(sound, &WAYS, is_same);
+    check("t=; trap '[[ -n $t && -d $t ]] && rm -r $t; wc -l f' EXIT; echo a", &WAYS[1..], is_same);
     check(
         "trap 'if cat absent; then :; fi; cd . && wc -l f' EXIT; echo a",
         &WAYS,

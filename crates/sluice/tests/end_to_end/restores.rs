@@ -134,6 +134,19 @@ fn a_lost_withdrawal_holds_in_a_data_set_that_is_made_again_until_a_readmission(
 }
 
 #[test]
+fn a_lost_withdrawal_holds_if_an_operator_makes_an_analysts_data_set_again() {
+    let sandbox = four_people();
+    sandbox.shell(
+        "sluice credentials issue cluster/credentials --user ada; sluice admin backup before
+         export SLUICE_CREDENTIAL=cluster/credentials/client-ada.pem
+         sluice data put cohort reads/*.sam; sluice data withdraw cohort bea",
+    );
+    wipe_and_restore(&sandbox, "before");
+    adopt(&sandbox, "");
+    assert_eq!(night(&sandbox, ""), "ann@100 cleo@300 dora@400");
+}
+
+#[test]
 fn a_lost_withdrawal_takes_nothing_from_a_namesake() {
     let sandbox = restored_before_the_adoption();
     write_sam(&sandbox, "bea", 250);

@@ -36,6 +36,12 @@ fn subject_of(fact: &Fact) -> Option<(&String, &String, NameHash)> {
     Some((owner, dataset, *label))
 }
 
+/// Whether a new data set of this `user` takes the lost withdrawals of the `owner`'s of that name. An operator may make it
+/// again for her, and only the same contents are withdrawn.
+fn may_stand_for(rules: Rules, user: &str, owner: &str) -> bool {
+    user == owner || rules == Rules::Present
+}
+
 /// Gives its hash to each of these files that a withdrawal knew only by an untouched copy.
 fn by_hashes(mut recalled: Recalled, files: &[DataFile]) -> Recalled {
     let contents = BTreeSet::from_iter(recalled.values().flatten().map(|file| file.content));
@@ -186,7 +192,8 @@ impl MetaState {
             let subject = (owner.clone(), dataset.clone(), label);
             awaited.remove(&subject);
             if let Some(files) = files.filter(|files| !files.is_empty()) {
-                let entry = self.datasets.get(&dataset).filter(|entry| entry.owner == owner);
+                let entry = self.datasets.get(&dataset);
+                let entry = entry.filter(|entry| may_stand_for(self.rules, &entry.owner, &owner));
                 let made_in = entry.map(Entry::id);
                 let was_relabelled = made_in.as_ref().is_some_and(|id| relabelled.contains(id))
                     || *has_stray_relabel;
@@ -203,7 +210,7 @@ impl MetaState {
         let id = std::cell::LazyCell::new(|| entry.id());
         self.memos.awaited.iter().filter(move |awaited| {
             awaited.dataset == entry.dataset.name
-                && awaited.owner == entry.owner
+                && may_stand_for(self.rules, &entry.owner, &awaited.owner)
                 && awaited.made_in.as_ref() != Some(&*id)
         })
     }
@@ -223,7 +230,7 @@ impl MetaState {
             let id = entry.id();
             for awaited in &mut self.memos.awaited {
                 if awaited.dataset == name
-                    && awaited.owner == entry.owner
+                    && may_stand_for(self.rules, &entry.owner, &awaited.owner)
                     && due.contains_key(&awaited.label)
                 {
                     awaited.made_in = Some(id.clone());

@@ -25,7 +25,7 @@ __sluice_is_answer() {
     local __words=${2#\\}
     while [[ $__words == +([[:word:]])=*' '* && $__words != +([[:word:]])=?(\")'$('* ]]; do __words=${__words#* }; done
     [[ $__words != +([[:word:]])=?(\")'$('* ]] || __words=${__words#*'('}
-    while [[ $__words == @(command|builtin)' '[!-]* || $__words == 'command -p '* ]]; do __words=${__words#* } __words=${__words#-p }; done
+    while [[ $__words == @(command|builtin)' '[!-]* || $__words == 'command -p '[!-]* ]]; do __words=${__words#* } __words=${__words#-p }; done
     # A look at a file or for a program, whose complaint is thrown away.
     [[ $__words == *@('2> /dev/null'|'&> /dev/null'|'> /dev/null 2>&1')* &&
         $__words == @(@(ls|stat|touch|mkdir|rmdir|rm|cd|unalias|unset|complete)' '|*' --'@(version|help)' ')* ]] && return 0
@@ -40,7 +40,7 @@ __sluice_is_answer() {
     [[ $1 == 1 || "$1 $__words" == '127 '@(type|'command -'[vV])' '* ]] || return 1
     case ${__words%% *} in
     '[' | '[[' | '(('* | test | let | false | read | return | command | type | hash | kill | shift | getopts) ;;
-    grep | [efzp]grep | z[ef]grep | [bx]zgrep | zstdgrep | */grep | */[efz]grep | rg | cmp | diff | expr | which) ;;
+    grep | [efprz]grep | z[ef]grep | [blx]zgrep | zstdgrep | */grep | */[efprz]grep | '$'*grep | rg | cmp | diff | expr | which) ;;
     *) return 1 ;;
     esac
 }
@@ -453,6 +453,8 @@ __sluice_look() {
                 __sluice_decline "a failure before \`| $__sluice_last &\` could not be seen in text that the script does not contain; write \`set -o pipefail\` first"
         fi
     fi
+    # BASH_COMMAND stands still during a trap, so this one has been left, by `return` or `break`, or had not begun.
+    [[ $__sluice_trapping != "$BASHPID" || $BASH_COMMAND == "$__sluice_interrupted" ]] || __sluice_leave_trap
     if [[ $__sluice_trapping == "$BASHPID" ]]; then
         __sluice_look_in_trap "$2" "${1##* }"
     elif [[ ${1##* } != @(0|141) ]]; then

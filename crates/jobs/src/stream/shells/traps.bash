@@ -25,7 +25,7 @@ __sluice_wrap_traps() {
         shift 4
     done
     # If the script has ended with that command, its trap has begun as it was written, and nothing looks after its end.
-    if [[ $__sluice_lax == *x* && $BASH_COMMAND == @("$__sluice_last"|': __sluice_end'|'eval "$__sluice_script"') ]]; then
+    if [[ $__sluice_lax == *x* && ${FUNCNAME[3]-main} == main && $BASH_COMMAND == @("$__sluice_last"|': __sluice_end'|'eval "$__sluice_script"') ]]; then
         __sluice_enter_trap 0
         [[ $__sluice_last != *'&&'* ]] || __sluice_decline 'its last command sets a trap with `&&`, where a failure could not be seen; set that trap earlier'
     fi
@@ -35,7 +35,7 @@ __sluice_wrap_traps() {
 
 # Takes the status that the trap is to see. The next look is at that status, and not at one of the trap's.
 __sluice_enter_trap() {
-    __sluice_trapping=$BASHPID __sluice_is_wary=yes __sluice_usual= __sluice_trap_began=$__sluice_steps
+    __sluice_trapping=$BASHPID __sluice_is_wary=yes __sluice_usual= __sluice_trap_began=$__sluice_steps __sluice_interrupted=$BASH_COMMAND
     declare -F kill >/dev/null || kill() { __sluice_kill "$@"; }
     return "$1"
 }
@@ -47,6 +47,8 @@ __sluice_leave_trap() {
 
 # Takes the depth of calls and the last status, before each command of a trap.
 __sluice_look_in_trap() {
+    # `pkill` and `xargs kill` name no job to us.
+    [[ $__sluice_lax == *k* || $__sluice_script != *@(pkill|killall|/kill|xargs*kill)* ]] || __sluice_lax+=k
     __sluice_has_returned=
     (($1 >= __sluice_depth)) || __sluice_has_returned=yes
     # The trap may not return.
@@ -72,13 +74,15 @@ __sluice_judge_trap() {
     __text=${__text//; /$'\n'}
     while read -r __list; do
         [[ $__list != @(if|elif|while|until|!)' '* ]] || continue
+        while [[ $__list == *'[[ '*' ]]'* ]]; do __command=${__list#*'[[ '} __list=${__list%%'[[ '*}test${__command#*' ]]'}; done
         __list="${__list##*' || '} && "
         while [[ $__list ]]; do
             __command=${__list%%' && '*} __list=${__list#*' && '}
             [[ ${2:+before} == "${__list:+before}" ]] || continue
             __command=${__command##*' | '} __command=${__command#[\{\(]' '} __command=${__command%;}
+            [[ $__command != 'cd '* || $__list != 'rm '* ]] || continue
             # Whatever only tidies up or speaks cannot cut the output short.
-            [[ "$__command " != @(|rm|rmdir|pkill|wait|exit|return|trap|echo|printf|:|true|*'()')' '* &&
+            [[ "$__command " != @(|?(*/)@(rm|rmdir|kill|pkill|sleep|date|sync|mountpoint)|unset|exec' '*([0-9])[\<\>]'&-'|wait|exit|return|trap|echo|printf|:|true|*'()')' '* &&
                 "$__command " != @(local|set|break|continue|for|case|then|else|fi|do|done|esac|[\{\}\;])' '* &&
                 $__command != @(+([[:word:]])=*([![:space:]\(])|*([!\(])')') && $__called != *" ${__command%% *} "* ]] || continue
             __sluice_is_answer "$1" "$__command" ||
@@ -101,4 +105,4 @@ __sluice_kill() {
 }
 
 # `trapping` is the process that is in a trap, since the step `trap_began`.
-__sluice_trap_texts= __sluice_trapping= __sluice_trap_began= __sluice_has_returned= __sluice_dismissed=()
+__sluice_trap_texts= __sluice_trapping= __sluice_trap_began= __sluice_interrupted= __sluice_has_returned= __sluice_dismissed=()

@@ -243,6 +243,29 @@ fn a_nightly_export_goes_back_with_its_data_set_after_a_trial_with_a_longer_refe
 }
 
 #[test]
+fn an_export_goes_back_though_few_files_have_reads_on_the_trials_contig() {
+    let sandbox = cohort();
+    for number in 0..8 {
+        sandbox.write(
+            &format!("reads/s{number}.sam"),
+            sam(&format!("S{number}"), &[("c", 300 + number)]),
+        );
+    }
+    sandbox.shell("sluice data add cohort --adopt $PWD/reads");
+    let nights = ["reference.fa", "grown.fa", "reference.fa"].map(|reference| {
+        let carriers = night(&sandbox, reference);
+        sandbox.ok("data export cohort copy");
+        carriers
+    });
+    for (version, carriers) in (1..).zip(nights) {
+        assert_eq!(
+            carriers_in(&sandbox, &format!("sluice fetch copy --version {version}")),
+            carriers
+        );
+    }
+}
+
+#[test]
 fn a_withdrawal_from_an_export_leaves_the_others_counts_for_each_reference() {
     let sandbox = with_a_shared_file(&["Wilhelmina", "Cleo"]);
     sandbox.shell(

@@ -261,7 +261,14 @@ fn spread_of(genotypes: &Genotypes, pairs: &[[usize; 2]], linkage: f64) -> Optio
     let quantile = |share: f64| scores.get((share * scores.len() as f64) as usize).copied();
     // Linked markers widen both sides. A large family widens only the upper, and mixed ancestry only the lower.
     let [lower, median, upper] = [quantile(0.16)?, quantile(0.5)?, quantile(0.84)?];
-    (median < DEVIATIONS_FROM_A_RIVAL * linkage).then(|| (upper - median).min(median - lower))
+    // False heterozygous calls raise the median too, but only a family has parents and children, who share an allele everywhere.
+    let is_close = |[one, other]: &&[usize; 2]| {
+        let shared = genotypes.compare(*one, *other);
+        shared.weight() > 0.0 && !shared.has_many_opposite()
+    };
+    let is_family = median >= DEVIATIONS_FROM_A_RIVAL * linkage
+        && 50 * pairs.par_iter().filter(is_close).count() >= pairs.len();
+    (!is_family).then(|| (upper - median).min(median - lower))
 }
 
 /// The pairs of relatives that have a chosen sample, each with the lower number first.
