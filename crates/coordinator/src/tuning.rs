@@ -471,6 +471,10 @@ pub const MIN_WITNESSES: usize = 2;
 pub const REACH_TIMEOUT: Duration = Duration::from_millis(1500);
 /// A call that connects only after this long has lost its first packet.
 pub const LATE_CALL: Duration = Duration::from_secs(1);
+/// The probe of a link fills a jumbo frame.
+pub const LINK_PROBE_BYTES: u64 = 10_000;
+/// For this long after one, the link gets no other.
+pub const LINK_PROBE_LASTS: Duration = Duration::from_secs(20);
 /// A repeated call with full packets lasts this long, which is enough for a link that crawls.
 pub const FULL_CALL_TIMEOUT: Duration = Duration::from_secs(6);
 /// A cut that mends sooner was a fluke.

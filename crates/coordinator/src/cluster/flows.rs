@@ -199,6 +199,7 @@ impl Cluster {
                 Action::Forget(id, worker) => {
                     self.send(worker, FromLeader::Transfer(TransferOrder::Forget(id)))
                 }
+                Action::Report(route, _, outcome) if self.note_probe(route, &outcome) => {}
                 Action::Report(route, items, outcome) => {
                     let is_setback = self.note_outcome(route, &outcome);
                     self.note_copies(route, &items, &outcome);

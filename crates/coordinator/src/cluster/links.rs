@@ -1,7 +1,8 @@
 //! Finds out which workers cannot call each other, and when they can again.
 //!
 //! When a transfer breaks, its sender is told to make an empty call to its receiver. If that connects, and yet transfers
-//! keep breaking, a *full* call follows, which carries one packet of full size each way. If [enough](super::flukes) calls in a
+//! keep breaking, a *probe* of a few full packets is sent in a slot. Only if that fails too does a *full* call follow, which
+//! carries one such packet each way. It takes no slot, since a survey could otherwise last for hours. If [enough](super::flukes) calls in a
 //! row fail, the link is *cut* until one of that kind succeeds. A link seldom changes alone, so each change has both
 //! of its ends *surveyed*: they call all other workers, and are called by them. Every worker makes
 //! several calls at once, so the time that this takes grows only with the number of workers.
@@ -12,8 +13,8 @@ use super::Cluster;
 use super::flukes::Flukes;
 use crate::tuning::*;
 use rustc_hash::FxHashMap;
-use sluice_protocol::{Item, JobId, Time, TransferId};
-use sluice_slots::{Flow, NodeId};
+use sluice_protocol::{Item, JobId, Purpose, Time, TransferId};
+use sluice_slots::{Endpoint, Flow, NodeId, Outcome, Route};
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
@@ -27,8 +28,9 @@ pub(super) struct Links {
     cuts: BTreeMap<Link, Cut>,
     /// Those of them that full calls have found.
     narrow: BTreeSet<Link>,
-    /// The links that are due a full call, if an empty one connects.
+    /// The links that are due a probe or a full call, if an empty one connects.
     doubted: BTreeSet<Link>,
+    probes: BTreeMap<Link, Probe>,
     /// Where and when each job's transfers last kept breaking, if that was lately.
     breaks: BTreeMap<JobId, (Link, Time)>,
     /// The workers of the present survey, and whom each worker has yet to call for it.
@@ -49,6 +51,13 @@ struct Call {
     failures: u32,
     began: Time,
     connected: Option<Time>,
+}
+
+#[derive(Clone, Copy, PartialEq)]
+enum Probe {
+    UnderWay,
+    Passed(Time),
+    Failed(Time),
 }
 
 /// When a link was found cut, and the level of flukes then.
@@ -98,7 +107,26 @@ impl Cluster {
     pub(super) fn is_trying(&self, ends: Link) -> bool {
         let is_telling = |call: &Call| call.is_full || call.failures > 0;
         self.links.calls.values().any(|call| call.ends == ends && is_telling(call))
+            || self.links.probes.get(&ends) == Some(&Probe::UnderWay)
             || self.is_surveying() && self.has_narrow_cuts()
+    }
+
+    /// Takes in what became of a transfer, if it is a link's probe. Says whether it is.
+    pub(super) fn note_probe(&mut self, route: Route, outcome: &Outcome) -> bool {
+        if (route.flow, route.purpose) != (Flow::Repair, Purpose::Probe) {
+            return false;
+        }
+        let ends = [route.from.node, route.to.node];
+        self.links.probes.remove(&ends);
+        match outcome {
+            Outcome::Stored => _ = self.links.probes.insert(ends, Probe::Passed(self.now)),
+            Outcome::Unreachable if !self.links.cuts.contains_key(&ends) => {
+                self.links.probes.insert(ends, Probe::Failed(self.now));
+                self.doubt(ends);
+            }
+            _ => {}
+        }
+        true
     }
 
     /// Says that one worker cannot reach another, and why if that is known.
@@ -163,8 +191,25 @@ impl Cluster {
             }
         }
         if self.links.doubted.remove(&ends) && !call.is_full && self.can_try(ends) {
-            self.make_call(Call { is_full: true, failures: 0, ..call });
+            let probe = self.links.probes.get(&ends).copied();
+            if self.has_narrow_cuts() || matches!(probe, Some(Probe::Failed(_))) {
+                self.make_call(Call { is_full: true, failures: 0, ..call });
+            } else if probe.is_none() {
+                self.send_probe(ends);
+            }
         }
+    }
+
+    fn send_probe(&mut self, ends: Link) {
+        let [from, to] = ends.map(|node| Endpoint { node, port: self.workers[node].port });
+        let route = Route { flow: Flow::Repair, purpose: Purpose::Probe, from, to };
+        self.table.want_first(route, Item::Filler { bytes: LINK_PROBE_BYTES });
+        self.links.probes.insert(ends, Probe::UnderWay);
+    }
+
+    fn doubt(&mut self, ends: Link) {
+        self.links.doubted.insert(ends);
+        self.suspect_link(ends);
     }
 
     fn call_failed(&mut self, call: Call) {
@@ -201,6 +246,10 @@ impl Cluster {
     fn doubt_breaking_links(&mut self) -> bool {
         let (now, mut is_any_cut) = (self.now, false);
         self.links.breaks.retain(|_, (_, broke)| now - *broke < BREAKS_ARE_TOLD_FOR);
+        self.links.probes.retain(|_, probe| match *probe {
+            Probe::UnderWay => true,
+            Probe::Passed(ended) | Probe::Failed(ended) => now - ended < LINK_PROBE_LASTS,
+        });
         for route in self.table.take_breaking_routes() {
             let ends = [route.from.node, route.to.node];
             if !ends.iter().all(|end| self.workers.is_worker(*end)) || !self.can_try(ends) {
@@ -212,8 +261,7 @@ impl Cluster {
             if self.links.cuts.contains_key(&ends) {
                 is_any_cut = true;
             } else {
-                self.links.doubted.insert(ends);
-                self.suspect_link(ends);
+                self.doubt(ends);
             }
         }
         is_any_cut

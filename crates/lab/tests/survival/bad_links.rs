@@ -1,6 +1,6 @@
 //! Links that pass small packets and drop large ones, or that lose some of all.
 
-use crate::scenario::{Scenario, until};
+use crate::scenario::Scenario;
 use sluice_lab::{Fault, Node};
 use std::time::Duration;
 
@@ -19,8 +19,8 @@ fn a_job_goes_round_a_wrong_mtu_between_two_halves() {
     let halves = [0..3, 3..6].map(|half| half.map(Node::Worker).collect());
     scenario.inflict([Fault::DropLarge(halves, WRONG_MTU)]);
     scenario.ok("submit sort --reducers 6 records/*");
-    until("the leader names the MTU", || leader_has_logged(&scenario, "check the MTU"));
     scenario.ends_well(&records);
+    assert!(leader_has_logged(&scenario, "check the MTU"));
 }
 
 #[test]
