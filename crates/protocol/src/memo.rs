@@ -105,8 +105,12 @@ pub enum Fact {
 /// A readmission, as far as a restored catalog needs it to make it again.
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct Readmission {
-    /// The data set's id. Another of its name may have a namesake.
+    /// The data set's owner.
+    pub owner: String,
+    /// The data set's name.
     pub dataset: String,
+    /// Its id. Another data set of that name may have a namesake.
+    pub dataset_id: String,
     /// The label's hash.
     pub label: u64,
     /// For each epoch, the number of the last memo of that label's withdrawal that its log had.
@@ -193,7 +197,7 @@ impl Memo {
             || bytes(&|owner| owner == user) < ANY_OWNERS_CONSENT_BYTES
     }
 
-    /// Keeps the latest word on each label, and the latest delivery of each data set. If the deliveries are too many,
+    /// Keeps the latest word on each label, its latest readmission, and the latest delivery of each data set. If the deliveries are too many,
     /// the user who has the most loses the oldest.
     fn trim_consents(all: &mut Vec<Memo>) {
         let (mut labels, mut gone, mut total) = (BTreeSet::new(), BTreeSet::new(), 0);
@@ -201,10 +205,14 @@ impl Memo {
         for memo in all.iter().rev() {
             let (owner, dataset, label) = match &memo.fact {
                 Fact::Consent { owner, dataset, label, .. } => (owner, dataset, Some(label)),
+                Fact::Readmitted(Readmission { owner, dataset, label, .. }) => {
+                    (owner, dataset, Some(label))
+                }
                 Fact::Delivery { user, dataset, .. } => (user, dataset, None),
                 _ => continue,
             };
-            if !labels.insert((memo.id.0, owner, dataset, label)) {
+            let is_readmission = matches!(memo.fact, Fact::Readmitted(_));
+            if !labels.insert((memo.id.0, owner, dataset, label, is_readmission)) {
                 gone.insert(memo.id);
             } else if label.is_none() {
                 let ((bytes, hers), size) =
@@ -271,6 +279,21 @@ mod tests {
         assert_eq!(all.len(), 20_001);
         assert!(Memo::has_room_for_consents(&all, "ada"));
         assert!(!Memo::has_room_for_consents(&all, "eve"));
+    }
+
+    #[test]
+    fn of_a_labels_readmissions_only_the_latest_stays() {
+        let of = |number| {
+            let (owner, dataset, dataset_id) =
+                ("eve".into(), "x".repeat(1000), format!("{number}"));
+            let undone = [(0, number)].into();
+            let fact =
+                Fact::Readmitted(Readmission { owner, dataset, dataset_id, label: 0, undone });
+            Memo { id: (0, number), fact }
+        };
+        let mut all = Vec::from_iter((1..=2000).map(of));
+        Memo::trim(&mut all);
+        assert_eq!(all, [of(2000)]);
     }
 
     #[test]

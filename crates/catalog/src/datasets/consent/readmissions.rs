@@ -32,10 +32,11 @@ impl MetaState {
     pub(super) fn remember_readmissions(&mut self, name: &str, names: &BTreeSet<NameHash>) {
         let entry = self.datasets.get(name).filter(|_| self.rules == Rules::Present);
         let Some(entry) = entry else { return };
-        let dataset = entry.id();
+        let (owner, id) = (entry.owner.clone(), entry.id());
         let undone = self.last_withdrawals(entry, names.iter().copied()).into_iter();
         self.remember(undone.map(|(label, undone)| {
-            Fact::Readmitted(Readmission { dataset: dataset.clone(), label, undone })
+            let (owner, dataset, dataset_id) = (owner.clone(), name.into(), id.clone());
+            Fact::Readmitted(Readmission { owner, dataset, dataset_id, label, undone })
         }));
     }
 
@@ -43,7 +44,9 @@ impl MetaState {
     pub(super) fn readmitted_names(&self, entry: &Entry) -> BTreeSet<NameHash> {
         let id = entry.id();
         let names = self.memos.latest.iter().filter_map(|memo| match &memo.fact {
-            Fact::Readmitted(readmission) if readmission.dataset == id => Some(readmission.label),
+            Fact::Readmitted(readmission) if readmission.dataset_id == id => {
+                Some(readmission.label)
+            }
             _ => None,
         });
         names.collect()
@@ -59,7 +62,7 @@ impl MetaState {
             self.memos.waiting.iter().filter(|_| matches!(change, Change::RightsChecked(())))
         {
             if let Fact::Readmitted(readmission) = &memo.fact {
-                by_id.entry(&readmission.dataset).or_default().push(readmission);
+                by_id.entry(&readmission.dataset_id).or_default().push(readmission);
             }
         }
         let due = |(name, entry): (&String, &Entry)| {
