@@ -6,10 +6,11 @@ Monday's job over paths counted `bea.sam`. Tuesday's had a damaged `bea-redone.s
 
 A path has no lanes, and the catalog does not have its header. So only a bad file at a path that had been counted was refused.
 
-Before such a job commits without a file, it is now compared with its user's last output over paths that shares a file or a sample with it. It fails if some sample has lost more files than it has gained.
+Before such a job commits without a file, it is now compared with its user's last output over paths that shares a file or a sample with it. It fails if it has a further bad file, and some sample has lost more files than it has gained.
 Refusing for any lost file was rejected by argument: a user's unrelated cohorts would refuse each other, and so would a folder that was moved.
+The first try did not ask for a further bad file. The simulator showed that one file which stays bad then stops the nights as soon as anybody's file is dropped.
 
-The bad file may be somebody else's, and the job is then refused needlessly until that file is taken out. A job that shares nothing with an output which is still kept has nothing to be compared with.
+The bad file may be somebody else's, and the job is then refused needlessly until that file is taken out. A job that shares nothing with an output which is still kept has nothing to be compared with, and one that drops a bad file as it gains another has no further one.
 The bad file's header would tell in some of those cases, but no message carries it.
 
 `a_bad_successor_that_is_given_by_its_path_is_not_set_aside` shows it.

@@ -194,6 +194,19 @@ impl Provenance {
         balance.values().any(|files| *files < 0)
     }
 
+    /// Whether that job has more files without a label than can be its own such files, or their successors.
+    pub(super) fn has_fewer_files_without_labels(
+        &self,
+        files: &FileKeys,
+        labellings: &[Labelling],
+    ) -> bool {
+        let counted = files.0.iter().zip(labellings).filter(|(_, given)| !given.labels.is_empty());
+        let counted = Vec::from_iter(counted.map(|(file, _)| Some(file.name)));
+        let mended = BTreeSet::from_iter(&counted);
+        let own = self.files.iter().filter(|own| own.labelling.labels.is_empty());
+        own.filter(|own| !mended.contains(&own.name)).count() < files.0.len() - counted.len()
+    }
+
     fn bytes(&self) -> u64 {
         self.files.iter().map(|file| file.bytes).fold(0, u64::saturating_add)
     }

@@ -71,7 +71,7 @@ impl MetaState {
     }
 
     /// Whether a job whose files have given these labels lacks a file of some sample of the user's last output of the same
-    /// cohort. Nothing tells whose a bad file is that was given by its path, so it may have been meant to replace that.
+    /// cohort, and has a further bad one. Nothing tells whose that is if it was given by its path, so it may have been meant to replace that.
     pub fn has_sample_lost_a_path(
         &self,
         spec: &JobSpec,
@@ -79,7 +79,10 @@ impl MetaState {
         labellings: &[Labelling],
     ) -> bool {
         let last = self.outputs_like(spec).find(|output| output.overlaps(files, labellings));
-        last.is_some_and(|last| last.has_more_files_of_a_label(files, labellings))
+        last.is_some_and(|last| {
+            last.has_fewer_files_without_labels(files, labellings)
+                && last.has_more_files_of_a_label(files, labellings)
+        })
     }
 
     /// The job that an unfinished one's changes count from, if it has counted another data set, such as an earlier one of

@@ -281,6 +281,8 @@ fn a_bad_successor_that_is_given_by_its_path_is_not_set_aside() {
     }
     // Nor has a sample whose file has a sound successor.
     assert_eq!(columns(&sandbox, &sandbox.ok(&run("ann-redone bea bea-2 xena"))), "Ann Bea");
+    // A file that was bad before replaces none.
+    assert_eq!(columns(&sandbox, &sandbox.ok(&run("bea bea-2 xena"))), "Bea");
 }
 
 /// This is expected to fail: see the known issues.
