@@ -85,6 +85,8 @@ fn busy_workers_take_no_core_from_the_holders_that_a_loss_has_left_with_more() {
 #[test]
 #[should_panic(expected = "the maps ended after")]
 fn the_maps_end_soon_after_the_loss_of_a_rack() {
-    let mapped_s = WITHOUT_A_RACK.report.mapped_s.unwrap();
-    assert!(mapped_s < 55.0, "the maps ended after {mapped_s} s");
+    let night = NightlyJob::named("machines-240-rack").unwrap().scaled_to(48);
+    let times_s: Vec<_> =
+        (1..=6).into_par_iter().map(|seed| night.run(seed).report.mapped_s.unwrap()).collect();
+    assert!(times_s.iter().all(|mapped_s| *mapped_s < 55.0), "the maps ended after {times_s:?} s");
 }
