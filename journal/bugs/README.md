@@ -55,6 +55,7 @@ Each page is as it was written. [Rules](../README.md#all-entries) have since rep
 - [A copy that is rewritten while its worker restarts becomes the file](copy-rewritten-while-its-worker-restarts.md)
 - [A copy that was rewritten during a first night became the file](first-night-counts-a-rewritten-copy.md)
 - [A copy whose reading hung was still counted](hung-read-counts-as-a-copy.md)
+- [A corrected header stopped the nights after a swap and a withdrawal](corrected-header-was-refused-for-a-reserved-name.md)
 - [A count of 0 failed a sound `stream` script](count-of-nothing-failed-a-script.md)
 - [A counted file that was overwritten at its path was set aside](overwritten-path-is-set-aside.md)
 - [A crawling copy kept the port that its replacement needed](job-waits-for-a-crawling-disk.md)
@@ -98,6 +99,7 @@ Each page is as it was written. [Rules](../README.md#all-entries) have since rep
 - [A failure in a `stream` script's trap went unseen](failure-in-a-trap-goes-unseen.md)
 - [A failure in a background pipeline committed a short answer](failure-in-a-background-pipeline-commits.md)
 - [A false hash poisoned another user's base](false-hash-poisons-anothers-base.md)
+- [A fetch waited in silence for a version, or called a sound one lost](fetch-of-a-version-misreported-its-lack.md)
 - [A few unshifted reads stopped a night](a-few-unshifted-reads-stop-a-night.md)
 - [A file from a killed bgzip was taken for whole](killed-bgzip-is-taken-whole.md)
 - [A file of another assembly became a sample without depth](foreign-file-became-an-empty-sample.md)
@@ -144,6 +146,7 @@ Each page is as it was written. [Rules](../README.md#all-entries) have since rep
 - [A header with exchanged contigs gave false rows with regions](reordered-header-with-regions.md)
 - [A header with its contigs in another order gave false rows](header-with-its-contigs-in-another-order.md)
 - [A held slot did not count against a new uplink](held-slot-ignores-a-new-uplink.md)
+- [A holder that kept crashing kept a job from committing](crashing-holder-keeps-a-job-from-committing.md)
 - [A holder that returned empty counted for three more seconds](emptied-holder-counts-for-three-seconds.md)
 - [A hung disk kept a withdrawn person's pileups on the sound ones](hung-disk-kept-pileups-on-the-others.md)
 - [A hung disk was taken for sound again while the other disks stalled](stall-of-sound-disks-clears-a-hung-one.md)
@@ -493,6 +496,7 @@ Each page is as it was written. [Rules](../README.md#all-entries) have since rep
 - [After a full disk, a revocation could revoke nothing](full-disk-spoils-the-record-of-credentials.md)
 - [After a readmission, withdrawing the other person of a file marks nothing](withdrawal-after-a-readmission-marks-nothing.md)
 - [After a restore, a stale sheet gave another's reads to a withdrawn person](stale-sheet-after-a-restore.md)
+- [After a restore, an export dropped a file that had returned](export-followed-a-restored-drop-again.md)
 - [After a rollback, the loss of a night's baseline destroyed that night](removed-baseline-destroys-a-newer-night.md)
 - [After an output was removed, the changes had extra lines or asked for `--since`](changes-after-a-removed-output-are-guessed.md)
 - [After an upgrade, a colleague's delivery hid a withdrawal from a folder's nightly reader](colleague-takes-an-upgraded-folders-deliveries.md)
@@ -530,9 +534,11 @@ Each page is as it was written. [Rules](../README.md#all-entries) have since rep
 - [An erasure was called complete while a compute-only worker had the sample's pileups](compute-only-worker-kept-a-withdrawn-sample.md)
 - [An erasure was called done while a disk was out](erasure-is-called-done-while-a-disk-is-out.md)
 - [An error in reading a folder's permissions opened the output that replaced it](unread-permissions-of-an-output-folder.md)
+- [An excluded indel returned under another spelling](excluded-indel-returned-under-another-spelling.md)
 - [An expired output keeps a withdrawn person in the trash](expired-output-keeps-her-in-the-trash.md)
 - [An expiry, a recount or a restore had a store unlink its batches](expired-version-is-deleted-for-good.md)
 - [An export after a readmission advised dropping a shared file](export-after-a-readmission-advises-a-drop.md)
+- [An export called a sample erased whom an old version still had](export-called-a-doubtful-version-erased.md)
 - [An export carried the counts of another reference](export-took-another-references-members.md)
 - [An export could not be imported after a sample was renamed and withdrawn](import-offers-a-withdrawn-file-for-ever.md)
 - [An export dropped a file that had been added to the folder again](export-drops-a-returned-file.md)
@@ -855,6 +861,7 @@ Each page is as it was written. [Rules](../README.md#all-entries) have since rep
 - [`run --adopt` waited for its own adoption after a restore](run-adopt-waits-for-itself-after-a-restore.md)
 - [`run --help` gave every job the same description](run-help-misdescribes-jobs.md)
 - [`run` refused an `--adopt-list` from a pipe](adopt-list-is-read-twice.md)
+- [`set +o pipefail` ended the watch of a script's pipelines](pipefail-off-ended-the-watch.md)
 - [`set-aside.tsv` was read as data](list-of-bad-files-was-read-as-data.md)
 - [`unshare` said nothing of a name that had no share](unshare-of-nobody-is-silent.md)
 - [`wait --overwrite` gave up in an outage](wait-with-overwrite-gives-up.md)

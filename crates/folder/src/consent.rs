@@ -58,16 +58,25 @@ impl Register {
     fn doubtful_former_name(&self, labels: &BTreeSet<String>) -> Option<&str> {
         let new = labels.iter().filter(|label| !self.is_withdrawn(label));
         let names = BTreeSet::from_iter(new.map(|label| name_hash(label)));
-        let held = self.persons.lanes_of(&names);
+        self.doubtful_columns(&names).next().map(|(_, name)| name)
+    }
+
+    /// The former members that are not erased and may have one of these persons' reads, with the names of those columns.
+    pub(crate) fn doubtful_columns(
+        &self,
+        names: &BTreeSet<u64>,
+    ) -> impl Iterator<Item = (sluice_protocol::MemberId, &str)> + use<'_> {
+        let held = self.persons.lanes_of(names);
         let all = |lanes: fn(&Held) -> &Lanes| {
             held.values().fold(Lanes::default(), |all, held| all.union(lanes(held)))
         };
         let doubtful = all(|held| &held.doubtful).difference(&all(|held| &held.own));
         let kept = self.former.iter().filter(|(id, _)| !self.erased.contains(**id));
-        let mut columns =
-            kept.flat_map(|(_, member)| member.labels.iter().zip(&member.lanes_of_labels));
-        let (name, _) = columns.find(|(_, lanes)| lanes.intersects(&doubtful))?;
-        Some(self.former_names.get(name).map_or("another name", String::as_str))
+        kept.filter_map(move |(id, member)| {
+            let mut columns = member.labels.iter().zip(&member.lanes_of_labels);
+            let (name, _) = columns.find(|(_, lanes)| lanes.intersects(&doubtful))?;
+            Some((*id, self.former_names.get(name).map_or("another name", String::as_str)))
+        })
     }
 
     /// Whether a member has counted reads under this name, of which the table does not know whose they are.

@@ -242,7 +242,7 @@ impl Round<'_> {
         let tenure = match register.files.get(name) {
             Some(old) if old.hash == hash => old.tenure,
             _ if register.persons.is_former(hash) => Tenure::Returned,
-            _ => Tenure::Plain,
+            _ => Tenure::default(),
         };
         let (member, columns, unlisted_lines) = match register.files.remove(name) {
             Some(old) => (old.member, old.columns, old.unlisted_lines),

@@ -118,6 +118,9 @@ pub struct Attribution {
     pub unplaced: Vec<u64>,
     /// Whether it has left the side that tells of it. That side may also have only been told of a file.
     pub has_left: bool,
+    /// How often it has come back there. A restore takes that back, which tells an old departure from a new one.
+    #[serde(with = "since::Field::<9>")]
+    pub returns: u32,
 }
 
 /// One [lane](crate::Lanes), without its number.

@@ -39,6 +39,7 @@ impl FileRecord {
             lanes: self.lanes.iter().map(told).collect(),
             unplaced: self.unplaced.clone(),
             has_left: self.has_left,
+            returns: self.returns,
         })
     }
 

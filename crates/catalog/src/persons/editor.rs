@@ -80,6 +80,8 @@ impl<'a> Editor<'a> {
         }
         let has_been_present = record.is_present || record.has_left;
         change(record, self.numbering);
+        record.returns =
+            record.returns.saturating_add((record.has_left && record.is_present).into());
         record.has_left = has_been_present && !record.is_present;
         for lane in &mut record.lanes {
             let is_still_so =

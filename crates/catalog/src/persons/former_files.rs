@@ -35,6 +35,11 @@ impl Persons {
         tied
     }
 
+    /// A snapshot of version 8 has no count of returns, so those in its log must not count either.
+    pub(crate) fn forget_returns(&mut self) {
+        self.records.iter_mut().for_each(|record| record.returns = 0);
+    }
+
     /// Takes from a data set's former files what it has learnt of them since they left this table too.
     pub fn follow_former(&mut self, former: &[Attribution], numbering: &mut Numbering) {
         let mut editor = Editor::new(self, numbering);

@@ -25,6 +25,9 @@ pub(super) struct FileRecord {
     pub unplaced: Vec<NameHash>,
     /// Whether it stays though all of it is withdrawn, because no user has yet seen it named as theirs.
     pub is_spared: bool,
+    /// How often it has come back after it had left.
+    #[serde(with = "since::Field::<9>")]
+    pub returns: u32,
 }
 
 /// How much of a file's [`Header`] is known.

@@ -6,7 +6,7 @@
 //!
 //! | a lane that is not settled | is counted |
 //! |---|---|
-//! | came with a reserved name in its header | once a line says whose it is, or if that name is another sample's and heads others' settled lanes |
+//! | came with a reserved name in its header | once a line says whose it is, or if that name is another sample's and heads others' settled lanes, or if its file follows one that was that sample's alone |
 //! | has a line with a reserved name | if somebody else's reads have that name too |
 //! | comes back, and its sample has gone on under a name that is withdrawn | once a line gives it another than its old name |
 //!
@@ -147,6 +147,27 @@ impl Persons {
         let is_common = |lane: &Lane| {
             !is_back(lane) && lane.declared.is_some_and(|name| in_others_headers.contains(&name))
         };
+        // A corrected header then says no more than was recorded for the file of that name.
+        let recorded_for_files = LazyCell::new(|| {
+            let mut holders = HashMap::<_, BTreeSet<_>>::new();
+            let former = self.records.iter().filter(|record| !record.is_present);
+            for record in former.filter(|record| open.contains_key(&record.name)) {
+                for lane in record.certain() {
+                    let is_withheld = self.is_withheld(lane);
+                    if is_withheld || lane.is_settled() {
+                        holders
+                            .entry(record.name)
+                            .or_default()
+                            .insert(lane.holder.filter(|_| !is_withheld));
+                    }
+                }
+            }
+            holders
+        });
+        let is_as_recorded = |record: &FileRecord, lane: &Lane| {
+            let is_only = |holders: &BTreeSet<_>| holders.iter().eq([&lane.declared]);
+            !is_back(lane) && recorded_for_files.get(&record.name).is_some_and(is_only)
+        };
         for file in files.iter().take_while(|_| !open.is_empty()) {
             let Some(record) = open.get(&name_hash(&file.name)) else { continue };
             let lines = sheet.map_or_else(Lines::default, |sheet| Lines::new(sheet, file));
@@ -163,6 +184,7 @@ impl Persons {
                     Some(_) => {
                         !is_shared || lines.groups.contains_key(&lane.part) || is_common(lane)
                     }
+                    None if is_as_recorded(record, lane) => true,
                     None => {
                         is_common(lane)
                             && lane.declared.is_some_and(|name| shared_names.contains(&name))

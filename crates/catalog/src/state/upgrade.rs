@@ -31,5 +31,8 @@ impl MetaState {
         self.workers.upgrade();
         self.note_references_of_heads();
         self.screen_lanes_of_version_8();
+        self.datasets
+            .values_mut()
+            .for_each(|entry| std::sync::Arc::make_mut(&mut entry.persons).forget_returns());
     }
 }

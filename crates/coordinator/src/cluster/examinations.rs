@@ -6,7 +6,7 @@
 use super::Cluster;
 use super::workers::WorkerRegistry;
 use crate::tuning::HASHING_IS_STUCK_AFTER;
-use sluice_protocol::{Examination, Finding, FromLeader, Question, Time};
+use sluice_protocol::{CopyToHash, Examination, Finding, FromLeader, Question, Time};
 use sluice_slots::NodeId;
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -18,11 +18,15 @@ pub(super) struct Examinations {
     asked_of: BTreeSet<(NodeId, u64)>,
     /// When those are next dropped that have ended, and that nobody has come for.
     next_pruning: Time,
+    /// Since when each worker has failed to prove the copy at a path, in its present session.
+    failed_proofs: BTreeMap<NodeId, BTreeMap<String, Time>>,
 }
 
 struct Open {
     worker: NodeId,
     questions: usize,
+    /// The paths of the copies whose proofs it asks for, by their places among those.
+    proofs: BTreeMap<usize, String>,
     findings: Vec<Finding>,
     last_news: Time,
     has_rejoined: bool,
@@ -47,6 +51,14 @@ pub(crate) enum Examined {
 impl Examinations {
     pub fn answered(&mut self, worker: NodeId, number: u64, findings: &[Finding], now: Time) {
         if let Some(open) = self.open.get_mut(&number).filter(|open| open.worker == worker) {
+            for (place, finding) in (open.findings.len()..).zip(findings) {
+                let Some(path) = open.proofs.remove(&place) else { continue };
+                let failed = self.failed_proofs.entry(worker).or_default();
+                match finding {
+                    Finding::Proof => _ = failed.remove(&path),
+                    _ => _ = failed.entry(path).or_insert(now),
+                }
+            }
             open.findings
                 .extend(findings.iter().take(open.questions - open.findings.len()).cloned());
             open.last_news = now;
@@ -54,6 +66,7 @@ impl Examinations {
     }
 
     pub fn worker_joined(&mut self, worker: NodeId) {
+        self.failed_proofs.remove(&worker);
         for (_, number) in self.asked_of.range((worker, 0)..=(worker, u64::MAX)) {
             self.open.entry(*number).and_modify(|open| open.has_rejoined = true);
         }
@@ -81,7 +94,12 @@ impl Cluster {
     ) -> u64 {
         let (number, now) = (self.fresh_id(), self.now());
         self.examinations.prune_if_due(now, &self.workers);
+        let path_of = |(place, question): (usize, &Question)| match question {
+            Question::Proof(copy) => Some((place, copy.listed.path.clone())),
+            _ => None,
+        };
         let open = Open {
+            proofs: questions.iter().enumerate().filter_map(path_of).collect(),
             worker,
             questions: questions.len(),
             findings: Vec::new(),
@@ -92,6 +110,13 @@ impl Cluster {
         self.examinations.asked_of.insert((worker, number));
         self.send(worker, FromLeader::Examine(Examination { number, folders, questions }));
         number
+    }
+
+    /// Whether a worker has failed to prove a copy for as long as a job would wait for that.
+    pub fn has_long_failed(&self, worker: NodeId, copy: &CopyToHash) -> bool {
+        let failed = self.examinations.failed_proofs.get(&worker);
+        let since = failed.and_then(|failed| failed.get(&copy.listed.path));
+        since.is_some_and(|since| self.now() - *since >= HASHING_IS_STUCK_AFTER)
     }
 
     /// How an examination has ended, if it has. Its findings can be taken only once.

@@ -7,13 +7,13 @@ use super::proof::{Objection, Reason, Verdicts};
 use super::rolls::{self, Contents, counted, counterparts};
 use super::{Errand, Standing, columns};
 use crate::Snapshot;
-use crate::register::{Entry, Register, Tenure};
+use crate::register::{Entry, Register};
 use crate::settings::Settings;
 use sluice_mapreduce::{Description, Failure, Program, Result, Sheet};
 use sluice_protocol::{
     CarriedFile, Roll, StoreOutline, StoredFile, Transcript, WhichStore, name_hash,
 };
-use std::collections::{BTreeMap, HashMap, HashSet};
+use std::collections::{BTreeMap, HashMap};
 
 /// The persons of those of a roll's files that the other side has never known, each with one of those files.
 fn newcomers<'a>(roll: &'a Roll, other: &Contents<'_>) -> BTreeMap<u64, &'a CarriedFile> {
@@ -195,10 +195,8 @@ impl Errand<'_> {
         register: &Register,
     ) -> Result<()> {
         let may_replace = self.is_export && self.standing != Standing::Strangers;
-        let known =
-            HashSet::<_>::from_iter(transcript.roll.attributions().map(|told| told.content));
-        let is_replaceable =
-            |own: &Entry| may_replace && own.tenure == Tenure::Plain && known.contains(&own.hash);
+        let returns = super::drops::Returns::of(&transcript.roll);
+        let is_replaceable = |own: &Entry| may_replace && returns.let_go(own);
         let clashes = |file: &&CarriedFile| {
             let own = register.files.get(&file.name);
             own.is_some_and(|own| own.hash != file.attribution.content && !is_replaceable(own))

@@ -173,6 +173,7 @@ fn a_file_of_unknown_samples_does_not_bring_a_sheets_name_for_a_recorded_person(
             lanes: vec![lane],
             unplaced: Vec::new(),
             has_left: false,
+            returns: 0,
         };
         let persons = person.into_iter().map(String::from).collect();
         CarriedFile { name: name.into(), bytes: 1, header: Header::Unknown, attribution, persons }

@@ -109,7 +109,7 @@ impl Register {
                 member: None,
                 columns: Vec::new(),
                 is_wanted: stored.is_wanted,
-                tenure: Tenure::Plain,
+                tenure: Tenure::Plain { returns: carried.attribution.returns },
             };
             self.files.insert(file.name.clone(), entry);
             files.push(file);

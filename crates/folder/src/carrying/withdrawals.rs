@@ -184,12 +184,40 @@ impl Errand<'_> {
                 }
             }
         }
+        if (is_due || self.carried.has_erased) && self.warn_of_doubtful_versions(&withdrawn)? {
+            (is_due, self.carried.has_erased) = (false, false);
+        }
         let is_owed = |(url, link): &(&String, &sluice_protocol::Link)| {
             *url != self.link && !transcript.roll.withdrawn.is_subset(&link.erased)
         };
         self.carried.exports =
             transcript.links.iter().filter(is_owed).map(|(url, _)| url.clone()).collect();
         if is_due { self.data_set.link(LinkStep::Erased(withdrawn)) } else { Ok(()) }
+    }
+
+    /// Returns whether any version that can be read has a former file which may be a withdrawn person's. That is not
+    /// enough to erase it, so the data set goes on naming the cohort until a sweep has given those versions up.
+    fn warn_of_doubtful_versions(&mut self, withdrawn: &BTreeSet<u64>) -> Result<bool> {
+        let url = &self.cohort.url;
+        let warning = self.cohort.retrying(|snapshot| {
+            let (register, manifest) = (snapshot.register(&Scope::whole())?, &snapshot.manifest);
+            let doubtful = Vec::from_iter(register.doubtful_columns(withdrawn));
+            let readable = manifest.versions.iter().filter(|(_, version)| version.has_sums() && !manifest.is_barred(version));
+            let last = readable.rev().enumerate().find_map(|(later, (id, version))| {
+                let (_, name) = doubtful.iter().find(|(member, _)| version.members.contains(*member))?;
+                Some((later.max(1), id, name))
+            });
+            Ok(Some(last.map(|(later, id, name)| {
+                format!(
+                    "version {id} of {url} and earlier ones may hold a withdrawn sample as {name}, in a file that left \
+                     before a relabel or a new header; erase them with `sluice cohort sweep {url} --keep {later}`"
+                )
+            })))
+        })?;
+        let is_new = |warning: &&String| !self.carried.warnings.contains(warning);
+        let new = warning.as_ref().filter(is_new).cloned();
+        self.carried.warnings.extend(new);
+        Ok(warning.is_some())
     }
 
     fn warn_of_old_versions(&mut self, failure: &Failure) {

@@ -112,13 +112,19 @@ pub struct Entry {
 }
 
 /// What an export does with a file that its data set has given up.
-#[derive(Clone, Copy, Default, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Copy, PartialEq, Serialize, Deserialize)]
 pub enum Tenure {
-    /// It drops or replaces the file.
-    #[default]
-    Plain,
+    /// It drops or replaces the file, unless the data set knows of fewer [returns](sluice_protocol::Attribution::returns)
+    /// than when it was last seen with it. A restore has then brought back a departure that was undone.
+    Plain { returns: u32 },
     /// It keeps the file, since that had left and was added again, and no data set has been seen with it since.
     Returned,
+}
+
+impl Default for Tenure {
+    fn default() -> Tenure {
+        Tenure::Plain { returns: 0 }
+    }
 }
 
 /// Whose reads a member has.

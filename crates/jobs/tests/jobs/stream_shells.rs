@@ -267,6 +267,21 @@ set +e; cat absent | sort; echo "${PIPESTATUS[0]}""#;
 }
 
 #[test]
+fn pipelines_are_still_watched_once_a_script_has_turned_pipefail_off() {
+    let failing = r#"set +o pipefail; cat f | head -n 1; cat absent | sort; echo end
+o=$(shopt -po pipefail || true); set -o pipefail; eval "$o"; cat absent | sort
+set +o pipefail; cat absent | sort & wait; echo end
+set +o pipefail; n=$(cat absent | sort); echo end
+set +o pipefail; yes | head -n 1; echo "${PIPESTATUS[0]}"; false | sort; echo end"#;
+    check(failing, &IN_BASH, has_failed);
+    let sound = r#"set -o pipefail; set +o pipefail; cat f | head -n 1; grep x f | sort; echo end
+set +o pipefail; cat absent | sort; all=("${PIPESTATUS[@]}"); echo "${all[0]}"; echo end
+set +o pipefail; first() { echo "${PIPESTATUS[0]}"; }; cat absent | sort; first; echo end
+set +o pipefail; (cat absent | sort; echo "${PIPESTATUS[0]}"); echo end"#;
+    check(sound, &IN_BASH, is_same);
+}
+
+#[test]
 fn a_failure_in_a_background_pipeline_fails_the_job() {
     let lines = r#"cat absent | while read -r n; do echo "$n"; done & wait; echo end
 cat absent | sort | { read -r n || true; echo "a; $n"; } >g & wait $!; cat g

@@ -298,3 +298,49 @@ fn a_lazy_adoption_is_repeated_after_a_touch_but_not_after_a_write() {
         sandbox.fails(adopt, "this token");
     }
 }
+
+/// Adopts a file of which the second worker's copy is gone before it is hashed.
+fn with_a_copy_that_is_never_proved() -> Sandbox {
+    loop {
+        let sandbox = cluster_without(&[]);
+        lay(&sandbox, &[1, 2], "a", "a ".repeat(200_000));
+        sandbox.ok("data adopt reads reads --lazy");
+        until("it is sealed", || {
+            summary(&sandbox)["files"] == 1 && summary(&sandbox)["incomplete"].is_null()
+        });
+        fs::remove_file(sandbox.path("root-2/reads/a")).unwrap();
+        // On a busy machine the worker may hash it first.
+        if sandbox.shell("sluice data ls reads").contains("not hashed") {
+            return sandbox;
+        }
+    }
+}
+
+#[test]
+fn a_job_does_without_the_hashes_of_a_worker_that_keeps_crashing() {
+    let sandbox = with_a_copy_that_is_never_proved();
+    let running = sandbox.start(COUNT);
+    until("the job is submitted", || sandbox.ok("jobs")["jobs"][0].is_object());
+    for crashes in 0.. {
+        std::thread::sleep(std::time::Duration::from_secs(1));
+        if sandbox.status(1).state != JobState::Running {
+            break;
+        }
+        assert!(crashes < 40, "{:?}", sandbox.status(1).message);
+        sandbox.signal("worker-2", Signal::KILL);
+        sandbox.cluster().start_node("worker-2").unwrap();
+        until("it is back", || sandbox.workers_up() == 3);
+    }
+    running.ends_with(0);
+    assert_eq!(sandbox.parts("out"), b"a\t200000\n");
+}
+
+#[test]
+fn only_the_first_job_waits_for_a_copy_that_is_gone() {
+    let sandbox = with_a_copy_that_is_never_proved();
+    sandbox.ok(COUNT);
+    let began = std::time::Instant::now();
+    sandbox.ok(&format!("{COUNT} --reuse none"));
+    assert!(began.elapsed().as_secs() < 30, "it has waited for all of its patience");
+    assert_eq!(sandbox.parts("out"), b"a\t200000\n");
+}

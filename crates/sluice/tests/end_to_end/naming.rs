@@ -433,3 +433,19 @@ fn a_folder_refuses_to_go_back_to_a_header_that_it_has_not_recorded() {
     sandbox.ok("cohort relabel study --sample-sheet sheet");
     assert_eq!(updated(&sandbox), "LAB7@100x20485 LAB8@200");
 }
+
+#[test]
+fn a_corrected_header_needs_no_line_though_a_withdrawn_persons_file_had_that_name() {
+    let sandbox = two_files(Sandbox::with_cluster(CLUSTER));
+    sandbox.ok("data put cohort run1/a.sam run2/b.sam");
+    night(&sandbox, "LAB8,a.sam, LAB7,b.sam,");
+    sandbox.ok("data withdraw cohort LAB8");
+    write_lanes(&sandbox, "run2/b.sam", &[("2", "LAB7", 200)]);
+    sandbox.ok("data add cohort run2/b.sam --replace");
+    sandbox.ok(&format!("{NIGHT} data:cohort"));
+    assert_eq!(carriers(&sandbox, "data:cohort"), "LAB7@200");
+    // Her file, aligned anew, has that header too.
+    write_lanes(&sandbox, "run1/a.sam", &[("3", "LAB7", 300)]);
+    sandbox.ok("data add cohort run1/a.sam");
+    sandbox.fails(&format!("{NIGHT} data:cohort"), "a.sam has reads called LAB7");
+}

@@ -9,7 +9,7 @@ use std::fs;
 
 /// A committed night, and the VCF that one machine makes of its files.
 pub struct Night {
-    job: u64,
+    pub job: u64,
     vcf: Vec<u8>,
 }
 

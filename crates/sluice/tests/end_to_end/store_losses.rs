@@ -941,3 +941,46 @@ fn a_readmitted_samples_dropped_file_is_erased_with_its_last_output() {
     first.remove(&sandbox);
     until("it is erased", || files_with(&sandbox, "?", HER).is_empty());
 }
+
+#[test]
+fn the_fetch_of_a_version_says_what_it_waits_for_and_may_be_repeated() {
+    let sandbox = Sandbox::with_cluster("--threads 1 --workers 3");
+    found(&sandbox, &["Ada", "Bea"]);
+    night(&sandbox);
+    add(&sandbox, "Cleo");
+    let second = night(&sandbox);
+    until_at_rest(&sandbox, 3);
+    sandbox.signal("scheduler", Signal::KILL);
+    sandbox.shell(r#"sed -i '1i input-timeout = "20s"' cluster/scheduler-?.toml"#);
+    sandbox.restart();
+    second.reads_back(&sandbox);
+    sandbox.signal("worker", Signal::KILL);
+    let fetch =
+        format!("sluice fetch {} -o again --timeout 10s 2>&1 || echo status $?", second.job);
+    let said = sandbox.shell(&fetch);
+    assert!(said.contains("waiting, since") && said.contains("workers that are down"), "{said}");
+    assert!(said.ends_with("status 3\n"), "{said}");
+}
+
+#[test]
+fn a_version_is_not_called_lost_while_its_batchs_successor_is_sought() {
+    let sandbox = Sandbox::with_cluster("--threads 1");
+    found(&sandbox, &["Ada", "Bea"]);
+    let first = night(&sandbox);
+    for name in ["Cleo", "Dora", HER] {
+        add(&sandbox, name);
+        night(&sandbox);
+    }
+    until("batches are merged", || store(&sandbox).batches == 1);
+    sandbox.ok("admin backup backup");
+    sandbox.ok(&format!("data withdraw cohort {HER} --outputs"));
+    night(&sandbox);
+    until_at_rest(&sandbox, 3);
+    wipe_and_restore(&sandbox, "backup");
+    let ask = format!("sluice fetch {} >rows 2>said; echo $?", first.job);
+    until("it answers", || {
+        let status = sandbox.shell(&format!("set +e; {ask}"));
+        assert_ne!(status, "1\n", "{}", sandbox.shell("cat said"));
+        status == "0\n"
+    });
+}

@@ -4,6 +4,7 @@
 //! regions are held, in 16 bytes each.
 
 use super::assembly::Sample;
+use super::listed_indels::{OtherSpellings, may_reach};
 use crate::sites::{change, for_each_published_row};
 use rustc_hash::FxHashMap;
 use sluice_mapreduce::{Failure, Holders, Result, disk, is_standard_input, open_argument};
@@ -63,6 +64,8 @@ pub struct Listed {
     pub keeps: bool,
     /// In ascending order.
     pub entries: Vec<Entry>,
+    /// Those of them that are only [other spellings](OtherSpellings) of a file's indels, in the same order.
+    pub unwritten: Vec<Entry>,
 }
 
 /// Stands for an allele among those at its position, whose `REF` begins with this letter. An insertion is a hash of
@@ -91,6 +94,10 @@ impl AlleleFiles {
         self.alleles_file.iter().chain(&self.exclude_alleles_file)
     }
 
+    pub fn are_to_keep(&self) -> bool {
+        self.alleles_file.is_some()
+    }
+
     pub fn are_given(&self) -> bool {
         self.paths().next().is_some()
     }
@@ -102,20 +109,21 @@ impl AlleleFiles {
         (lengths, contigs): (&[(&str, u64)], &FxHashMap<&str, u32>),
         regions: Option<&Regions>,
         skips_unknown: bool,
+        others: Option<&OtherSpellings>,
     ) -> Result<Option<Listed>> {
         let spellings = contigs.keys().map(|name| (plain_name(name), *name)).collect();
-        let reader = Reader { contigs, lengths, spellings, regions, skips_unknown };
+        let reader = Reader { contigs, lengths, spellings, regions, skips_unknown, others };
         let mut read = |path: &Option<PathBuf>, copy: &str| {
             let copy = holders.scratch().join(copy);
             path.as_deref().map(|path| reader.read(path, &copy, holders)).transpose()
         };
         let kept = read(&self.alleles_file, "piped-alleles")?;
         Ok(match (kept, read(&self.exclude_alleles_file, "piped-excluded-alleles")?) {
-            (None, excluded) => excluded.map(|entries| Listed { keeps: false, entries }),
-            (Some(mut entries), excluded) => {
-                let excluded = excluded.unwrap_or_default();
-                entries.retain(|entry| excluded.binary_search(entry).is_err());
-                Some(Listed { keeps: true, entries })
+            (None, excluded) => excluded.map(|listed| Listed { keeps: false, ..listed }),
+            (Some(mut kept), excluded) => {
+                let excluded = excluded.map(|listed| listed.entries).unwrap_or_default();
+                kept.entries.retain(|entry| excluded.binary_search(entry).is_err());
+                Some(kept)
             }
         })
     }
@@ -128,12 +136,15 @@ struct Reader<'a> {
     spellings: FxHashMap<String, &'a str>,
     regions: Option<&'a Regions>,
     skips_unknown: bool,
+    others: Option<&'a OtherSpellings>,
 }
 
 /// What one line has.
 #[derive(Default)]
 struct Line {
     entries: SmallVec<[Entry; 1]>,
+    /// Those that are indels, if their other spellings are meant too.
+    indels: Vec<(Entry, Change)>,
     is_on_unknown_contig: bool,
     /// Whether one of its alleles changes several bases, as no row does.
     is_complex: bool,
@@ -142,13 +153,17 @@ struct Line {
 }
 
 impl Reader<'_> {
-    fn read(&self, path: &Path, copy: &Path, holders: &mut dyn Holders) -> Result<Vec<Entry>> {
+    fn read(&self, path: &Path, copy: &Path, holders: &mut dyn Holders) -> Result<Listed> {
         let (mut entries, mut lines, mut unknown, mut complex) = (Vec::new(), 0u64, 0, 0);
         let (mut sample, mut symbolic) = (Sample::default(), 0);
         let is_meant = |entry: &Entry| {
             self.regions.is_none_or(|all| all.contains(entry.contig, entry.position.into()))
         };
+        let mut indels = Vec::new();
         self.for_each_line(&rereadable(path, copy)?, |line| {
+            indels.extend(
+                line.indels.into_iter().filter(|(entry, _)| may_reach(self.regions, entry)),
+            );
             line.entries.iter().for_each(|entry| sample.offer(*entry));
             entries.extend(line.entries.into_iter().filter(is_meant));
             lines += 1;
@@ -181,7 +196,14 @@ impl Reader<'_> {
         sample.check(holders, path, self.lengths)?;
         entries.sort_unstable();
         entries.dedup();
-        Ok(entries)
+        let mut unwritten = match self.others {
+            Some(others) if !indels.is_empty() => others.of(holders, indels, self.lengths)?,
+            _ => Vec::new(),
+        };
+        unwritten.retain(|entry| is_meant(entry) && entries.binary_search(entry).is_err());
+        entries.extend(&unwritten);
+        entries.sort_unstable();
+        Ok(Listed { keeps: true, entries, unwritten })
     }
 
     fn for_each_line(&self, path: &Path, mut visit: impl FnMut(Line)) -> Result<()> {
@@ -268,11 +290,11 @@ impl Reader<'_> {
                 continue;
             };
             let position = (position - 1).saturating_add(skipped as u32);
-            line.entries.push(Entry {
-                contig: number,
-                position,
-                code: code_of(old[skipped], &change),
-            });
+            let entry = Entry { contig: number, position, code: code_of(old[skipped], &change) };
+            line.entries.push(entry);
+            if self.others.is_some() && !matches!(change, Change::Snv(_)) {
+                line.indels.push((entry, change));
+            }
         }
         line.is_symbolic = line.entries.is_empty() && !line.is_complex;
         Ok(line)

@@ -95,7 +95,7 @@ impl LookUp for Asked {
                 let file = self.table_file("kinship.tsv", "kinship.parquet")?;
                 let old =
                     self.since.map(|job| samples_of(holders, job)).transpose()?.unwrap_or_default();
-                let pages = Pages::of(holders, &self.query, &self.allele_files)?;
+                let pages = Pages::of(holders, &self.query, &self.allele_files, self.if_partial)?;
                 let frames =
                     kinship::ask(holders, &self.query, &pages, &old, self.pedigree.as_ref())?;
                 self.if_partial.check_regions(holders, &self.query)?;
@@ -185,7 +185,7 @@ impl Asked {
                 self.ask_rows(holders, Reach::Since(earlier), &self.query)
             }
             (None, Some(earlier)) => {
-                let pages = Pages::of(holders, &self.query, &self.allele_files)?;
+                let pages = Pages::of(holders, &self.query, &self.allele_files, self.if_partial)?;
                 self.if_partial.check_listed(holders, &self.query, &pages)?;
                 let alleles = Some(self.new_alleles(holders, earlier)?);
                 let query = Query { alleles, regions: Vec::new(), ..self.query.clone() };
@@ -227,7 +227,7 @@ impl Asked {
         reach: Reach,
         query: &Query,
     ) -> Result<Vec<PathBuf>> {
-        let pages = Pages::of(holders, query, &self.allele_files)?;
+        let pages = Pages::of(holders, query, &self.allele_files, self.if_partial)?;
         self.if_partial.check_listed(holders, query, &pages)?;
         let answers = pages.ask(query, |page| holders.ask(reach, page.selection()))?;
         self.if_partial.check_regions(holders, &self.query).map(|()| answers)

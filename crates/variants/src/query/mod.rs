@@ -20,6 +20,7 @@
 //! | [`alleles`] | alleles that are asked for by name, and may have no row |
 //! | [`spellings`] | the reads that show such an indel at other positions |
 //! | [`split_indels`] | the same for the indels among the carriers of a region |
+//! | [`listed_indels`] | the same for those in a file of alleles |
 //! | [`coverage`], [`quality`] | the questions whose answers have a line for each sample |
 //! | [`kinship`] | the pairs of relatives |
 //! | [`pgen`] | the genotypes for PLINK 2 |
@@ -40,6 +41,7 @@ mod frame;
 mod groups;
 mod holder;
 mod kinship;
+mod listed_indels;
 mod names;
 mod pages;
 mod partial;

@@ -4,10 +4,12 @@
 //! the genome, with those of the files' alleles that lie both there and in the question's regions. The holders
 //! apply it before they count any cell. The pages' answers, one after another, are the answer to the whole.
 
-use super::allele_file::{AlleleFiles, Entry, code_of, letter_of};
+use super::allele_file::{AlleleFiles, Entry, Listed, code_of, letter_of};
 use super::assembly::Place;
 use super::client::header_of;
 use super::filters::Filters;
+use super::listed_indels::OtherSpellings;
+use super::partial::IfPartial;
 use super::plan::regions_of;
 use super::{MAX_PLANNED_REGIONS, Query, mistake};
 use rustc_hash::FxHashMap;
@@ -151,6 +153,7 @@ impl Pages {
         holders: &mut dyn Holders,
         query: &Query,
         files: &AlleleFiles,
+        if_partial: IfPartial,
     ) -> Result<Pages> {
         if !files.are_given() && query.regions.len() <= MAX_PLANNED_REGIONS {
             return Ok(Pages { pages: vec![None], in_doubt: None });
@@ -161,11 +164,13 @@ impl Pages {
         let mut warnings = Vec::new();
         let regions = Regions::new(regions_of(query, &numbers, &mut warnings)?);
         warnings.iter().for_each(|warning| holders.warn(warning));
+        let others = OtherSpellings { if_partial: files.are_to_keep().then_some(if_partial) };
         let listed = files.read(
             holders,
             (&contigs, &numbers),
             Some(&regions).filter(|all| all.count() > 0),
             query.skips_unknown,
+            query.filters.rechecks_indels.then_some(&others),
         )?;
         let mut entries = listed.as_ref().map_or(&[][..], |listed| &listed.entries);
         let keeps = listed.as_ref().map(|listed| listed.keeps);
@@ -184,7 +189,11 @@ impl Pages {
         let pages = cuts.windows(2).map(page).collect();
         let names = || contigs.iter().map(|(name, _)| name.to_string()).collect();
         let in_doubt = listed.filter(|listed| listed.keeps && header.has_gaps());
-        Ok(Pages { pages, in_doubt: in_doubt.map(|listed| (listed.entries, names())) })
+        let written = |Listed { mut entries, unwritten, .. }| {
+            entries.retain(|entry| unwritten.binary_search(entry).is_err());
+            (entries, names())
+        };
+        Ok(Pages { pages, in_doubt: in_doubt.map(written) })
     }
 
     /// Lets `ask` put each page of a query, and returns all the answers.

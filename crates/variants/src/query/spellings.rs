@@ -26,7 +26,7 @@ use sluice_pileups::window::{WIDTH, Window};
 /// Alleles are asked for in lists of about so many bytes, which fit in a request to the workers.
 const LIST_BYTES: usize = 512 << 10;
 /// Other spellings are looked for so far. Beyond that, any number of reads may be unseen.
-const MAX_STEPS: u16 = WIDTH as u16;
+pub(super) const MAX_STEPS: u16 = WIDTH as u16;
 
 /// What the reads for its other spellings change in the row of an indel.
 #[derive(Clone, Default, Serialize, Deserialize)]

@@ -64,7 +64,8 @@ impl<'a> Shifter<'a> {
         Ok((Window::of(window.contig, anchor as u32), Allele { offset, change }))
     }
 
-    fn letter(&mut self, contig: u32, position: u64) -> Result<u8> {
+    /// The reference's letter at a position, which counts from 0.
+    pub fn letter(&mut self, contig: u32, position: u64) -> Result<u8> {
         let window = Window { contig, index: (position / u64::from(WIDTH)) as u32 };
         match self.recent.iter().position(|known| known.window == window) {
             Some(place) => self.recent.swap(0, place),

@@ -116,7 +116,10 @@ impl Cluster {
             ),
         } + ". The next job over the data set makes the range again from its files";
         let is_final = self.is_absent(blob) && !self.lacks_disks() && self.is_settled();
-        Some(if is_final { Failure::Fatal(why) } else { Failure::Retryable(why) })
+        match is_final {
+            true => (!self.is_search_open()).then_some(Failure::Fatal(why)),
+            false => Some(Failure::Retryable(why)),
+        }
     }
 
     /// Those of them that are *lost*: no worker on the roster is known to have some blob of theirs.

@@ -22,6 +22,8 @@ const BLOBS_ASKED_AT_ONCE: usize = 256;
 #[derive(Default)]
 pub(super) struct Search {
     next_round: Time,
+    /// Whether the last round has missed something, and so has had every worker asked.
+    has_asked: bool,
     /// The blobs that each worker has yet to be asked about, and its present examination.
     asking: BTreeMap<NodeId, (Vec<BlobId>, u64)>,
     listed: BTreeMap<NodeId, BTreeSet<BlobId>>,
@@ -33,6 +35,13 @@ impl Cluster {
     /// Whether a store may be about to get back members that it cannot read now.
     pub fn may_find_members(&self, store: &Store) -> bool {
         !self.homes.search.asking.is_empty() || self.best_find(store).is_some()
+    }
+
+    /// Whether what a store misses has yet to be looked for, or has just been found.
+    pub(super) fn is_search_open(&self) -> bool {
+        let may_find = |store| self.may_find_members(store);
+        self.meta.id_offset != 0
+            && (!self.homes.search.has_asked || self.meta.stores.values().any(may_find))
     }
 
     pub(super) fn search_for_batches(&mut self) {
@@ -59,6 +68,7 @@ impl Cluster {
         let is_whole =
             |store: &Store| !store.seeks_spares() && self.unreadable_members(store).is_empty();
         if self.meta.stores.values().all(is_whole) {
+            self.homes.search.has_asked = false;
             return;
         }
         if !self.proposed().any(|change| !change.store_blobs().is_empty())
@@ -77,6 +87,7 @@ impl Cluster {
             blobs.sort_unstable();
             self.ask_for_labels(worker, blobs);
         }
+        self.homes.search.has_asked = true;
     }
 
     /// Has the log take over the label that a batch which was found has on its workers.

@@ -2,7 +2,7 @@
 //!
 //! The copies are hashed [beside the maps](super::hash_orders). Once the input is mapped, each worker that is up is told
 //! to finish that at once. A difference reaches the job through the catalog, and fails it. The job does not wait for a
-//! worker that is down or makes no progress, and its report then names the copies. But it never commits on
+//! worker that is down, makes no progress or keeps restarting, and its report then names the copies. But it never commits on
 //! [what it has read](super::unproved_splits) of such a copy. Nor does it commit on a file that has no hash at all.
 
 use super::locality::Proof;
@@ -10,14 +10,19 @@ use super::*;
 use crate::cluster::examinations::Examined;
 use sluice_catalog::{LazyAdoption, dataset_names};
 use sluice_protocol::CopyToHash;
+use std::time::Duration;
 
 /// A report names at most so many unproved copies.
 const MAX_REPORTED: usize = 10;
+/// A job does without a worker that has left so often and proved no copy in between. A crash loses the hash under way.
+const MAX_SETBACKS: u32 = 3;
 
 #[derive(Default)]
 pub(super) struct Comparison {
     /// How far each worker has come in its present session.
     provers: BTreeMap<NodeId, Prover>,
+    /// The sessions that each has ended since it last proved a copy.
+    setbacks: BTreeMap<NodeId, Setbacks>,
     /// Whether the catalog may have any copy of the input to compare.
     pub is_in_doubt: bool,
     pub look_at: Time,
@@ -35,6 +40,27 @@ impl Comparison {
         self.provers.get(&worker).is_some_and(|prover| prover.is_stuck)
     }
 
+    /// Whether it has stopped waiting for one that may be up or down at any moment.
+    pub fn keeps_restarting(&self, worker: NodeId) -> bool {
+        self.setbacks.get(&worker).is_some_and(|setbacks| setbacks.count >= MAX_SETBACKS)
+    }
+
+    /// Notes how many copies a worker that is up has yet to prove. Returns whether it is worth waiting for.
+    fn advance(&mut self, cluster: &mut Cluster, id: NodeId, copies: &[(u32, CopyToHash)]) -> bool {
+        let now = cluster.now();
+        let first_asked = || Prover { began: now, last_news: now, ..Prover::default() };
+        let prover = self.provers.entry(id).or_insert_with(first_asked);
+        prover.is_stuck = !prover.advance(cluster, id, copies);
+        let setbacks = self.setbacks.entry(id).or_default();
+        if copies.len() < std::mem::replace(&mut setbacks.unproved, copies.len()) {
+            setbacks.count = 0;
+        } else if now - prover.began > HASHING_IS_STUCK_AFTER.max(2 * setbacks.longest) {
+            // It seems mended, and may be hashing the only copy of a large file.
+            setbacks.count = setbacks.count.min(MAX_SETBACKS - 1);
+        }
+        !prover.is_stuck
+    }
+
     /// Some input has to be mapped again, so the job waits for nobody at present.
     pub fn begin_afresh(&mut self) {
         (self.awaited, self.unhashed_since) = (None, None);
@@ -42,7 +68,18 @@ impl Comparison {
 }
 
 #[derive(Default)]
+struct Setbacks {
+    count: u32,
+    /// The longest time that it has been asked in one session.
+    longest: Duration,
+    /// How many copies it had yet to prove when the job last looked.
+    unproved: usize,
+}
+
+#[derive(Default)]
 struct Prover {
+    /// When it was first asked.
+    began: Time,
     /// Whether it was not worth waiting for when the job last looked.
     is_stuck: bool,
     /// The examination under way, and its files.
@@ -80,7 +117,14 @@ impl Prover {
             }
             self.asked = None;
         }
-        let is_patient = now - self.last_news < HASHING_IS_STUCK_AFTER;
+        // An earlier job may have spent the patience for a copy.
+        let is_hopeless = |(file, copy): &(u32, CopyToHash)| {
+            self.failed.contains(file)
+                && !self.proved.contains(file)
+                && cluster.has_long_failed(id, copy)
+        };
+        let is_patient = now - self.last_news < HASHING_IS_STUCK_AFTER
+            && (copies.is_empty() || !copies.iter().all(is_hopeless));
         let open = copies.iter().filter(|(file, _)| !self.proved.contains(file));
         let (failed, untried): (Vec<_>, Vec<_>) =
             open.partition(|(file, _)| self.failed.contains(file));
@@ -106,8 +150,12 @@ pub(super) fn may_return(cx: &Context, worker: NodeId) -> bool {
 
 impl MapStage {
     /// A worker has left, and will be asked again if it comes back. It may have had no tasks.
-    pub fn forget_questions_to(&mut self, worker: NodeId) {
-        self.comparison.provers.remove(&worker);
+    pub fn forget_questions_to(&mut self, worker: NodeId, now: Time) {
+        if let Some(prover) = self.comparison.provers.remove(&worker) {
+            let setbacks = self.comparison.setbacks.entry(worker).or_default();
+            setbacks.count += 1;
+            setbacks.longest = setbacks.longest.max(now - prover.began);
+        }
     }
 
     /// Like [`MapStage::compare_copies`], but only now and then, and only once the input is mapped.
@@ -144,14 +192,11 @@ impl MapStage {
         }
         for (id, copies) in unproved {
             let is_awaited = if cx.cluster.workers()[id].up {
-                let first_asked = || Prover { last_news: now, ..Prover::default() };
-                let prover = self.comparison.provers.entry(id).or_insert_with(first_asked);
-                prover.is_stuck = !prover.advance(cx.cluster, id, &copies);
-                !prover.is_stuck
+                self.comparison.advance(cx.cluster, id, &copies)
             } else {
                 may_return(cx, id)
             };
-            if is_awaited {
+            if is_awaited && !self.comparison.keeps_restarting(id) {
                 self.comparison.awaited = Some(id);
             }
         }

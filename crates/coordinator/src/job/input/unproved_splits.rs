@@ -93,6 +93,7 @@ impl MapStage {
         let Proof::AwaitedFrom(holder) = proof else { return proof == Proof::Given };
         let worker = &cx.cluster.workers()[holder];
         match worker.up {
+            _ if self.comparison.keeps_restarting(holder) => false,
             true => !self.comparison.is_stuck(holder),
             false => {
                 comparison::may_return(cx, holder)

@@ -265,8 +265,8 @@ __sluice_judge_pipeline() {
     for __status in "${@:1:$#-1}"; do
         __at=$((__at + 1))
         [[ $__status == @(0|141) ]] && continue
-        # A "no" adds nothing to a pipeline that is false anyway.
-        [[ ${*: -1} != @(0|141) && ${__sluice_recent[__at & 31]-} != false ]] &&
+        # A "no" adds nothing to a pipeline that is false anyway, or whose script has said that only its end counts.
+        [[ (${*: -1} != @(0|141) || $__sluice_lax == *p*) && ${__sluice_recent[__at & 31]-} != false ]] &&
             __sluice_is_answer "$__status" "${__sluice_recent[__at & 31]-}" && continue
         __sluice_is_tested_no "$__status" "${__sluice_recent[__at & 31]-}" && continue
         __sluice_find_late "$__sluice_last"
@@ -332,11 +332,11 @@ __sluice_leave_jobs() {
         [[ $__job == [1-9]*([0-9]) ]] || continue
         [[ $__line != @('Exit '|'Done('|Segm|Abort|Bus|Illegal|Float)* || $__line == ?????14[13]* ]] || __state=${__line%%'  '*}
         [[ ${__runs:=${__left[__job]-}} ]] || continue
-        [[ ! $__state || $__sluice_lax == *p* ]] || __sluice_fail "${__state//[!0-9]/}" "$__runs" " or its pipeline, which had \"$__state\""
+        [[ ! $__state ]] || __sluice_fail "${__state//[!0-9]/}" "$__runs" " or its pipeline, which had \"$__state\""
         __unended[__job]=yes
     done <<<"$(builtin jobs -l)"
     for __job in "${!__left[@]}"; do
-        [[ $__sluice_lax != *p* || ${__sluice_jobs[__job]+known} ]] && builtin printf '%s %.300s\n' "$__job" "${__left[__job]}"
+        builtin printf '%s %.300s\n' "$__job" "${__left[__job]}"
     done >>/proc/2/fd/9
     for __job in "${!__sluice_jobs[@]}"; do [[ -e /proc/$__job || ${__unended[__job]-} ]] || __sluice_reap "$__job"; done
 }
@@ -379,7 +379,7 @@ __sluice_listen() {
     # This is the mask of blocked signals. Bash blocks SIGCHLD just while it starts a pipeline.
     ((${30-0} & 1 << 16)) || return 0
     __sluice_is_piping=yes
-    [[ ! -o pipefail && $__sluice_lax != *[ep]* ]] || return 0
+    [[ ! -o pipefail && $__sluice_lax != *e* && ($__sluice_lax != *p* || $__sluice_script != *PIPESTATUS*) ]] || return 0
     [[ $__sluice_trapper != "$BASHPID" ]] || __sluice_decline 'it has a trap for CHLD, which is needed to see a failure in this pipeline; write `set -o pipefail` first'
     trap -- "${__sluice_traps[CHLD]}" CHLD
 }
@@ -418,6 +418,11 @@ __sluice_enter() {
     [[ $__text != *'|'* || "$__text " != *[!\&\>\|]'&'[!\&\>]* ]] || __sluice_has_jobs=yes __sluice_usual=
 }
 
+# Whether the script has turned a check off, and is about to look at a pipeline's statuses itself, perhaps in a function.
+__sluice_reads_statuses() {
+    [[ $__sluice_lax == *[ep]* ]] && [[ $BASH_COMMAND == *PIPESTATUS* || $(declare -f -- "${BASH_COMMAND%% *}" || :) == *PIPESTATUS* ]]
+}
+
 # What is seldom needed before a command. It takes the depth of calls, and PIPESTATUS.
 __sluice_look() {
     [[ ! -v __sluice_is_over ]] || return 0
@@ -449,7 +454,7 @@ __sluice_look() {
         __job=$(builtin jobs -l || :)
         if [[ $__job == *" $! "* ]]; then
             __job=${__job#*" $! "} __job=${__job%%$'\n'*} __sluice_jobs[$!]=${__job##*'  '} __has_job=yes
-            [[ ! $__sluice_is_piping || ! $__sluice_has_late_text$__sluice_trapping || ${__sluice_piped[$!]-} || -o pipefail || $__sluice_lax == *[ep]* ]] ||
+            [[ ! $__sluice_is_piping || ! $__sluice_has_late_text$__sluice_trapping || ${__sluice_piped[$!]-} || -o pipefail || $__sluice_lax == *e* ]] ||
                 __sluice_decline "a failure before \`| $__sluice_last &\` could not be seen in text that the script does not contain; write \`set -o pipefail\` first"
         fi
     fi
@@ -459,13 +464,13 @@ __sluice_look() {
         [[ $1 != "$__sluice_judged" ]] || __is_same=yes
         [[ $__is_same && $__is_new$__has_job ]] || __sluice_judge_command "${1##* }" "$2" "$__is_same"
     fi
-    if [[ $1 == *[1-9]*' '* && $__sluice_lax != *p* && ($__sluice_lax != *e* || $BASH_COMMAND != *PIPESTATUS*) ]]; then
+    if [[ $1 == *[1-9]*' '* ]] && ! __sluice_reads_statuses; then
         __sluice_judge_pipeline $1
     fi
     __sluice_judged=$1
     [[ $__sluice_last != 'trap '* || $__sluice_trapping == "$BASHPID" ]] || __sluice_wrap_traps
     # A job keeps the option that it began with, and nothing else tells of a pipeline in the background.
-    if [[ $__sluice_has_jobs && ! -o pipefail && $__sluice_lax != *[ep]* ]]; then
+    if [[ $__sluice_has_jobs && ! -o pipefail && $__sluice_lax != *e* ]]; then
         __sluice_find "| $BASH_COMMAND"
         [[ $__sluice_where != *b* || $__sluice_where == +(b) ]] || __sluice_find "$__sluice_last | $BASH_COMMAND"
         if [[ $__sluice_where == *b* ]] || __sluice_feeds_a_job "$BASH_COMMAND"; then set -o pipefail && __sluice_lax+=B; fi

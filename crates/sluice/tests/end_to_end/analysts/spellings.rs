@@ -217,3 +217,30 @@ fn a_new_indel_is_found_at_any_spelling_where_the_family_has_the_depth() {
         assert_eq!(found, due, "{options}");
     }
 }
+
+#[test]
+fn a_listed_indel_stands_for_all_spellings_by_which_its_carriers_are_judged() {
+    let (sandbox, genome) = with_reference();
+    split_between_spellings(&sandbox, &genome, "kid", [1001, 1002]);
+    amplify(&sandbox, &genome, "left", 1001, 1, [LEFT; 2]);
+    amplify(&sandbox, &genome, "right", 1001, 1, [RIGHT; 2]);
+    sandbox.write("between", "c:1081:CAC:C\n");
+    sandbox.write("longer", "c:1080:GCACA:G\nc:1080:G:GCA\n");
+    count(&sandbox, "study", "");
+    let all = "1080 kid 1080 left 1098 right\n";
+    for (options, due) in [
+        ("--alleles-file sites.vcf", all),
+        ("--alleles-file between", all),
+        ("--alleles-file longer", "\n"),
+        ("--alleles-file sites.vcf --regions c:1090-1100", "1098 kid 1098 right\n"),
+        ("--alleles-file sites.vcf --exclude-alleles-file between", "\n"),
+        ("--exclude-alleles-file sites.vcf", "\n"),
+        ("--exclude-alleles-file sites.vcf --regions c:1090-1100", "\n"),
+        ("--exclude-alleles-file longer", all),
+    ] {
+        let found = sandbox.shell(&format!(
+            "sluice fetch ./study --carriers --min-fraction 0.4 {options} | tail -n +2 | cut -f 2,5 | xargs"
+        ));
+        assert_eq!(found, due, "{options}");
+    }
+}

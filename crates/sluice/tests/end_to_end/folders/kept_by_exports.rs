@@ -1,6 +1,6 @@
 //! An export takes out of a cohort only what the data set has given up since the two last agreed on it.
 
-use super::refused_exports::{NIGHT, exported};
+use super::refused_exports::{NIGHT, exported, exported_from};
 use super::{carriers, write_sam};
 
 #[test]
@@ -81,4 +81,39 @@ fn an_export_undoes_no_relabel_of_files_that_the_data_set_has_renamed() {
     ));
     sandbox.fails("data export cohort study", "would undo what");
     assert_eq!(carriers(&sandbox, "study"), "Bea@100 Ann@200 Cleo@300");
+}
+
+#[test]
+fn a_restore_does_not_make_a_file_leave_the_export_that_has_since_returned() {
+    let sandbox = exported_from("--threads 1");
+    let export = format!("sluice {NIGHT} data:cohort; sluice data export cohort study");
+    sandbox.shell(&format!(
+        "sluice data drop cohort bea.sam; {export}; sluice admin backup backup
+         sluice data add cohort bea.sam; {export}"
+    ));
+    crate::backup::wipe_and_restore(&sandbox, "backup");
+    sandbox.shell(&export);
+    assert_eq!(carriers(&sandbox, "study"), "Ann@100 Bea@200 Cleo@300");
+    sandbox.shell(&format!(
+        "sluice data import cohort study; sluice data drop cohort bea.sam; {export}"
+    ));
+    assert_eq!(carriers(&sandbox, "study"), "Ann@100 Cleo@300");
+}
+
+#[test]
+fn an_export_names_the_versions_that_may_hold_a_withdrawn_sample_until_they_are_swept() {
+    let sandbox = exported();
+    let export = format!("sluice {NIGHT} data:cohort; sluice data export cohort study");
+    sandbox.shell(&format!(
+        "sed -i s/SM:Ann/SM:Anna/ ann.sam; sluice data add cohort ann.sam --replace; {export}
+         sluice data withdraw cohort Anna --outputs; sluice {NIGHT} data:cohort"
+    ));
+    for _ in 0..2 {
+        let said = sandbox.shell("sluice data export cohort study 2>&1");
+        assert!(said.contains("version 1 of") && said.contains("as Ann,"), "{said}");
+        assert!(!said.contains("are erased"), "{said}");
+    }
+    sandbox.ok("cohort sweep study --keep 1");
+    let said = sandbox.shell("sluice data export cohort study 2>&1");
+    assert!(!said.contains("may hold"), "{said}");
 }

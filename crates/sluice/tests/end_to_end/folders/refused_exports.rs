@@ -13,7 +13,12 @@ pub(super) const NIGHT: &str =
 
 /// The data set `cohort` has Ann, Bea and Cleo, and is exported to `study`.
 pub(super) fn exported() -> Sandbox {
-    let sandbox = Sandbox::with_cluster(CLUSTER);
+    exported_from(CLUSTER)
+}
+
+/// The same on a cluster with these options.
+pub(super) fn exported_from(cluster: &str) -> Sandbox {
+    let sandbox = Sandbox::with_cluster(cluster);
     five_people(&sandbox, "other", "");
     sandbox.shell(&format!(
         "sluice data put cohort ann.sam bea.sam cleo.sam; sluice {NIGHT} data:cohort
