@@ -273,7 +273,7 @@ impl Reader<'_> {
         let old = normalized(reference);
         for alternative in alternatives.split(',').map(str::trim).filter(|_| position > 0) {
             let is_symbolic = matches!(alternative, "." | "*")
-                || alternative.starts_with('<') && alternative.ends_with('>')
+                || alternative.contains('<') && alternative.contains('>')
                 || alternative.contains(['[', ']']) && alternative.contains(':')
                 || alternative.starts_with('.') != alternative.ends_with('.');
             if is_symbolic {
