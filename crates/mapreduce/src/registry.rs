@@ -324,7 +324,7 @@ impl Registry {
             found => Some(found),
         };
         let found = self.entries.iter().find_map(inspect);
-        found.filter(|found| sluice_protocol::encoded_size(found) <= limit).unwrap_or_default()
+        found.unwrap_or_default().within(limit)
     }
 
     /// Reads a file of this name and length for its header, or for [undeclared records](JobFactory::has_undeclared).

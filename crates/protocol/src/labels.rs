@@ -21,6 +21,23 @@ pub enum Inspection {
     Declares(Vec<DeclaredGroup>),
     /// Its end is missing.
     Truncated,
+    /// Its header has these samples, in more read groups than are worth listing.
+    #[serde(with = "crate::encoding::since::Variant::<9>")]
+    HasSamples(Box<[String]>),
+}
+
+impl Inspection {
+    /// As much of it as takes so many bytes.
+    pub fn within(self, bytes: u64) -> Inspection {
+        let fits = |inspection: &Inspection| crate::encoded_size(inspection) <= bytes;
+        match &self {
+            Inspection::Declares(groups) if !fits(&self) => Header::samples_of(groups)
+                .map(Inspection::HasSamples)
+                .filter(fits)
+                .unwrap_or_default(),
+            _ => self,
+        }
+    }
 }
 
 /// What a file of a data set is read for, outside any job.
@@ -54,7 +71,12 @@ impl From<&Inspection> for FileLabels {
     fn from(inspection: &Inspection) -> FileLabels {
         let header = match inspection {
             Inspection::Declares(groups) => Header::of(groups),
-            Inspection::Unknown | Inspection::Truncated => Header::Unknown,
+            Inspection::HasSamples(samples) if samples.len() <= Header::MAX_GROUPS => {
+                Header::Samples(samples.clone())
+            }
+            Inspection::HasSamples(_) | Inspection::Unknown | Inspection::Truncated => {
+                Header::Unknown
+            }
         };
         FileLabels { header, withdrawn: Box::default() }
     }

@@ -94,17 +94,21 @@ impl Header {
     /// The most read groups of one file that get lanes.
     pub const MAX_GROUPS: usize = 4096;
 
-    /// The header that lists these groups. Of more than get lanes it keeps the samples, if each has one and those are fewer.
+    /// The header that lists these groups. Of more than get lanes it keeps only the samples.
     pub fn of(groups: &[DeclaredGroup]) -> Header {
         if groups.len() <= Header::MAX_GROUPS {
-            return Header::Groups(groups.into());
+            Header::Groups(groups.into())
+        } else {
+            Header::samples_of(groups).map_or(Header::Unknown, Header::Samples)
         }
+    }
+
+    /// The samples of some groups, unless one lacks its own or they are too many for lanes.
+    pub(crate) fn samples_of(groups: &[DeclaredGroup]) -> Option<Box<[String]>> {
         let samples =
             std::collections::BTreeSet::from_iter(groups.iter().map(|group| &*group.sample));
-        match samples.len() <= Header::MAX_GROUPS && !samples.contains("") {
-            true => Header::Samples(samples.into_iter().map(String::from).collect()),
-            false => Header::Unknown,
-        }
+        let are_known = samples.len() <= Header::MAX_GROUPS && !samples.contains("");
+        are_known.then(|| samples.into_iter().map(String::from).collect())
     }
 
     /// The parts of the file of this name, of which the last is [`FilePart::Rest`]. Reads without a sample go by

@@ -56,8 +56,11 @@ fn a_file_with_more_read_groups_than_are_told_apart_is_known_by_its_samples() {
     let sandbox = cluster();
     let sam = |samples: &[&str], groups: usize| {
         let sample = |group: usize| samples[group % samples.len()];
-        let header = (0..groups).map(|group| format!("@RG\tID:{group}\tSM:{}\n", sample(group)));
-        let read = |group| format!("r{group}\t0\tchr1\t1\t60\t1M\t*\t0\t0\tC\tI\tRG:Z:{group}\n");
+        let header = (0..groups)
+            .map(|group| format!("@RG\tID:flowcell.lane.{group}\tSM:{}\n", sample(group)));
+        let read = |group| {
+            format!("r{group}\t0\tchr1\t1\t60\t1M\t*\t0\t0\tC\tI\tRG:Z:flowcell.lane.{group}\n")
+        };
         let lines = header.chain((0..groups).map(read));
         format!("@SQ\tSN:chr1\tLN:10\n{}", String::from_iter(lines))
     };

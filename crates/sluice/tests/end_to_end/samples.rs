@@ -109,20 +109,20 @@ fn a_withdrawal_names_what_it_may_not_remove_and_spares_a_namesake() {
 fn nobody_is_withdrawn_while_a_file_may_be_anybodys() {
     let sandbox = three_files();
     let run = format!("run {VARIANTS} --deliver changes data:cohort");
-    // Its header is too long to be read when the file is added.
-    let groups = (1..4000).map(|id| format!("@RG\tID:an-empty-read-group-{id}\tSM:S2\n"));
+    // Its header is too long to be read when the file is added, and its groups go by the file's name.
+    let groups = (1..4000).map(|id| format!("@RG\tID:an-empty-read-group-{id}\n"));
     let header = format!("@RG\tID:0\tSM:S2\n{}", String::from_iter(groups));
-    write_reads(&sandbox, "cohort/two.reads", &header, &[(100, "G", "\tRG:Z:0")]);
+    write_reads(&sandbox, "cohort/S2.reads", &header, &[(100, "G", "\tRG:Z:0")]);
     sandbox.shell("rm cohort/two.sam");
     for name in ["cohort", "plain"] {
-        sandbox.ok(&format!("data put {name} cohort/*.sam cohort/two.reads"));
-        sandbox.fails(&format!("data withdraw {name} S2"), "whose reads are in two.reads;");
+        sandbox.ok(&format!("data put {name} cohort/*.sam cohort/S2.reads"));
+        sandbox.fails(&format!("data withdraw {name} S2"), "whose reads are in S2.reads;");
     }
     sandbox.ok("data relabel plain --headers");
-    assert_eq!(sandbox.ok("data withdraw plain S2")["dropped_files"], json!(["two.reads"]));
+    assert_eq!(sandbox.ok("data withdraw plain S2")["dropped_files"], json!(["S2.reads"]));
 
     // Her new file has a name in its header that the sheet overrules.
-    let sheet = "sample,file\nAda,one.sam\nBea,two.reads\nCleo,mixed.sam\nBea,late.sam\n";
+    let sheet = "sample,file\nAda,one.sam\nBea,S2.reads\nCleo,mixed.sam\nBea,late.sam\n";
     sandbox.write("sheet", sheet);
     sandbox.ok(&format!("{run} --sample-sheet sheet --allow-unused-lines"));
     write_file(&sandbox, "late", &["S2"]);
@@ -130,7 +130,7 @@ fn nobody_is_withdrawn_while_a_file_may_be_anybodys() {
     sandbox.fails("data withdraw cohort Bea", "whose reads are in late.sam;");
     sandbox.ok(&format!("{run} --sample-sheet sheet"));
     let answer = sandbox.ok("data withdraw cohort Bea --outputs");
-    assert_eq!(answer["dropped_files"], json!(["late.sam", "two.reads"]));
+    assert_eq!(answer["dropped_files"], json!(["S2.reads", "late.sam"]));
 }
 
 #[test]

@@ -22,7 +22,9 @@ pub fn inspect(registry: &Registry, found: &FoundFile, file: &File) -> Inspectio
     }
     let inspection = registry.inspect(&found.name, file, found.bytes);
     let mut known = lock(&KNOWN);
-    if matches!(inspection, Inspection::Declares(_)) && known.len() < MAX_REMEMBERED {
+    if matches!(inspection, Inspection::Declares(_) | Inspection::HasSamples(_))
+        && known.len() < MAX_REMEMBERED
+    {
         known.insert(key, inspection.clone());
     }
     inspection

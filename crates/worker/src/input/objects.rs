@@ -112,7 +112,9 @@ pub fn hash(
         }
     };
     let mut hashed = lock(&HASHED);
-    if matches!(found.inspection, Inspection::Declares(_)) && hashed.len() < MAX_REMEMBERED {
+    if matches!(found.inspection, Inspection::Declares(_) | Inspection::HasSamples(_))
+        && hashed.len() < MAX_REMEMBERED
+    {
         hashed.insert(found.file.clone(), (found.hash, found.inspection.clone()));
     }
     Ok(())
