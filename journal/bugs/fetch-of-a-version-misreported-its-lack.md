@@ -10,4 +10,4 @@
 
 **Cost.** In a cluster that was once restored or upgraded, a question about a lost range fails a second or two later.
 
-**Test.** `the_fetch_of_a_version_says_what_it_waits_for_and_may_be_repeated` and `a_version_is_not_called_lost_while_its_batchs_successor_is_sought`.
+**Test.** `the_fetch_of_a_version_says_what_it_waits_for_and_may_be_repeated` and `a_version_is_not_called_lost_while_its_batchs_successor_is_sought`. The second has to hit a window of about a second, and failed on the old code in three runs of four.

@@ -8,6 +8,6 @@
 
 **Fix.** After it, only two things are excused: a search that finds nothing, and a pipeline whose `PIPESTATUS` the next command or function reads. `set +e` still says that the script checks statuses itself, and the manual now says so.
 
-**Cost.** A script that relied on the line to ignore a real failure must test that command. In one that has both the line and `PIPESTATUS`, the last pipeline of an `eval` or of a piped loop is still not seen.
+**Cost.** A script that relied on the line to ignore a real failure must test that command. In one that has both the line and `PIPESTATUS`, the last pipeline of an `eval` or of a piped loop is still not seen. Nor is a job that a script disowns, which the same test found.
 
 **Test.** `pipelines_are_still_watched_once_a_script_has_turned_pipefail_off`.
