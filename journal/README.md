@@ -184,6 +184,7 @@ These ten, in this order, explain most of the design. They use today's names and
 - [Tests that were made strict again](strict-tests.md)
 - [Checking the recorded persons, the blobs' labels and the declared copies](checking-the-recorded-persons.md)
 - [Checking the mechanisms of version 8](checking-version-8.md), and [what the fixes of its bookkeeping cost](cost-of-the-bookkeeping-fixes.md)
+- [Checking version 9](checking-version-9.md)
 
 **Correctness in version 7**
 - [What the fixes of version 7 cost](against-df2fab9d.md): a night on 30,000 samples takes five times as long
