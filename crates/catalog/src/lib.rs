@@ -563,6 +563,7 @@ impl MetaState {
         if catch_unwind(AssertUnwindSafe(|| self.apply_if_allowed(change))).is_err() {
             tracing::error!("a change in the log could not be completed; please report this bug");
         }
+        self.forget_returns_of_version_8();
     }
 
     /// Ends an upload in the entry that brings its files, whether or not those are taken. A later leader

@@ -10,13 +10,15 @@
 use super::spans::blobs_of;
 use super::{Departure, Standing};
 use crate::cohort::Layer;
-use crate::datasets::consent::PathKey;
 use crate::{Entry, MetaState, Origin, Rules};
 use serde::{Deserialize, Serialize};
 use sluice_protocol::{Attachment, BlobId, JobId, KEEP_TRASH, Lanes, OnDemand, id_ranges};
 use std::collections::BTreeSet;
 use std::ops::Range;
 use std::time::Duration;
+
+/// Stands for what lay at a path at one time.
+pub(crate) type PathKey = u64;
 
 /// What is kept of an output that has expired.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]

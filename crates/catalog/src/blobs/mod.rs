@@ -16,6 +16,7 @@ mod tests;
 
 pub use fate::{Fate, Issued, Sighting};
 pub use hidden::Hidden;
+pub(crate) use hidden::PathKey;
 pub use spans::{Kind, Span, Standing};
 
 use crate::Departure;

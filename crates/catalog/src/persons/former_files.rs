@@ -35,7 +35,11 @@ impl Persons {
         tied
     }
 
-    /// A snapshot of version 8 has no count of returns, so those in its log must not count either.
+    /// Whether any file has come back after it had left.
+    pub(crate) fn has_returns(&self) -> bool {
+        self.records.iter().any(|record| record.returns > 0)
+    }
+
     pub(crate) fn forget_returns(&mut self) {
         self.records.iter_mut().for_each(|record| record.returns = 0);
     }

@@ -32,8 +32,13 @@ impl MetaState {
         self.workers.upgrade();
         self.note_references_of_heads();
         self.screen_lanes_of_version_8();
-        self.datasets
-            .values_mut()
-            .for_each(|entry| std::sync::Arc::make_mut(&mut entry.persons).forget_returns());
+    }
+
+    /// A snapshot of version 8 has no count of a file's returns, so those in its log must not count either.
+    pub(crate) fn forget_returns_of_version_8(&mut self) {
+        if self.rules == Rules::Version8 {
+            let counted = self.datasets.values_mut().filter(|entry| entry.persons.has_returns());
+            counted.for_each(|entry| std::sync::Arc::make_mut(&mut entry.persons).forget_returns());
+        }
     }
 }

@@ -1,11 +1,11 @@
 //! Long-running requests: uploads, downloads, exports, adoptions and probes. Each ends with its
 //! client's session.
 
+use super::Archival;
 use super::{
     Adoption, Download, Import, Repeat, RunningExport, Sightings, UndeclaredSearch, Upload,
 };
 use crate::cluster::{Cluster, RequestId};
-use crate::job::Archival;
 use crate::transfers::switch_probe::Probe;
 use crate::tuning::*;
 use sluice_catalog::{Absences, Change, DatasetEdit, Entry};

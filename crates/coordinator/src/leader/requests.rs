@@ -323,7 +323,7 @@ impl Leader {
                 return self.change(request_id, Change::Share(sharing));
             }
             Request::Settle(Settlement::Archived(name) | Settlement::AllArchived(name)) => {
-                let archival = crate::job::Archival::new(meta.entry(&name)?);
+                let archival = crate::data::Archival::new(meta.entry(&name)?);
                 return self.start_operation(request_id, &user, Operation::Archival(archival));
             }
             Request::Settle(settlement) => {

@@ -49,15 +49,20 @@ impl Mirrored {
         ))
     }
 
-    fn carry(&mut self) -> Result<(), Refused> {
+    fn carry(&mut self) -> Result<Carried, Refused> {
         self.with_a_kill(Mirrored::import)?;
-        self.with_a_kill(Mirrored::export).map(drop)
+        self.with_a_kill(Mirrored::export)
     }
 
     /// Follows a version of the first cohort.
     fn compare(&mut self, version: u64) -> Result<(), Refused> {
         let wanted = self.first.read(version)?;
-        self.carry()?;
+        // The data set names an export for as long as its old versions may hold her. The warning says how to end that.
+        if self.carry()?.warnings.iter().any(|text| text.contains("may hold a withdrawn sample")) {
+            assert_eq!(self.import()?.exports, ["second"]);
+            self.second.sweep(false)?;
+            self.export()?;
+        }
         for repeat in [self.import()?, self.export()?] {
             assert_eq!((repeat.new_files, repeat.bytes, repeat.has_erased), (0, 0, false));
             assert!(repeat.exports.is_empty() && repeat.lacking_files.is_empty(), "{repeat:?}");
@@ -130,7 +135,7 @@ impl Folder for Mirrored {
             self.first.withdraw(person)?;
         }
         self.with_a_kill(Mirrored::export)?;
-        self.carry()
+        self.carry().map(drop)
     }
 
     fn give_earlier_name(&mut self, name: Person) -> Result<(), Refused> {

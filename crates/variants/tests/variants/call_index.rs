@@ -126,7 +126,9 @@ fn an_indexed_question_reads_no_pileup() {
     }
     assert!(hollow != whole_parts);
     let hollow = with_layers(hollow, [&layer]);
-    for question in ["--carriers", "--carriers --max-af 0.3", "--no-samples --frequencies"] {
+    // These parts name no reference, without which a filter on indels is refused.
+    let rare = "--carriers --max-af 0.3 --allow-partial";
+    for question in ["--carriers", rare, "--no-samples --frequencies"] {
         assert!(answer(&all_of(&hollow), question) == answer(&all_of(&whole_parts), question));
     }
 }

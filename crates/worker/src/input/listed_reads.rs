@@ -1,8 +1,7 @@
 //! Has a job's code [list some reads](sluice_protocol::Question::Reads) of an input file.
 
-use super::Input;
+use super::{Input, open_job};
 use crate::executor::{Call, Executor, InputFile, Services};
-use crate::tasks::open_job;
 use crate::worker::Worker;
 use sluice_mapreduce::Result;
 use sluice_protocol::{ReadList, ReadsQuestion};

@@ -3,6 +3,7 @@
 
 pub(crate) mod examination;
 mod inspections;
+mod job_code;
 pub(crate) mod list;
 mod listed_reads;
 pub(crate) mod look;
@@ -15,6 +16,8 @@ mod undeclared;
 pub(crate) mod unproved;
 mod verdicts;
 pub(crate) mod watch;
+
+pub(crate) use job_code::open_job;
 
 use crate::disk::remote_ranges::{FileContent, RemoteRange, RemoteRanges};
 use crate::files::chunks_read::ChunksRead;

@@ -6,13 +6,12 @@ pub(crate) mod pieces;
 mod reuse;
 mod strips;
 
-use crate::disk::attachments::with_options;
 use crate::disk::context::JobContext;
 use crate::disk::kept::Trailer;
 use crate::disk::remote_ranges::FileContent;
 use crate::disk::{RunFiles, RunRecords};
 use crate::executor::{BaseFile, Call, Executor, InputFile, PartPaths, Services};
-use crate::input::Input;
+use crate::input::{Input, open_job};
 use crate::lock;
 use crate::pool::TaskThread;
 use crate::state::{Flush, MappedRun, MergeInputs, OpenJob, PremergedRun, Product, Work};
@@ -547,30 +546,6 @@ impl Runner<'_> {
             Failure::Retryable(format!("a task of job {} came before its plan", self.job))
         })
     }
-}
-
-/// Gives an executor in which the job's code is open.
-pub fn open_job<'a>(
-    worker: &Worker,
-    context: &Arc<JobContext>,
-    executor: impl FnOnce() -> Result<&'a mut Executor>,
-) -> Result<&'a mut Executor> {
-    let Worker { arrivals, store, registry, .. } = worker;
-    let program @ Program { kind, revision, .. } = context.program();
-    let host = &worker.host_for_jobs();
-    arrivals.unpack(program, host, store)?;
-    let executor = executor()?;
-    executor.open(context, || {
-        // This makes the job's common folder, which may be on another disk than the executor's.
-        context.folder_beside(&host.folder)?;
-        // The leader sends no such task. If it did, the output would be wrong without any error.
-        if registry.revisions().get(kind).is_some_and(|ours| ours != revision) {
-            let why = format!("this worker lacks revision {revision} of `{kind}`");
-            return Err(Failure::Fatal(why));
-        }
-        Ok((with_options(program, store)?, context.host(host)))
-    })?;
-    Ok(executor)
 }
 
 /// Stands for the copy that was really read, unless a hash vouches for what was read. A later

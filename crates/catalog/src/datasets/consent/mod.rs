@@ -13,7 +13,6 @@ mod recall;
 mod recording;
 mod uncounted;
 
-pub(crate) use paths::PathKey;
 pub use recording::Reads;
 
 use crate::blobs::Hidden;

@@ -4,13 +4,11 @@
 //! same user, unchanged, the job is known to have read its lanes. That counts once the output has expired. While it is kept, its user
 //! can judge it herself.
 
+use crate::blobs::PathKey;
 use crate::{Entry, MetaState, Rules, hash_of};
 use rustc_hash::FxHashMap;
 use sluice_protocol::{DataFile, FileId, Input, JobId, JobSpec, Lanes, Location, Stamp};
 use std::sync::Arc;
-
-/// Stands for what lay at a path at one time.
-pub type PathKey = u64;
 
 fn key_of(path: &str, bytes: u64, stamp: Stamp) -> Option<PathKey> {
     (stamp != Stamp::default()).then(|| hash_of(&(path, bytes, stamp.numbers())).id().0)

@@ -33,7 +33,7 @@ pub struct Reads {
     pub(crate) guessed_absent: BTreeMap<NameHash, Lanes>,
     /// The files that it names by [their paths](super::paths), for as long as it has an output.
     #[serde(with = "since::Field::<9>")]
-    pub(crate) paths: Vec<super::PathKey>,
+    pub(crate) paths: Vec<crate::blobs::PathKey>,
     /// The lanes that withdrawals have found in those.
     #[serde(with = "since::Field::<9>")]
     pub(crate) traced: Lanes,

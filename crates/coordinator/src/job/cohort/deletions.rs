@@ -3,8 +3,8 @@
 //! No worker holds such a file, and so none watches it. The leader has the lists of [stamps](super::stamps) gone over
 //! now and then instead. That reads nothing, and its own work goes by the number of workers.
 
-use super::stamps::{StampChecks, Suspects};
 use crate::cluster::Cluster;
+use crate::data::{StampChecks, Suspects};
 use crate::tuning::{SEEK_DELETED_EVERY, SEEK_DELETED_PAUSE_PER_FILE};
 use sluice_catalog::Entry;
 use sluice_protocol::Time;

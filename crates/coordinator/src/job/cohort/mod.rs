@@ -9,14 +9,11 @@
 //! | [`choice`] | whether a user's job runs on a store |
 //! | [`night`] | the next step of such a job |
 //! | [`set_aside`] | what becomes of the new files that are bad |
-//! | [`stamps`] | which of the files that it does not read have been touched |
 //! | [`deletions`] | which files have been deleted from shared storage |
 //! | [`rewritten`] | whether the files that it does not read are still those that the store has |
 //! | [`other_copies`] | the same of the copies that a job without a store does not read |
 //! | [`beginnings`] | which of those are merely unfinished |
-//! | [`archival`] | which hidden objects an owner has called archived |
 //! | [`inquiry`] | who is asked about each of those, and when |
-//! | [`grace`] | how long a holder is awaited that is down |
 //! | [`verdicts`] | what their answers mean |
 //! | [`staying`] | whether it can leave a store that has failed it |
 //! | [`ahead`] | how long an adoption's files are mapped before their night, and whether that takes them over |
@@ -35,11 +32,9 @@
 //! Only one job appends to a store at a time, so that no file is shuffled twice.
 
 mod ahead;
-mod archival;
 mod beginnings;
 pub(super) mod choice;
 mod deletions;
-mod grace;
 mod indexing;
 mod inquiry;
 mod night;
@@ -48,14 +43,12 @@ mod other_copies;
 mod rewritten;
 mod set_aside;
 mod stacking;
-mod stamps;
 mod staying;
 mod steps;
 mod thin;
 mod upkeep;
 mod verdicts;
 
-pub(crate) use archival::Archival;
 pub(super) use deletions::Deletions;
 pub(super) use night::complete_report;
 pub(crate) use old_versions::files_to_keep;

@@ -9,14 +9,13 @@
 //! Each step is chosen from the catalog as it then is, so it does not matter which job or which leader has
 //! done the ones before. A round may begin [beside](Night::next_round) earlier ones. The user sees one job, whose report adds the steps up.
 
-use super::grace::Grace;
 use super::rewritten::RewriteCheck;
 use super::set_aside::SetAside;
-use super::stamps::StampChecks;
 use super::staying::FileSearch;
 use super::steps::{self, Order};
 use super::{Running, ahead, append_to, choice, steps_of};
 use crate::cluster::Cluster;
+use crate::data::{Grace, StampChecks};
 use crate::job::goal::{Sponsor, Step, Work};
 use crate::job::report::trace::Trace;
 use crate::job::{RunningJob, report};
@@ -196,7 +195,9 @@ impl Night {
         cluster.meta().check_copies_agree(Some(self.job), &self.spec)?;
         let stamps = self.stamps.as_ref().expect("they begin before any step");
         let stored = &cluster.meta().stores[&store];
-        stamps.refuse_rewritten(cluster, self.job, stored, members)?;
+        if let Some((worker, file)) = stamps.rewritten(cluster, stored, members)? {
+            return Err(super::rewritten::refusal(cluster, self.job, worker, file));
+        }
         stamps.refuse_all_hidden(cluster)?;
         // It must then know whether every file is there.
         let may_read_all = self.is_optional && !stored.to_renew.is_empty();

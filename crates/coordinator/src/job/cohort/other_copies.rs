@@ -7,8 +7,8 @@
 use super::beginnings::{BeginningCheck, Checked};
 use super::inquiry::{Inquiry, Look};
 use super::rewritten::{folders, refusal};
-use super::stamps::StampChecks;
 use crate::cluster::Cluster;
+use crate::data::StampChecks;
 use crate::job::context::Context;
 use sluice_catalog::dataset_names;
 use sluice_protocol::{AdoptedCopy, BadFiles, DataFile, JobId, Question, Refusal, Verdict};

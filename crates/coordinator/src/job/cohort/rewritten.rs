@@ -12,11 +12,10 @@
 //! Asking about each file is for jobs that may read them all. A night on its store [narrows](RewriteCheck::narrow_to) the check
 //! to the suspects of its [checks of stamps](super::stamps), and to the few files that those do not cover.
 
-use super::grace::Grace;
 use super::inquiry::{Inquiry, Look};
-use super::stamps::{StampChecks, Suspects};
 use super::verdicts::{self, Answer, Aspect, Circumstances, FileVerdict, Origin};
 use crate::cluster::Cluster;
+use crate::data::{Grace, StampChecks, Suspects};
 use crate::tuning::MAX_PATIENCE;
 use sluice_catalog::access::Caller;
 use sluice_catalog::cohort::{Store, StoreId};

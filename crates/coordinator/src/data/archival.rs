@@ -4,8 +4,8 @@
 //! that case only if S3 shows no object when it is given. Otherwise a night needs to see some object.
 
 use super::stamps::StampChecks;
+use super::{OperationResult, Success};
 use crate::cluster::Cluster;
-use crate::data::{OperationResult, Success};
 use sluice_catalog::{Change, Entry};
 use sluice_protocol::{Refusal, Settlement};
 

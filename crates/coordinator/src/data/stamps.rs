@@ -5,7 +5,7 @@
 //!
 //! A worker's own copies are looked at by that worker, if it is up or comes up in time. A list of files on shared
 //! storage is looked at by [one worker](crate::cluster::shared_storage), or by the next if that cannot see them all.
-//! The lists only sort out the files that are unchanged or gone. All others are [judged one by one](super::rewritten).
+//! The lists only sort out the files that are unchanged or gone. All others are judged one by one, by their job.
 
 use super::grace::Grace;
 use crate::cluster::Cluster;
@@ -13,14 +13,14 @@ use crate::cluster::list_checks::{ListCheck, ListChecked};
 use crate::tuning::MAX_SHARED_READERS;
 use sluice_catalog::cohort::Store;
 use sluice_catalog::{Entry, ListName};
-use sluice_protocol::{JobId, LookFor, MAX_SUSPECTS, Members, Refusal, Verdict};
+use sluice_protocol::{DataFile, LookFor, MAX_SUSPECTS, Members, Refusal, Verdict};
 use sluice_slots::NodeId;
 use std::collections::{BTreeMap, BTreeSet};
 
 /// The names of the files that are not known to be unchanged or gone, each with the worst verdict and the worker that gave it.
-pub(super) type Suspects = BTreeMap<String, (Verdict, NodeId)>;
+pub(crate) type Suspects = BTreeMap<String, (Verdict, NodeId)>;
 
-pub(super) struct StampChecks {
+pub(crate) struct StampChecks {
     dataset: String,
     lists: BTreeMap<ListName, Progress>,
     /// The workers that have seen all files of some list on shared storage.
@@ -199,22 +199,21 @@ impl StampChecks {
             .then_some(progress.is_answered)
     }
 
-    /// Fails if the file of one of these members has been found rewritten.
-    pub fn refuse_rewritten(
+    /// The file of one of these members that has been found rewritten, and who has found it so.
+    pub fn rewritten<'a>(
         &self,
-        cluster: &Cluster,
-        job: JobId,
+        cluster: &'a Cluster,
         store: &Store,
         members: &Members,
-    ) -> Result<(), Refusal> {
+    ) -> Result<Option<(NodeId, &'a DataFile)>, Refusal> {
         for (name, file) in cluster.meta().entry(&self.dataset)?.files_named(self.suspects.keys()) {
             if let (Verdict::Rewritten, worker) = self.suspects[name]
                 && store.member_of(file).is_some_and(|member| members.contains(member))
             {
-                return Err(super::rewritten::refusal(cluster, job, worker, file));
+                return Ok(Some((worker, file)));
             }
         }
-        Ok(())
+        Ok(None)
     }
 
     fn take_answer(&mut self, cluster: &mut Cluster, name: &ListName, progress: &mut Progress) {

@@ -5,7 +5,7 @@ use sluice_protocol::{JobSpec, Reuse, SESSION_TIMEOUT, Time};
 
 /// After which faults a holder gets the time to rejoin.
 #[derive(Clone, Copy, PartialEq)]
-pub(super) enum Grace {
+pub(crate) enum Grace {
     /// Only when all workers have to, as after a failover. The job reads its files, from whichever copies are left.
     AfterFailover,
     /// Also after its own death, since the job takes its files' counts from a store.
