@@ -41,6 +41,21 @@ None of these has been traced.
 A review of nine of the fixes found six faults in them, two of them serious: [a trap](bugs/failure-in-a-trap-goes-unseen.md) could blind the watch of a whole script, and [an export's way back](bugs/trial-binds-an-export-to-its-reference.md) worked only on its own test's input.
 Both tests had used the one shape of input that their author had in mind.
 
+## What a test of the fixes found
+
+An independent test of the fixes at the limits found no wrong answer, but six regressions against 64934bcd. All are open. None of these remedies has been built.
+
+| Regression | Cause | Remedy to try |
+|---|---|---|
+| One bad byte in manifest 256 of 322 locks a folder's cohort. Before, only `verify` failed. | The tip is a patch, whose bases lie far back: `json_in` in `folder/src/chain.rs`. | Keep the tip's whole JSON in its receipt, which each commit replaces, and let `Tip::find` use that. |
+| Batches that share a control sample refuse each other's bad files. | `overlaps` in `catalog/src/jobs/bases.rs` takes one common label for the same cohort. | Demand half of that output's labels or counted files. |
+| A copy that is being put back fails jobs as changed. | `beginnings.rs` takes a failed or stuck hash for other content. | Say so only for a length that is not shorter, or for two hashes that differ. Otherwise go round the copy, and warn. |
+| One disk with `EIO` fails every night. Before, the night committed after 7 s. | This was meant: `Verdict::Faulty` in `job/cohort/verdicts.rs`. It stops unattended nights, though. | Judge the file as unchecked once the errors have lasted, as for a holder that hangs. |
+| A hung mount costs each job without a store 30 s, not 10. | `other_copies.rs` waits anew in each job. | Remember the worker whose examination is stuck, and warn. |
+| A large disk that was briefly full is passed over for a tiny one. An upload took 13 s in place of one, in one run. | `note_failure` sets `refused_at` for any full disk. | Set it only for a quota or a lack of inodes. |
+
+It also read the changed tests. `the_maps_end_soon_after_the_loss_of_a_rack` is an expected failure that any slow seed satisfies, so it guards against no slowdown.
+
 ## Why the rows of an unlisted indel are still called apart
 
 Two ways were read through, and neither was built.
