@@ -66,3 +66,9 @@ Two ways were read through, and neither was built.
 | The client sends each row the others' reads, as for `--carriers` | That is a cell for each sample and each such row. A `.pgen` of a whole genome would not fit in any request, and whole outputs would stay as they are. |
 
 What is left to try is to give every row of an indel the call from all spellings. That follows from the reference alone, but each reducer would have to read ahead in every repeat that has a row.
+
+## What CI found in the merged fixes
+
+- The count of a file's returns broke the replay of 895 of version 8's recorded logs. It was kept under the old rules until the upgrade, and a file that was replaced by itself counted as a return, which moved the table's revision. Returns are now counted at the end of an edit, and forgotten after each entry of version 8.
+- Three modules used a layer above their own, and were moved.
+- The mirrored histories demanded that no export is owed after a withdrawal. One whose old versions may hold her now is, so the test demands that, runs the sweep that the warning names, and then demands that nothing is owed.

@@ -80,8 +80,6 @@ impl<'a> Editor<'a> {
         }
         let has_been_present = record.is_present || record.has_left;
         change(record, self.numbering);
-        record.returns =
-            record.returns.saturating_add((record.has_left && record.is_present).into());
         record.has_left = has_been_present && !record.is_present;
         for lane in &mut record.lanes {
             let is_still_so =
@@ -102,7 +100,11 @@ impl<'a> Editor<'a> {
         let mut gained = Vec::new();
         let mut has_changed = !self.toggled.is_empty();
         for (place, before) in std::mem::take(&mut self.before) {
-            let after = self.table.record(place).clone();
+            // One that is replaced by itself has never been away.
+            let record = &mut self.table.records[place as usize];
+            let has_returned = before.has_left && record.is_present;
+            record.returns = record.returns.saturating_add(has_returned.into());
+            let after = record.clone();
             if before == after {
                 continue;
             }
