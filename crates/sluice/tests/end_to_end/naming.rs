@@ -427,6 +427,8 @@ fn a_folder_refuses_to_go_back_to_a_header_that_it_has_not_recorded() {
     let ids = Vec::from_iter((0..4097).map(|number| number.to_string()));
     let lanes = Vec::from_iter(ids.iter().map(|id| (id.as_str(), "LAB7", 100)));
     write_lanes(&sandbox, "run1/a.sam", &lanes);
+    // Of so many groups only the samples are recorded, and nothing if one has none.
+    sandbox.shell("sed -i '0,/.SM:LAB7/s///' run1/a.sam");
     added(&sandbox, "run1 run2", "LAB8,a.sam, LAB7,b.sam,");
     sandbox.fails("cohort relabel study --headers", "the header of a.sam is not on record");
     write_sheet(&sandbox, "LAB7,a.sam, LAB8,b.sam,");
