@@ -43,10 +43,14 @@ Both tests had used the one shape of input that their author had in mind.
 
 ## What a test of the fixes found
 
-An independent test of the fixes at the limits found no wrong answer, but six regressions against 64934bcd. All are open. None of these remedies has been built.
+Two independent tests of the newest fixes found eleven regressions against 64934bcd. The worst [let renamed reads count twice](bugs/recalibrated-lanes-and-deep-panels-are-refused.md), and its cause was taken out. These ten are open, and none of their remedies has been built.
 
 | Regression | Cause | Remedy to try |
 |---|---|---|
+| After a restore, an export does not follow the drop of a file that had returned. | The restored count of returns is lower than the folder's: `folder/src/carrying/drops.rs`. | Raise the present files' counts at a restore. |
+| A lost withdrawal also takes its sample from another user's new data set of that name and those files. It was seen in one run. | `may_stand_for` accepts any user. | Accept only the owner or an operator. |
+| Two accepted pieces are refused when a third file of their sample comes, also after an upgrade from version 7. | `sharing_pair` in `read_sample/exact.rs` does not know which files are new. | Keep the new files' numbers in `Suspects`, and judge only pairs with one of them. |
+| `cohort add` fails if an old file of the sample is in Glacier, or cannot be read. | `folder/src/same_reads.rs` passes on the old files' errors. | Open each alone, and take one that fails as not at hand. |
 | One bad byte in manifest 256 of 322 locks a folder's cohort. Before, only `verify` failed. | The tip is a patch, whose bases lie far back: `json_in` in `folder/src/chain.rs`. | Keep the tip's whole JSON in its receipt, which each commit replaces, and let `Tip::find` use that. |
 | Batches that share a control sample refuse each other's bad files. | `overlaps` in `catalog/src/jobs/bases.rs` takes one common label for the same cohort. | Demand half of that output's labels or counted files. |
 | A copy that is being put back fails jobs as changed. | `beginnings.rs` takes a failed or stuck hash for other content. | Say so only for a length that is not shorter, or for two hashes that differ. Otherwise go round the copy, and warn. |
@@ -54,7 +58,9 @@ An independent test of the fixes at the limits found no wrong answer, but six re
 | A hung mount costs each job without a store 30 s, not 10. | `other_copies.rs` waits anew in each job. | Remember the worker whose examination is stuck, and warn. |
 | A large disk that was briefly full is passed over for a tiny one. An upload took 13 s in place of one, in one run. | `note_failure` sets `refused_at` for any full disk. | Set it only for a quota or a lack of inodes. |
 
-It also read the changed tests. `the_maps_end_soon_after_the_loss_of_a_rack` is an expected failure that any slow seed satisfies, so it guards against no slowdown.
+Promise C3 of the checker, that a night opens no old file, no longer holds for the old files that are compared with a new one. A failed redirection in an `EXIT` trap's function still goes unseen, as before.
+
+The changed tests were read too. `the_maps_end_soon_after_the_loss_of_a_rack` is an expected failure that any slow seed satisfies, so it guards against no slowdown.
 
 ## Why the rows of an unlisted indel are still called apart
 

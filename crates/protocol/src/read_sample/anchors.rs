@@ -125,11 +125,6 @@ impl Anchors {
     pub(super) fn have_own_errors(&self, other: &Anchors) -> bool {
         self.bare.agreement_with(&other.bare).lacks_the_rare()
     }
-
-    /// Whether no k-mer comes twice with the same qualities, as it would if those followed from the bases.
-    pub(super) fn have_free_qualities(&self) -> bool {
-        self.by_qualities.is_marked() && self.by_qualities.repeats_none()
-    }
 }
 
 /// An anchor of the read at hand.

@@ -66,8 +66,6 @@ pub fn overlap(files @ [ours, theirs]: [&FileReads; 2]) -> bool {
 struct Side<'a> {
     sample: &'a ReadSample,
     anchors: &'a Anchors,
-    /// It has none if version 7 has mapped it, or if it is not aligned.
-    has_sketch: bool,
     /// By rank. A name or qualities that many reads of the file have are taken for absent.
     reads: Vec<Owned>,
     /// The owner that has nothing but the file's name, and so may be anybody.
@@ -75,7 +73,7 @@ struct Side<'a> {
 }
 
 impl<'a> Side<'a> {
-    fn new(FileReads { sample, sketch, anchors, named_after_file, .. }: &'a FileReads) -> Side<'a> {
+    fn new(FileReads { sample, anchors, named_after_file, .. }: &'a FileReads) -> Side<'a> {
         let mut reads = Vec::from_iter(sample.reads());
         // Mates have one name, and each owner's reads may be numbered from the start.
         reads.sort_unstable_by_key(|(owner, read)| (read.name, *owner));
@@ -86,7 +84,7 @@ impl<'a> Side<'a> {
         alike.filter(|all| all.len() > 1).flatten().for_each(|(_, read)| read.qualities = ABSENT);
         reads.sort_unstable_by_key(|(owner, read)| (read.rank, *owner));
         let unnamed = named_after_file.as_ref().map(|name| ReadSample::owner(name.as_bytes()));
-        Side { sample, anchors, has_sketch: !sketch.is_absent(), reads, unnamed }
+        Side { sample, anchors, reads, unnamed }
     }
 
     /// Whether its reads are piled up at a few starts. No border can then be crossed by less than a whole pile.
@@ -318,28 +316,9 @@ impl<'a> Pair<'a> {
         let is_proved = named.len() > 1 || named.iter().any(|found| found.is_single());
         let may_be_chance =
             same.len() < MIN_AGREEING && same.iter().all(|found| found.is_named_apart());
-        let is_likely = self.are_enough(&same)
-            && same.len() > others.len()
-            && !may_be_chance
-            && !self.may_be_recalibrated(&same, &others);
+        let is_likely = self.are_enough(&same) && same.len() > others.len() && !may_be_chance;
         let is_chance = || self.agree_by_chance(&same, |read| read.qualities);
         ((is_proved || is_likely) && !is_chance()).then_some(same)
-    }
-
-    /// Whether the `same` qualities may just follow from the bases. That is ruled out if neither file repeats any, or if the two
-    /// are too much alike for lanes. The rest is left to the sketches, which measure such chances, unless a file has none.
-    fn may_be_recalibrated(&self, same: &[&Match], others: &[&Match]) -> bool {
-        let even = Vec::from_iter(same.iter().copied().filter(|found| found.is_even()));
-        let is_part =
-            others.is_empty() && self.are_enough(&even) && (self.is_within(0) || self.is_within(1));
-        let is_telling =
-            |found: &&&Match| found.is_single() && self.is_comparable(&found.reads[0].1);
-        let singles = self.fewest(|read| read.count == 1);
-        let is_most = same.iter().filter(is_telling).count()
-            >= MIN_BY_CONTENT.max(singles - singles / 5)
-            && !self.is_saturated(same);
-        let are_free = self.sides.iter().all(|side| side.anchors.have_free_qualities());
-        self.sides.iter().all(|side| side.has_sketch) && !(are_free || is_part || is_most)
     }
 
     /// Binned qualities still rise and fall where the original ones do. A simulated twin's do so no more than

@@ -184,11 +184,6 @@ impl Tally {
         agreement
     }
 
-    /// Whether it has each token once.
-    pub fn repeats_none(&self) -> bool {
-        self.unpack().all(|(_, count)| count.times == 1)
-    }
-
     /// Whether its tokens have marks.
     pub fn is_marked(&self) -> bool {
         self.is_marked
