@@ -73,8 +73,22 @@ Two ways were read through, and neither was built.
 
 What is left to try is to give every row of an indel the call from all spellings. That follows from the reference alone, but each reducer would have to read ahead in every repeat that has a row.
 
+## What the fixes cost
+
+The lab's `first-night` and `growing-cohort --samples 5000` ran with seed 771203 on 32 cores, in turn on 64934bcd and bc781b44, three times each. Only the first pair had a quiet host, so a cost of a few percent cannot be ruled out. All eleven runs that ended had the right answer, and the lab's calibration refused the twelfth.
+
+| The quiet pair | 64934bcd | bc781b44 |
+|---|---|---|
+| `first-night`, delivered | 72.1 s | 71.7 s |
+| Its CPU | 206 s | 209 s |
+| A night on 5,000 samples | 0.67 s | 0.71 s |
+| The first count of those | 10.0 s | 9.5 s |
+
+The planner chose one stage in five of the six runs of `first-night`, and in all three of bc781b44. That moved 424 MB. The one run with two stages moved 97 MB, and took 51 s on a busy host. So charging one stage for its transfers has not mended the choice there. The cause is not traced.
+
 ## What CI found in the merged fixes
 
 - The count of a file's returns broke the replay of 895 of version 8's recorded logs. It was kept under the old rules until the upgrade, and a file that was replaced by itself counted as a return, which moved the table's revision. Returns are now counted at the end of an edit, and forgotten after each entry of version 8.
 - Three modules used a layer above their own, and were moved.
-- The mirrored histories demanded that no export is owed after a withdrawal. One whose old versions may hold her now is, so the test demands that, runs the sweep that the warning names, and then demands that nothing is owed.
+- The mirrored histories demanded that no export is owed after a withdrawal. One whose old versions may hold her now is, so the test demands that, runs the sweep that the warning names, and then demands that nothing is owed. It does not check that the warning is due.
+- Two tests had input that the fixes now treat otherwise: a filter on indels without a reference, and a header of 4,097 read groups. Their input was changed, and their assertions were not.

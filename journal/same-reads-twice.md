@@ -249,7 +249,7 @@ To ask for them only when the mapping ends would send each file's once, but has 
 |---|---|
 | Shuffle a hash of every read of the two files, in a job of its own. | It is exact at any size, but needs a new kind of step, and 8 bytes through the switch for each read of every sample that comes in chunks. Not built. |
 | Seek the small file's sampled reads in the large one. | It saves a round, but 128 reads miss an overlap of 1%. Not built. |
-| Let the sample's refusals be overruled by the files. | A renamed copy has no name in common either, and a folder's `update` has no files. So the comparison only adds refusals, and the [false ones](bugs/recalibrated-lanes-and-deep-panels-are-refused.md) were mended in the sample's rules. |
+| Let the sample's refusals be overruled by the files. | A renamed copy has no name in common either, and a folder's `update` has no files. So the comparison only adds refusals, and the [false ones](bugs/recalibrated-lanes-and-deep-panels-are-refused.md) must be mended in the sample's rules. The deep panel's is, and that of recalibrated lanes is not. |
 | Have each file list its reads where it lies, and compare the lists. | Chosen (`read_sample/exact.rs`). The lists are the answers to a question that workers can be asked, and the same rounds run on one machine. |
 
 **Who is compared** (`read_sample/footprint.rs`). A map notes each contig's first and last start, and the hashes of the read groups' IDs. Files are suspects if they share a sample and a read group, and their starts overlap. So lanes with IDs of their own, files by chromosome, pieces that were cut by

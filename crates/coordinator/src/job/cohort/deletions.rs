@@ -1,6 +1,6 @@
 //! Notices files that have been deleted from shared storage, so that their data set shows no copy of them.
 //!
-//! No worker holds such a file, and so none watches it. The leader has the lists of [stamps](super::stamps) gone over
+//! No worker holds such a file, and so none watches it. The leader has the lists of [stamps](crate::data::StampChecks) gone over
 //! now and then instead. That reads nothing, and its own work goes by the number of workers.
 
 use crate::cluster::Cluster;

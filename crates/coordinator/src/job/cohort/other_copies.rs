@@ -1,6 +1,6 @@
 //! Whether a job without a store would count a file's old content, because only a copy that it does not read has the new.
 //!
-//! The holders look at their [stamps](super::stamps) beside the maps, and are then [asked](super::inquiry) about the
+//! The holders look at their [stamps](crate::data::StampChecks) beside the maps, and are then [asked](super::inquiry) about the
 //! suspects by name. The job commits only once they have answered. It goes round a copy that cannot be looked at, or that
 //! has only [the file's beginning](super::beginnings), and warns of that.
 

@@ -10,7 +10,7 @@
 //! one has been asked. The job's report names the files that stay unchecked.
 //!
 //! Asking about each file is for jobs that may read them all. A night on its store [narrows](RewriteCheck::narrow_to) the check
-//! to the suspects of its [checks of stamps](super::stamps), and to the few files that those do not cover.
+//! to the suspects of its [checks of stamps](crate::data::StampChecks), and to the few files that those do not cover.
 
 use super::inquiry::{Inquiry, Look};
 use super::verdicts::{self, Answer, Aspect, Circumstances, FileVerdict, Origin};
