@@ -11,6 +11,7 @@ Refusing for any lost file was rejected by argument: a user's unrelated cohorts 
 The first try did not ask for a further bad file. The simulator showed that one file which stays bad then stops the nights as soon as anybody's file is dropped.
 
 The bad file may be somebody else's, and the job is then refused needlessly until that file is taken out. A job that shares nothing with an output which is still kept has nothing to be compared with, and one that drops a bad file as it gains another has no further one.
+An older test, `nor_is_one_that_has_been_overwritten_at_its_path`, demanded that just such a job commits. It now demands the refusal, and the commit once a job has run without the file that went.
 The bad file's header would tell in some of those cases, but no message carries it.
 
 `a_bad_successor_that_is_given_by_its_path_is_not_set_aside` shows it.

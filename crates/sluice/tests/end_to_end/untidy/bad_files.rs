@@ -161,7 +161,10 @@ fn nor_is_one_that_has_been_overwritten_at_its_path() {
     write_files(&sandbox);
     let run = format!("run variants {REFERENCE} {OPTION}");
     sandbox.ok(&format!("{run} ann.sam dora.sam"));
-    // A file that is no longer given does not keep a new one from being set aside.
+    // A bad file that comes just as Dora's goes may be its successor.
+    sandbox.fails(&format!("{run} ann.sam bea.sam"), "bea.sam may be meant to replace one");
+    // A file that has gone earlier does not keep a new one from being set aside.
+    sandbox.ok(&format!("{run} ann.sam"));
     sandbox.ok(&format!("{run} ann.sam bea.sam"));
     sandbox.write("dora.sam", damaged(&long_sam("Dora", 450)));
     sandbox.fails(
